@@ -16,6 +16,9 @@ It also fails if it looks for a name with a wildcard in it, which is what a shel
 Failing every listing would fail nearly all correct jobs. Python lists its script's folder at its first import. A shell lists it for any unquoted word with `?` or `*`, as in `for word in $line`;
 so did `pyenv`, in starting Python. Those two kinds are passed over. They are known by the process's program, and Python's importer also by asking for the folder's time first.
 
+A tester got three more misses certified, on running processes. A script from `bin/` looked for `../euro`; one asked through an open folder (`dir_fd`); and one imported from a package without `__init__.py`.
+The trace now knows the first two, and the client the third.
+
 ## What remains
 
 - A computed pattern of the shell whose lack of a match is never opened, as under `nullglob`; and Python's `importlib` or `pathlib` with a computed name. The listing is that of a correct command,
@@ -25,7 +28,7 @@ so did `pyenv`, in starting Python. Those two kinds are passed over. They are kn
 
 ## The test
 
-`StreamingFilesTest.aCommandThatOnlyListsItsFolderCannotGoOnWithoutAFile` and `norCanAPythonScript`. Two more are expected to fail, for what remains.
+`StreamingFilesTest.aCommandThatOnlyListsItsFolderCannotGoOnWithoutAFile` and `norCanAPythonScript`; `soDoesOneThatLooksAboveItsFolder`, `soDoesOneThatLooksThroughAnOpenFolder` and `UnshippedFilesTest`. Two more are expected to fail, for what remains.
 
 ## What it costs
 

@@ -96,6 +96,14 @@ class UnshippedFilesTest {
                 .hasMessageContaining("map.py imports fees.py");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"from fees.euro import rate", "import fees.euro as e", "from fees import dollar, euro"})
+    void soIsOneInAPackageWithoutAnInitFile(String text) throws IOException {
+        Files.writeString(Files.createDirectory(here.resolve("fees")).resolve("euro.py"), "rate = 7");
+        assertThatThrownBy(() -> check(Map.of("mapper", "map.py"), "map.py", text))
+                .hasMessageContaining("map.py imports fees/euro.py");
+    }
+
     @Test
     void aFolderWithTooManyFilesToWatchIsRefused() throws IOException {
         for (int file = 0; file <= NameFilter.MOST_NAMES; file++) {

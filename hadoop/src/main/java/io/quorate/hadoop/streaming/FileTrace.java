@@ -43,8 +43,8 @@ public final class FileTrace {
     private static final Pattern CALL =
             Pattern.compile("(?<process>\\d+)(?:<(?<program>[^>]*)>)? +(?<call>\\w+)\\((?:\\d+<(?<path>[^>]*)>)?");
 
-    /** Group 1 is there if the path is relative to an open folder, which may be any. */
-    private static final Pattern PATH = Pattern.compile("([( ]\\d+(?:<[^>]*>[^,]*)?, )?\"([^\"]*)\"");
+    /** Group 1 is the open folder to which the path is relative, if there is one. */
+    private static final Pattern PATH = Pattern.compile("(?:[( ]\\d+<?([^>,]*)[^,]*, )?\"([^\"]*)\"");
 
     private static final Pattern REFUSED_WRITE = Pattern.compile(" = -1 (ENOSPC|EDQUOT|EFBIG) ");
 
@@ -62,6 +62,10 @@ public final class FileTrace {
     private final NameFilter unshipped;
     private final String folder;
     private final String nextOnPath;
+
+    /** A shipped script may have lain in a folder below the files that it reads. Group 1 is the name of one. */
+    private final Pattern aboveFolder;
+
     private final Set<String> missed = new TreeSet<>();
     private final Set<String> own = new HashSet<>();
 
@@ -80,6 +84,8 @@ public final class FileTrace {
         this.hasUnshipped = unshipped.mayContain(ANY_FILE);
         this.listings = new FolderListings();
         this.folder = folder + "/";
+        this.aboveFolder =
+                Pattern.compile(Pattern.quote(folder.getParent() + "/") + "(?:work/(?:\\.\\./)++|(?!work/))([^/]*)");
         this.nextOnPath = folder.resolveSibling("bin").toString();
     }
 
@@ -177,18 +183,20 @@ public final class FileTrace {
             Optional.ofNullable(searches.remove(process))
                     .filter(name -> !continuesSearch(path, name))
                     .ifPresent(name -> remember(missed, name));
-            if (quoted.group(1) != null && !path.startsWith("/")) {
+            boolean isInOpenFolder = quoted.group(1) != null && !path.startsWith("/");
+            if (isInOpenFolder && (path.isEmpty() || !(decoded(quoted.group(1)) + "/").startsWith(folder))) {
                 continue;
             }
-            submittersFilesAt(path).forEach(name -> {
-                if (succeeded || DELETES.matcher(call).lookingAt()) {
-                    remember(own, name);
-                } else if (line.contains(" = -1 ENOENT ") && mayBeSearchForProgram(path, name)) {
-                    searches.put(process, name);
-                } else if (line.contains(" = -1 ENOENT ")) {
-                    remember(missed, name);
-                }
-            });
+            submittersFilesAt(isInOpenFolder ? decoded(quoted.group(1)) + "/" + path : path)
+                    .forEach(name -> {
+                        if (succeeded || DELETES.matcher(call).lookingAt()) {
+                            remember(own, name);
+                        } else if (line.contains(" = -1 ENOENT ") && mayBeSearchForProgram(path, name)) {
+                            searches.put(process, name);
+                        } else if (line.contains(" = -1 ENOENT ")) {
+                            remember(missed, name);
+                        }
+                    });
         }
     }
 
@@ -204,6 +212,13 @@ public final class FileTrace {
      */
     private Stream<String> submittersFilesAt(String given) {
         String path = resolved(given);
+        Matcher above = aboveFolder.matcher(path);
+        if (above.lookingAt()) {
+            String name = above.group(1);
+            return WorkingFolder.BESIDE.contains(name) || name.startsWith(".") || !unshipped.mayContain(name)
+                    ? Stream.empty()
+                    : Stream.of("../" + name);
+        }
         if (!path.startsWith(folder)) {
             int nameStart = path.lastIndexOf('/') + 1;
             return unshipped.mayContain(path.substring(nameStart)) && unshipped.mayContain(path.substring(0, nameStart))

@@ -28,6 +28,8 @@ class StreamingFilesTest {
             "k\u00f6ln \"1\"",
             "sort",
             ".config",
+            "bin",
+            "stages",
             "tables",
             "tables/euro",
             "/home/submitter/",
@@ -81,6 +83,20 @@ class StreamingFilesTest {
     @ValueSource(strings = {"[ -f ./sort ]", "[ -f ./sort ]; sort", "sort; [ -f ./sort ]", "cat ./sort /etc/sort"})
     void soDoesOneThatMissesAFileWithTheNameOfAProgram(String looking) {
         assertThatThrownBy(() -> run.result(looking + "; cat", "NONE")).hasMessageContaining("looked for ./sort");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"../euro", "../../euro", "${PWD%/*}/euro"})
+    void soDoesOneThatLooksAboveItsFolder(String path) {
+        assertThatThrownBy(() -> run.result("[ -f " + path + " ]; cat", "NONE"))
+                .hasMessageContaining("looked for ../euro");
+    }
+
+    @Test
+    void soDoesOneThatLooksThroughAnOpenFolder() throws IOException {
+        assumeTrue(Files.isExecutable(Path.of("/usr/bin/python3")));
+        run.ship("map.py", "#!/usr/bin/python3\nimport os\nos.access(input(), os.R_OK, dir_fd=os.open('.', 0))");
+        assertThatThrownBy(() -> run.result("map.py", "NONE")).hasMessageContaining("looked for ./euro");
     }
 
     @Test

@@ -188,6 +188,8 @@ class StreamingTest {
             no-such-command                       # EXITED # exited with 127   # not found
             yes flood >&2                         # EXITED # bytes to stderr   # flood
             yes | tr -d '\\n' >&2                 # EXITED # bytes to stderr   # yyy
+            cat; exit 255                         # EXITED # exited with 255   # stderr
+            sh -c 'cat; kill $$' | (cat; exit 255) # KILLED # signal 15        # stderr
             cat; kill -KILL $$                    # KILLED # signal 9          # stderr
             cat; kill -PIPE $$                    # KILLED # signal 13         # stderr
             bash -c 'cat; kill -KILL $$' | sort   # KILLED # signal 9          # stderr
