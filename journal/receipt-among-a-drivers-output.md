@@ -26,5 +26,6 @@ A program that watches for `_SUCCESS` cannot `verify` the folder until the drive
 
 ## What is left
 
-A tester found two outputs that end without a receipt. Hadoop's `rename` copies a folder if the target's parent is missing, which looks like a deletion and so gives no warning.
+A tester found two outputs that end without a receipt. Hadoop's `rename` copied a folder if the target's parent was missing, which looks like a deletion and so gives no warning.
+The driver's file system now makes that parent first, at no cost (`DriverFileSystemTest`). A move to another disk is still a copy, as is one that the driver makes itself.
 A folder that the driver has made read-only gives one. The parts are right in both, and `get` fetches them with the receipt into another folder.
