@@ -36,7 +36,7 @@ final class UnseenPipelines {
      * @param hasGroupAfterGrep whether a group or loop reads from a {@code grep}. Bash would name that {@code grep} as the stage
      *     that has failed
      * @param hidesASubstitution whether a substitution ends with a pipeline, and its status is lost where no trap on ERR runs
-     * @param sourced the text of the files that the command reads with {@code source}
+     * @param sourced the text of the files that the command reads in
      */
     record Findings(boolean hasGroupAfterGrep, boolean hidesASubstitution, String sourced) {}
 
