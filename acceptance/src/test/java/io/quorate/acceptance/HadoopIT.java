@@ -277,11 +277,11 @@ class HadoopIT {
         String[] parts = expected.toFile().list((folder, name) -> name.startsWith("part-"));
         assertThat(parts).hasSize(1);
 
-        String driver = JAR + " " + CopyLines.class.getName() + " " + String.join(" ", words);
-        lab.run("hadoop --timeout 4m %s %s %s", id, driver, lab.file(id + "-out"))
+        String driver = "%s " + CopyLines.class.getName() + " " + String.join(" ", words.subList(0, 3)) + " %s %s";
+        lab.run("hadoop --timeout 4m " + id + " " + driver, JAR, input, lab.file(id + "-out"))
                 .expect(0);
         lab.run("verify %s", lab.file(id + "-out")).expect(0);
-        lab.run("try --hadoop %s %s", driver, lab.file(id + "-tried")).expect(0);
+        lab.run("try --hadoop " + driver, JAR, input, lab.file(id + "-tried")).expect(0);
         for (String output : List.of("-out", "-tried")) {
             assertThat(lab.file(id + output).toFile().list((folder, name) -> name.startsWith("part-")))
                     .isEqualTo(parts);
