@@ -3,6 +3,7 @@ package io.quorate.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.quorate.hadoop.streaming.FileTrace;
 import io.quorate.hadoop.streaming.NameFilter;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -95,6 +96,14 @@ class UnshippedFilesTest {
                 .hasMessageContaining("map.py imports fees.py");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"from fees.euro import rate", "import fees.euro as e", "from fees import dollar, euro"})
+    void soIsOneInAPackageWithoutAnInitFile(String text) throws IOException {
+        Files.writeString(Files.createDirectory(here.resolve("fees")).resolve("euro.py"), "rate = 7");
+        assertThatThrownBy(() -> check(Map.of("mapper", "map.py"), "map.py", text))
+                .hasMessageContaining("map.py imports fees/euro.py");
+    }
+
     @Test
     void aFolderWithTooManyFilesToWatchIsRefused() throws IOException {
         for (int file = 0; file <= NameFilter.MOST_NAMES; file++) {
@@ -111,7 +120,7 @@ class UnshippedFilesTest {
         }
         UnshippedFiles files = new UnshippedFiles(Map.of("mapper", "mkdir ./tables"), List.of(), here);
         assertThat(files.namesToWatch(false, warning -> {}))
-                .isEqualTo(NameFilter.of(List.of("tables", "tables/euro", "logs", here + "/"))
+                .isEqualTo(NameFilter.of(List.of("tables", "tables/euro", "logs", here + "/", FileTrace.ANY_FILE))
                         .encode());
     }
 
