@@ -26,6 +26,13 @@ class LostDisksIT {
         lab.run("lab restart d1").expect(0);
         lab.run("lab restart d2 --wait").expect(0);
 
+        // A site lists its files at its start, and otherwise once an hour.
+        lab.run("lab kill d:coordinator").expect(0);
+        lab.run("lab restart d:coordinator --wait").expect(0);
+        Lab.awaitUntil(
+                "site d says that it has lost the dataset",
+                () -> lab.run("sites").out().contains("does not hold dataset night"));
+
         // A put waits only so long for the last site, and this one's HDFS has just come back.
         Lab.awaitUntil(
                 "site d holds the dataset again", () -> holdersAfterPut(lab).contains("d"));

@@ -223,6 +223,8 @@ final class Download implements AutoCloseable {
                 if (how instanceof Transfer.Wrong lie) {
                     wrong.add(site);
                     complaints.put(site, lie.words());
+                    // It may have taken long, and it is never asked again.
+                    lastStart = Patience.after(sites.patience().answer());
                 } else if (how instanceof Transfer.Broken broken) {
                     complaints.put(site, broken.words());
                     if (over.hasReceivedData() && breaks.add(site, 1) < BREAKS_FOR_A_SITE) {

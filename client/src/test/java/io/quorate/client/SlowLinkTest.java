@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import java.time.Duration;
@@ -88,8 +89,8 @@ class SlowLinkTest extends WithFakeSites {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aHolderThatHasRestartedIsAskedAgainWhenTheOtherGoesDown(boolean inSilence) {
+    @ValueSource(strings = {"error", "silence", "wrong bytes"})
+    void aHolderThatHasRestartedIsAskedAgainWhenTheOtherGoesDown(String how) {
         federation.commit("job", "x".repeat(8 << 20), "");
         List.of("c", "d").forEach(site -> federation.site(site).parts.clear());
         AtomicBoolean restarted = new AtomicBoolean();
@@ -108,8 +109,12 @@ class SlowLinkTest extends WithFakeSites {
                 Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
             }
             restarted.set(true);
-            if (!inSilence) {
+            if (how.equals("error")) {
                 out.onError(Status.UNAVAILABLE.asException());
+            } else if (how.equals("wrong bytes")) {
+                IntStream.range(60, 128)
+                        .forEach(piece -> out.onNext(FakeSite.piece(ByteString.copyFrom(new byte[1 << 16]))));
+                out.onCompleted();
             }
         };
         federation.client(PATIENCE).get("job", folder.resolve("result"));

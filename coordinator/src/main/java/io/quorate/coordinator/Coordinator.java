@@ -192,6 +192,7 @@ final class Coordinator implements Shell {
             throw new ConfigurationException(objection.get());
         }
         recovered = carryOverKeys(context, recovered);
+        journal.upgrade();
         SiteCore core = new Site(context, site.queue(), Custody.RECENT_JOBS, recovered, CoreLoop.nowMillis());
         for (CoordinatorHook hook : hooks) {
             LOG.warn("fault injection is on the classpath: {}", hook.getClass().getName());

@@ -16,6 +16,11 @@ import io.quorate.transport.SiteEntry;
 import io.quorate.transport.Versions;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -70,15 +75,37 @@ class UpgradeTest {
                 """.formatted(
                         folder.resolve("store").toUri())));
 
-        try (Journal disk = Journal.open(folder.resolve("journal"), site.journalOwner())) {
+        Path file = folder.resolve("journal");
+        pragma(file, "user_version = 1");
+        try (Journal disk = Journal.open(file, site.journalOwner())) {
             new Coordinator(site, disk).save(List.of(decision("job/own")));
+            assertThat(pragma(file, "user_version"))
+                    .as("the first release reads only format 1")
+                    .isEqualTo(2);
             assertThat(new Upgrade(Versions.PROTOCOL).objectionTo(disk.reader()))
                     .isEmpty();
 
             disk.commit(List.of(decision("job/older")));
+        }
+        pragma(file, "user_version = 1");
+        try (Journal disk = Journal.open(file, site.journalOwner())) {
             assertThatThrownBy(() -> new Coordinator(site, disk))
                     .isInstanceOf(ConfigurationException.class)
                     .hasMessageContaining("job older began under another version");
+        }
+        assertThat(pragma(file, "user_version"))
+                .as("the former release can still end the job")
+                .isEqualTo(1);
+    }
+
+    private static int pragma(Path journal, String text) throws SQLException {
+        try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + journal.toUri());
+                Statement statement = connection.createStatement()) {
+            if (!statement.execute("PRAGMA " + text)) {
+                return 0;
+            }
+            ResultSet row = statement.getResultSet();
+            return row.next() ? row.getInt(1) : 0;
         }
     }
 

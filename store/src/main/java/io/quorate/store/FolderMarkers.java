@@ -1,5 +1,6 @@
 package io.quorate.store;
 
+import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -11,7 +12,7 @@ import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 
 /**
- * Finds S3 objects that hold data and are named as a folder's marker. Hadoop's connector shows them in no listing, so this
+ * Finds S3 objects that hold data and that Hadoop takes for folders. Its connector shows them in no listing, so this
  * reads the server's own pages. It does so by reflection, since the connector is an add-on.
  */
 record FolderMarkers(FileSystem connector, Path folder) {
@@ -38,9 +39,12 @@ record FolderMarkers(FileSystem connector, Path folder) {
     private static void refuseAnyIn(Object page) throws IOException {
         for (Object object : (List<?>) call(page, "getS3Objects")) {
             String key = (String) call(object, "key");
-            if ((key.endsWith("/") || key.endsWith(OLD_SUFFIX)) && (Long) call(object, "size") > 0) {
+            boolean isPath = !key.endsWith(OLD_SUFFIX)
+                    && Splitter.on('/').splitToStream(key).noneMatch(name -> name.matches("\\.{0,2}"));
+            if (!isPath && (Long) call(object, "size") > 0) {
                 throw new IllegalArgumentException("the object " + key + " holds data and cannot be read, since a key"
-                        + " that ends in a slash or in " + OLD_SUFFIX + " marks a folder; give it a plain key");
+                        + " with an empty name, '.' or '..' in it, or that ends in " + OLD_SUFFIX
+                        + ", is no file's path; give it a plain key");
             }
         }
     }

@@ -190,7 +190,7 @@ final class HadoopVolume implements Volume {
             } else {
                 String name = escaped ? UploadedNames.original(path) : path;
                 limit.addFile(name.length());
-                long lengthBytes = isDelivery ? readableBytes(status) : status.getLen();
+                long lengthBytes = isDelivery ? readableBytes(status) : HdfsReplicas.bytesBeforeALoss(status);
                 found.add(new StoredFile(
                         name,
                         lengthBytes,

@@ -5,11 +5,13 @@ import java.io.IOException;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.apache.hadoop.fs.BlockLocation;
+import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.LocatedFileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.RemoteIterator;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
+import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
 
 /** What a NameNode knows of the replicas of blocks. */
 final class HdfsReplicas {
@@ -54,6 +56,18 @@ final class HdfsReplicas {
         } catch (FileNotFoundException deleted) {
             return true;
         }
+    }
+
+    /** The NameNode lists a file at its full length though no DataNode has its blocks. This is its length up to the first of those. */
+    static long bytesBeforeALoss(FileStatus file) throws IOException {
+        if (file instanceof HdfsLocatedFileStatus located && located.getBlockLocations() != null) {
+            for (BlockLocation block : located.getBlockLocations()) {
+                if (fewestReplicas(new BlockLocation[] {block}) == 0) {
+                    return block.getOffset();
+                }
+            }
+        }
+        return file.getLen();
     }
 
     private static int fewestReplicas(BlockLocation[] blocks) throws IOException {

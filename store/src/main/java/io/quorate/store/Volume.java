@@ -42,7 +42,10 @@ interface Volume extends Closeable {
     /** Makes durable the names that are in the folder now, and the folder's own. Only a local disk needs that. */
     default void syncNamesIn(String folder) throws IOException {}
 
-    /** Every file at any depth, by its path relative to the folder, in no order. Empty if there is no folder. */
+    /**
+     * Every file at any depth, by its path relative to the folder, in no order. Empty if there is no folder. A file of which
+     * the file system knows that a part is gone is listed as if it ended there.
+     */
     default List<StoredFile> list(String folder) throws IOException {
         return list(folder, new FileListLimit(folder, Long.MAX_VALUE));
     }

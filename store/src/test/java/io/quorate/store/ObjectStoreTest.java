@@ -122,6 +122,17 @@ class ObjectStoreTest {
         }
     }
 
+    /** Hadoop tidies each of these keys to the path of a folder that exists. */
+    @ParameterizedTest
+    @ValueSource(strings = {"/bank", "x/../bank", "bank/..", "bank/."})
+    void soIsAKeyThatLeadsToAFolder(String key) throws IOException {
+        try (HadoopVolume volume = openWithMarker(key, 1)) {
+            assertThatThrownBy(() -> volume.listWithoutGaps("night", new FileListLimit("night", Long.MAX_VALUE)))
+                    .isInstanceOf(IllegalArgumentException.class)
+                    .hasMessageContaining("night/" + key + " holds data");
+        }
+    }
+
     @Test
     void suchAnObjectBesideABoundDatasetIsPassedOver() throws IOException {
         try (HadoopVolume volume = open("bank/../b.csv")) {

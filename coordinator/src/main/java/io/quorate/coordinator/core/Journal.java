@@ -26,7 +26,7 @@ import org.sqlite.SQLiteConfig;
 /** A site's durable memory: a sorted map in one SQLite file. For one thread at a time. */
 public final class Journal implements AutoCloseable {
     /** Raise it with any change after which an older release would misread the entries. */
-    static final int FORMAT = 1;
+    static final int FORMAT = 2;
 
     private final Path file;
     private final Connection connection;
@@ -65,6 +65,16 @@ public final class Journal implements AutoCloseable {
             }
         } catch (SQLException e) {
             throw unreadable(file, e.getMessage());
+        }
+    }
+
+    /** Shuts older releases out. Call it once the site is sure to start, since a refusal may send its operator back to one. */
+    public void upgrade() throws IOException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute("PRAGMA user_version = " + FORMAT);
+            connection.commit();
+        } catch (SQLException e) {
+            throw new IOException("cannot write " + file + ": " + e.getMessage(), e);
         }
     }
 
@@ -191,13 +201,13 @@ public final class Journal implements AutoCloseable {
         try (ResultSet row = statement.executeQuery("PRAGMA user_version")) {
             format = row.next() ? row.getInt(1) : 0;
         }
-        if (format != 0 && format != FORMAT) {
-            throw new IOException(file + " has format " + format + ", and release " + Versions.release() + " reads "
-                    + FORMAT + "; start the site with the release that wrote it");
+        if (format < 0 || format > FORMAT) {
+            throw new IOException(file + " has format " + format + ", and release " + Versions.release()
+                    + " reads up to " + FORMAT + "; start the site with the release that wrote it");
         }
         // Written at every start, so that SQLite syncs its log. A coordinator that was killed between writing a commit
         // and syncing it leaves one that this process can read, and would act on, yet that a power cut would undo.
-        statement.execute("PRAGMA user_version = " + FORMAT);
+        statement.execute("PRAGMA user_version = " + (format == 0 ? FORMAT : format));
     }
 
     static IOException unreadable(Path file, String reason) {

@@ -103,7 +103,9 @@ public final class MessageLimits {
             .put("Committed.results", 1)
             .put("Committed.statements", Federation.MAX_SITES)
             .put("Committed.counters", 1)
-            .put("StripeCounters.totals", Limits.MAX_COUNTER_BYTES / Limits.BYTES_PER_COUNTER)
+            // Jobs of older releases had no limit. This is all that the transport parses; a new job's are checked on
+            // use.
+            .put("StripeCounters.totals", 83_000)
             .put("JobResult.round_digests", Limits.MAX_ROUNDS + 1)
             .put("JobResult.parts", Limits.MAX_PARTITIONS)
             .put("VotingMessage.reveals", 4_096)

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.JournalKeys;
 import io.quorate.protocol.evidence.JobOutput;
 import io.quorate.protocol.simulation.PatchedBuild.Edit;
+import io.quorate.protocol.site.MessageLimits;
 import io.quorate.protocol.wire.Counter;
 import io.quorate.protocol.wire.JobView;
 import io.quorate.protocol.wire.PeerMessage;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -43,6 +45,7 @@ class OldCountersScenarioTest {
             strings = {
                 "theyOutliveEveryDisk",
                 "soDoThoseOfStripes",
+                "moreOfThemThanAJobMayHaveTodayCanBeReported",
                 "aLiarsTotalsAreNotKeptAndDoNotEndTheWait",
                 "aNewDiskWaitsForTheLastSiteThatMayHaveThem",
                 "totalsThatWereLostBeforeKeepNoSiteWaitingBesideAMuteLiar"
@@ -64,6 +67,15 @@ class OldCountersScenarioTest {
             replaceEveryDiskInTurn();
 
             assertThat(scenario.world.nodes()).allMatch(this::showsTheTotals);
+        }
+
+        void moreOfThemThanAJobMayHaveTodayCanBeReported() {
+            PeerMessage.Builder message = PeerMessage.newBuilder();
+            message.getCustodyBuilder()
+                    .getCountersReportBuilder()
+                    .getCountersBuilder()
+                    .addAllTotals(Collections.nCopies(80_000, Counter.getDefaultInstance()));
+            assertThat(MessageLimits.allow(message.build())).isTrue();
         }
 
         void soDoThoseOfStripes() {
