@@ -100,7 +100,14 @@ final class Restoration {
                         || isFlowing());
     }
 
-    /** Until a run succeeds, though the site tries again in each scrub period. */
+    /** Runs that failed long before a loss say nothing of it. Recent ones stay, or a liar could have them made again and again. */
+    void forgetOldFailures() {
+        if (site.nowMillis() - failedRunMillis >= site.timing().scrubMillis()) {
+            failedRuns = 0;
+        }
+    }
+
+    /** Until a run succeeds or the loss is made up, though the site tries again in each scrub period. */
     boolean isUnableToRecompute() {
         return failedRuns >= FAILED_RUNS_TO_REST || recomputer.isEngineGone();
     }

@@ -302,6 +302,9 @@ final class StoredOutput implements Scrubber.Subject {
             hasPromptNews = false;
             restoration.hurry();
         }
+        if (doubtfulSinceMillis.isEmpty()) {
+            restoration.forgetOldFailures();
+        }
         BitSet needed = neededNow();
         copies.setUnable(site.self(), doubtfulSinceMillis.isPresent() && restoration.isUnableToRecompute());
         // A store that cannot be read would waste its peers' budget on copies that it cannot keep.

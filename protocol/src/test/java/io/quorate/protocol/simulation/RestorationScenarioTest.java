@@ -33,6 +33,24 @@ class RestorationScenarioTest {
     }
 
     @Test
+    void failuresFromBeforeARescueDoNotCauseASecondOneLongAfter() {
+        aPartThatComesOutUnlikeTheReceiptsEverywhereIsRescued();
+        scenario.world.nodes().forEach(node -> node.engine().machines().forEach(Machine::repair));
+        scenario.pass(2 * scenario.world.timing().scrubMillis());
+        long rescuedBytes = rescueBytesSent();
+
+        // Sites c and d could recompute it now. Site a can only ask for a copy.
+        scenario.site("a").store().input().wipe();
+        scenario.pass(2 * scenario.world.timing().scrubMillis());
+        List.of("a", "c", "d").forEach(site -> scenario.site(site).store().loseParts());
+        assertThat(scenario.fewestCopies()).isOne();
+        scenario.pass(2 * scenario.world.timing().scrubMillis());
+
+        assertThat(scenario.fewestCopies()).isGreaterThan(1);
+        assertThat(rescueBytesSent()).isEqualTo(rescuedBytes);
+    }
+
+    @Test
     void nobodyGivesWayToASiteWithoutAnEngine() {
         loseOutputAtA();
         scenario.pass(100);
