@@ -159,6 +159,26 @@ class ReadinessScenarioTest {
         scenario.await(b::isReady);
     }
 
+    /** As when delivered files are corrected in place, which no site can tell from damage. */
+    @Test
+    void sitesThatAllLoseADatasetAreReadyOnceItIsRemovedAndItsStalledJobIsCancelled() {
+        scenario.world.nodes().forEach(node -> node.store().input().wipe());
+        scenario.submit(scenario.job("next"));
+        scenario.pass(60_000);
+        assertThat(scenario.world.nodes())
+                .allMatch(
+                        node -> node.core().view().getCustody().getNeedsInput().contains("quorate dataset rm"));
+
+        scenario.world.client().remove(scenario.dataset);
+        scenario.pass(60_000);
+        assertThat(scenario.world.nodes())
+                .allMatch(
+                        node -> node.core().view().getCustody().getNeedsInput().contains("cancel them"));
+
+        scenario.world.client().cancel("next", false);
+        scenario.await(() -> scenario.world.nodes().stream().allMatch(Node::isReady));
+    }
+
     @Test
     void aSiteThatNeedsInputStillRunsOtherJobs() {
         Node b = wipeTwoSitesInTurn();
