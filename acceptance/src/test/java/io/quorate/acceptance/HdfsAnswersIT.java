@@ -26,6 +26,14 @@ class HdfsAnswersIT extends RightAnswers {
         return Lab.shared("--store hdfs");
     }
 
+    @Test
+    @Execution(CONCURRENT)
+    void theCheckOfASiteFindsThatItsDataNodesDoNotSyncDeliveries() {
+        assertThat(lab().run("site check %s", lab().home().resolve("sites/a/site.toml"))
+                        .out())
+                .contains("does not sync delivered files", "dfs.datanode.synconclose");
+    }
+
     /** Were the old digest bound, the correction would pass for damage, and be repaired from site d. */
     @Test
     @Execution(CONCURRENT)

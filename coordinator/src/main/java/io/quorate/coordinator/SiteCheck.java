@@ -94,12 +94,33 @@ final class SiteCheck {
             fine("the store " + site.store() + " takes a file and gives it back");
             checkStoreWriters();
             if (site.store().getScheme().equals("hdfs")) {
-                out.println("note     a default HDFS can lose its NameNode's image, and deliveries, in a power cut, and"
-                        + " this is not checked; see \"HDFS and power cuts\" in docs/operating.md");
+                checkPowerCuts();
             }
         } else {
             problem("the store does not work: " + trouble, "check store.uri, and that this user may write there");
         }
+    }
+
+    /** Notes only: a site that loses files in a power cut is one of the f. */
+    private void checkPowerCuts() {
+        try (Store store = site.openStore()) {
+            for (URI page : store.someDataNodePages()) {
+                String dataNode = "the DataNode at " + page;
+                switch (DataNodeSync.at(page)) {
+                    case ON -> fine(dataNode + " syncs delivered files; others were not asked");
+                    case OFF ->
+                        out.println("note     " + dataNode + " does not sync delivered files, so a power cut can damage"
+                                + " a dataset; set " + DataNodeSync.SETTING + " to true at every DataNode");
+                    case UNKNOWN ->
+                        out.println("note     " + dataNode + " does not show whether " + DataNodeSync.SETTING
+                                + " is true, as it should be");
+                }
+            }
+        } catch (IOException e) {
+            out.println("note     no DataNode could be asked whether " + DataNodeSync.SETTING + " is true (" + e + ")");
+        }
+        out.println("note     a default NameNode can lose its image in a power cut, and no client can see whether this"
+                + " one is safe; see \"HDFS and power cuts\" in docs/operating.md");
     }
 
     /** Notes only: a cluster's executors may have a user of their own, and nothing here tells it from a bank's. */

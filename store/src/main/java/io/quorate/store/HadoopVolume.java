@@ -271,6 +271,13 @@ final class HadoopVolume implements Volume {
     }
 
     @Override
+    public List<URI> dataNodePages(String path) throws IOException {
+        try (InputStream in = fileSystem.open(resolve(path))) {
+            return in instanceof HdfsDataInputStream file ? HdfsReplicas.pagesOfHolders(file) : List.of();
+        }
+    }
+
+    @Override
     public boolean lacksABlock(String path) throws IOException {
         return fileSystem instanceof DistributedFileSystem hdfs && HdfsReplicas.lacksABlock(hdfs, resolve(path));
     }

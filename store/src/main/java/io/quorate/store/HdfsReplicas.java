@@ -2,8 +2,11 @@ package io.quorate.store;
 
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.net.URI;
+import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.apache.hadoop.fs.BlockLocation;
 import org.apache.hadoop.fs.LocatedFileStatus;
 import org.apache.hadoop.fs.Path;
@@ -26,6 +29,15 @@ final class HdfsReplicas {
                 && in.getAllBlocks().stream().allMatch(block -> block.getLocations().length == 0)) {
             throw new Volume.UnreadableException(new IOException("no DataNode has a replica of it"));
         }
+    }
+
+    /** Listing all DataNodes would take HDFS's superuser. */
+    static List<URI> pagesOfHolders(HdfsDataInputStream in) throws IOException {
+        return in.getAllBlocks().stream()
+                .limit(1)
+                .flatMap(block -> Stream.of(block.getLocations()))
+                .map(node -> URI.create("http://" + node.getInfoAddr()))
+                .toList();
     }
 
     /** See {@link Volume#foldersOnOneDisk}. A file that has lost a block is not among them: waiting would not mend it. */

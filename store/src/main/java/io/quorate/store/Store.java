@@ -7,6 +7,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 
@@ -90,6 +91,17 @@ public final class Store implements Closeable {
             throw new IOException("a file did not read back as it was written");
         }
         volume.probeFolder(path);
+    }
+
+    /** The web pages of a few DataNodes: those that take a trial file. None unless the store is an HDFS. */
+    public List<URI> someDataNodePages() throws IOException {
+        String path = StorePaths.OUTPUTS + "/.probe-" + UUID.randomUUID();
+        Draft.write(volume, path, new byte[1]);
+        try {
+            return volume.dataNodePages(path);
+        } finally {
+            volume.delete(path);
+        }
     }
 
     /** Deletes the half-written files that crashed writers left. */

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.URI;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -71,6 +72,11 @@ interface Volume extends Closeable {
     /** The names of the folders, this one or below, with a file that is meant to have several replicas and has one. */
     default SortedSet<String> foldersOnOneDisk(String folder) throws IOException {
         return new TreeSet<>();
+    }
+
+    /** The web pages of the DataNodes that hold the file's first block. */
+    default List<URI> dataNodePages(String path) throws IOException {
+        return List.of();
     }
 
     /** Whether the file system knows, without a read, that some of the file is gone. */
