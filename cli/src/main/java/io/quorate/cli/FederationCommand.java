@@ -148,9 +148,16 @@ final class FederationCommand {
         @Override
         FederationFile next(Main main) {
             SiteEntry site = PublicHalf.read(half).asSite();
+            FederationFile file = Client.readFederation(main.home());
+            if (file.site(site.name()).equals(site)
+                    && file.federation().retired().bySite().containsKey(site.name())) {
+                main.terminal()
+                        .warn("site " + site.name() + " has these keys already, so nothing is retired now. If the"
+                                + " sites refused this file, run the command on the former one");
+                return file;
+            }
             try (Client client = main.connect()) {
-                return Client.readFederation(main.home())
-                        .withNewKeys(site, client.upkeep().settledHistory());
+                return file.withNewKeys(site, client.upkeep().settledHistory());
             }
         }
     }

@@ -3,15 +3,26 @@ package io.quorate.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.net.HostAndPort;
 import com.google.gson.JsonParser;
 import io.quorate.client.JobState;
 import io.quorate.client.JobStatus;
+import io.quorate.transport.FederationFile;
+import io.quorate.transport.Identity;
+import io.quorate.transport.Member;
+import io.quorate.transport.PublicHalf;
+import io.quorate.transport.SiteEntry;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -49,6 +60,23 @@ class MainTest {
         assertThat(run("submit id --input x --mapper caf\uFFFD --home /nowhere"))
                 .isEqualTo(2);
         assertThat(err.toString(UTF_8)).hasLineCount(1).contains("is not text in this locale");
+    }
+
+    @Test
+    void aRepeatedReplacementOfKeysChangesNothing(@TempDir Path home) throws IOException {
+        HostAndPort address = HostAndPort.fromParts("localhost", 1);
+        Member former = Identity.create(home.resolve("former"), "north").member();
+        Member renewed = Identity.create(home.resolve("renewed"), "north").member();
+        Path half = new PublicHalf(renewed, Optional.of(address)).writeInto(home);
+        Path file = home.resolve(FederationFile.NAME);
+        FederationFile.create(0, List.of(new SiteEntry(former, address)), List.of())
+                .withNewKeys(new SiteEntry(renewed, address), Set.of())
+                .write(file);
+        String replaced = Files.readString(file);
+
+        assertThat(run("federation replace-key " + half + " --home " + home)).isZero();
+        assertThat(file).hasContent(replaced);
+        assertThat(err.toString(UTF_8)).contains("has these keys already");
     }
 
     @Test

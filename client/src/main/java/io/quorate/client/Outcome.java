@@ -34,6 +34,10 @@ public final class Outcome {
 
     /** Rejection takes more than f faulty sites, since q of them signed both decisions. */
     static Outcome of(Notary notary, Register.Proof binding, Register.Proof outcome) {
+        requireListed(notary, binding.value().getJob().getRequest());
+        if (outcome.value().hasCancelled()) {
+            requireListed(notary, outcome.value().getCancelled());
+        }
         Receipts.Finding finding = Receipts.verify(notary, Receipts.of(binding.decision(), outcome.decision()));
         if (finding instanceof Receipts.Rejected rejected) {
             throw new QuorateException(
@@ -42,6 +46,16 @@ public final class Outcome {
                             + ". More than f of them are faulty; do not use this federation's results");
         }
         return new Outcome((Receipts.Proven) finding);
+    }
+
+    /** A quorum has accepted the request, so it is this client's file that is behind. */
+    private static void requireListed(Notary notary, Signed request) {
+        if (!notary.federation().clientKeys().containsKey(request.getSigner())) {
+            throw QuorateException.refused("this job was submitted or cancelled by client "
+                    + Untrusted.line(request.getSigner())
+                    + ", whom your federation's file does not list, so its receipt cannot be checked. Get the current"
+                    + " file from an operator, and repeat this");
+        }
     }
 
     /** The request that the job's ID is bound to. */

@@ -7,15 +7,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
+import io.quorate.protocol.model.Signer;
 import io.quorate.protocol.model.Stripes;
+import io.quorate.protocol.wire.CancelJob;
 import io.quorate.protocol.wire.Counter;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.FailureKind;
 import io.quorate.protocol.wire.FailureStatement;
 import io.quorate.protocol.wire.JobView;
 import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.Request;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.StripeCounters;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +28,8 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a client takes for fact, when a site lies or is dark. */
 class BeliefTest extends WithFakeSites {
@@ -82,6 +88,33 @@ class BeliefTest extends WithFakeSites {
         unvoted.getCommittedBuilder().removeStatements(1);
         federation.register.put("outcome/job", unvoted.build());
         assertFails(UNVERIFIED, "without evidence", () -> federation.client().await("job", AMPLE));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aClientThatWasAdmittedLaterIsNoSignOfFaultySites(boolean hasSubmitted) throws IOException {
+        Signer newcomer = federation.signer("newcomer");
+        if (hasSubmitted) {
+            Proposal.Builder binding = federation.register.get("job/job").toBuilder();
+            Request request = Request.parseFrom(binding.getJob().getRequest().getPayload());
+            binding.getJobBuilder().setRequest(newcomer.sign(request));
+            federation.register.put("job/job", binding.build());
+            federation.commit("job", "x", "y");
+        } else {
+            Request request = Request.newBuilder()
+                    .setCancelJob(CancelJob.newBuilder().setId("job"))
+                    .build();
+            federation.register.put(
+                    "outcome/job",
+                    Proposal.newBuilder()
+                            .setName("outcome/job")
+                            .setCancelled(newcomer.sign(request))
+                            .build());
+        }
+        assertFails(
+                REFUSED,
+                "client newcomer, whom your federation's file does not list",
+                () -> federation.client().await("job", AMPLE));
     }
 
     @Test
