@@ -1,5 +1,6 @@
 package io.quorate.acceptance;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
@@ -13,6 +14,9 @@ import io.quorate.acceptance.jobs.Quitting;
 import io.quorate.acceptance.jobs.Tariff;
 import io.quorate.acceptance.jobs.Throwing;
 import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +56,37 @@ class JobsIT {
         assertThat(lab.run("jobs").expect(0).out()).containsPattern("count +committed +words");
         assertThat(lab.run("explain count").expect(0).out()).contains("is committed");
         lab.run("cancel count").expect(3);
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aBuiltInJobThatIsRepeatedAfterAnUpgradeReturnsItsResult() throws Exception {
+        Path formerJar = Files.copy(Checkout.ROOT.resolve("jobs/target/quorate-jobs.jar"), lab.file("former.jar"));
+        try (FileSystem jar = FileSystems.newFileSystem(formerJar)) {
+            Files.writeString(jar.getPath("former"), "release");
+        }
+        Path cli = Checkout.ROOT.resolve("cli/target");
+        ProcessBuilder formerRelease = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin/java").toString(),
+                        "-cp",
+                        formerJar + ":" + cli.resolve("quorate-cli.jar") + ":" + cli.resolve("lib/*"),
+                        "io.quorate.cli.Main",
+                        "--home=" + lab.home())
+                .redirectErrorStream(true);
+        formerRelease.command().addAll(List.of("submit", "upgraded", "--input", "words", "--job", "sort"));
+        Process first = formerRelease.start();
+        String said = new String(first.getInputStream().readAllBytes(), UTF_8);
+        assertThat(first.waitFor()).as(said).isZero();
+
+        assertThat(lab.run("submit upgraded --input words --job sort").expect(0).err())
+                .contains("was submitted before", "another build");
+        lab.run("submit upgraded --input words --job wordcount").expect(3);
+        lab.run("submit upgraded --input words --job sort --partitions 7").expect(3);
+        // Otherwise the repeat of a built-in job could return the result of an edited copy.
+        assertThat(lab.run("submit edited --input words --jar %s --class io.quorate.jobs.Sort", formerJar)
+                        .expect(2)
+                        .err())
+                .contains("rename");
     }
 
     @Test

@@ -213,7 +213,7 @@ public final class Client implements AutoCloseable {
         Deadline deadline = Patience.after(timeout);
         List<String> superseded = request.options.getSupersedesList();
         superseded.forEach(id -> jobs.find(jobId(id), deadline));
-        Accepted accepted = new Submission(sites, register, datasets, request, deadline).run(signer);
+        Accepted accepted = new Submission(sites, register, datasets, signer, request, deadline).run();
         List<String> bound = accepted.job().getSupersedesList();
         if (!superseded.isEmpty() && !superseded.equals(bound)) {
             throw new QuorateException(

@@ -62,6 +62,18 @@ public record JobCode(Path jar, String className) {
         }
     }
 
+    /** Whether this is a job that {@link #builtIn} gives. */
+    boolean isBuiltIn() {
+        return BUILT_IN.containsValue(className) && isSameAsOnClassPath();
+    }
+
+    /** Whether it has the name of a job that {@link #builtIn} gives here, and another jar. */
+    boolean imitatesBuiltIn() {
+        return BUILT_IN.containsValue(className)
+                && JobCode.class.getClassLoader().getResource(className.replace('.', '/') + ".class") != null
+                && !isSameAsOnClassPath();
+    }
+
     /** Loads the job as an engine will, so that a mistake shows before the ID is bound. */
     Plan plan(Map<String, String> parameters, SortedMap<String, Path> files) {
         try {

@@ -43,20 +43,23 @@ final class Submission {
     private final Sites sites;
     private final Register register;
     private final Datasets datasets;
+    private final Signer signer;
     private final JobRequest request;
     private final Deadline deadline;
     private final List<String> warnings = new ArrayList<>();
     private final Set<String> uploading = ConcurrentHashMap.newKeySet();
 
-    Submission(Sites sites, Register register, Datasets datasets, JobRequest request, Deadline deadline) {
+    Submission(
+            Sites sites, Register register, Datasets datasets, Signer signer, JobRequest request, Deadline deadline) {
         this.sites = sites;
         this.register = register;
         this.datasets = datasets;
+        this.signer = signer;
         this.request = request;
         this.deadline = deadline;
     }
 
-    Accepted run(Signer signer) {
+    Accepted run() {
         List<String> through = request.via
                 .map(site -> List.of(sites.get(site).name()))
                 .orElse(sites.federation().sites());
@@ -72,10 +75,10 @@ final class Submission {
         try (Canvass<SiteView> views = sites.canvass(site -> site.ask().describeSite(Nothing.getDefaultInstance()));
                 Canvass<Set<ByteString>> missing = sites.canvass(program::missingAt)) {
             program.check();
-            Optional<SubmitJob> bound = Sites.join(earlier).map(Submission::jobIn);
+            Optional<Register.Proof> bound = Sites.join(earlier);
             if (bound.isPresent()
-                    && !bound.get().getSpecification().getDataset().equals(request.dataset)) {
-                throw conflict(bound.get(), List.of("input"));
+                    && !jobIn(bound.get()).getSpecification().getDataset().equals(request.dataset)) {
+                throw conflict(jobIn(bound.get()), List.of("input"));
             }
             BindDataset dataset = Requests.datasetOf(Sites.join(datasetBinding).getDataset());
             if (bound.isPresent()) {
@@ -94,27 +97,33 @@ final class Submission {
                 // The quick look may have missed the binding.
                 Deadline patience = Patience.after(sites.patience().answer()).minimum(deadline);
                 return repeatOf(
-                        jobIn(register.lookup(Names.JOB + request.id, patience).orElseThrow(() -> obstacle)), program);
+                        register.lookup(Names.JOB + request.id, patience).orElseThrow(() -> obstacle), program);
             }
-            SubmitJob winner;
+            Register.Proof winner;
             try {
-                winner = offer(signer, job, program, through, missing);
+                winner = offer(job, program, through, missing);
             } catch (QuorateException failure) {
-                winner = offer(signer, smallerThan(job, failure, program, dataset), program, through, missing);
+                winner = offer(smallerThan(job, failure, program, dataset), program, through, missing);
             }
             requireSame(winner, program);
             SitesReport.of(sites.federation(), views.replies()).javaWarning().ifPresent(warnings::add);
-            return new Accepted(winner, false, List.copyOf(warnings));
+            return new Accepted(jobIn(winner), false, List.copyOf(warnings));
         }
     }
 
     /** A repeat needs no manifest, which may be gone. */
-    private Accepted repeatOf(SubmitJob bound, Program program) {
+    private Accepted repeatOf(Register.Proof bound, Program program) {
+        // They may speak of a plan that was given up.
+        warnings.clear();
         requireSame(bound, program);
-        return new Accepted(bound, true, List.of());
+        return new Accepted(jobIn(bound), true, List.copyOf(warnings));
     }
 
     private SubmitJob plan(Program program, Canvass<SiteView> views, Deadline soon, BindDataset dataset) {
+        if (request.code.imitatesBuiltIn()) {
+            throw QuorateException.refused(request.code.className() + " is the name of a built-in job, but "
+                    + request.code.jar() + " is not this release's jar of them; rename your class, or use --job");
+        }
         Manifest manifest = datasets.manifestOf(dataset, deadline);
         describeHiddenFiles(manifest).ifPresent(warnings::add);
         UnreadFiles.refuseIfPayments(request.code.className(), Datasets.lengthsIn(manifest));
@@ -202,8 +211,8 @@ final class Submission {
     }
 
     /** The uploads go on beside the offer: a site that still lacks the code would have to fetch it from a peer. */
-    private SubmitJob offer(
-            Signer signer, SubmitJob job, Program program, List<String> through, Canvass<Set<ByteString>> missing) {
+    private Register.Proof offer(
+            SubmitJob job, Program program, List<String> through, Canvass<Set<ByteString>> missing) {
         Signed signed = signer.sign(Request.newBuilder()
                 .setSubmitJob(job.toBuilder().setSubmittedAtMillis(System.currentTimeMillis()))
                 .build());
@@ -222,7 +231,7 @@ final class Submission {
             if (uploaded.answers().containsValue(true)) {
                 uploads.await(Replies::allHeard, Patience.after(sites.patience().grace()));
             }
-            return jobIn(register.offer(proposal, through, "job " + request.id, deadline));
+            return register.offer(proposal, through, "job " + request.id, deadline);
         }
     }
 
@@ -242,14 +251,25 @@ final class Submission {
     }
 
     /** What the options leave open may be anything, so a repeat is the same job whatever the sites keep by then. */
-    private void requireSame(SubmitJob bound, Program program) {
+    private void requireSame(Register.Proof binding, Program program) {
+        SubmitJob bound = jobIn(binding);
         List<String> differences = new ArrayList<>(program.differencesFromBound(bound.getSpecification()));
         if (!bound.getSpecification().getDataset().equals(request.dataset)) {
             differences.add(0, "input");
         }
-        if (!differences.isEmpty()) {
+        if (differences.equals(List.of("jar")) && request.code.isBuiltIn() && isOwn(binding)) {
+            warnings.add("you submitted job " + request.id + " from another build of Quorate, and its result is that"
+                    + " build's (jar " + Digests.hex(bound.getSpecification().getCodeDigest())
+                    + "); to compute it with this one, use another ID");
+        } else if (!differences.isEmpty()) {
             throw conflict(bound, differences);
         }
+    }
+
+    /** This client binds no imitation of a built-in job. Another may, to have its result taken for the real one. */
+    private boolean isOwn(Register.Proof binding) {
+        String self = signer.sign(Request.getDefaultInstance()).getSigner();
+        return binding.value().getJob().getRequest().getSigner().equals(self);
     }
 
     /** Two compilers make different jars of one source, and nothing shows a client that they compute alike. */
