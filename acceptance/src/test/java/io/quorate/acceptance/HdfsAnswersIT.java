@@ -10,6 +10,7 @@ import com.google.gson.JsonObject;
 import io.quorate.acceptance.harness.Lab;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.util.List;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataOutputStream;
@@ -28,8 +29,13 @@ class HdfsAnswersIT extends RightAnswers {
 
     @Test
     @Execution(CONCURRENT)
-    void theCheckOfASiteFindsThatItsDataNodesDoNotSyncDeliveries() {
-        assertThat(lab().run("site check %s", lab().home().resolve("sites/a/site.toml"))
+    void theCheckOfASiteFindsThatItsDataNodesDoNotSyncDeliveries() throws IOException {
+        // Only the lab's own processes have its sockets.
+        String settings =
+                Files.readString(lab().home().resolve("sites/a/site.toml")).replaceAll(".*MachineSockets.*", "");
+        Files.writeString(lab().home().resolve("sites/a/plain.toml"), settings);
+
+        assertThat(lab().run("site check %s", lab().home().resolve("sites/a/plain.toml"))
                         .out())
                 .contains("does not sync delivered files", "dfs.datanode.synconclose");
     }
