@@ -124,9 +124,9 @@ final class Ballot {
         return pledges.matches(site, result) || has(site, job.seal(site, task, result));
     }
 
-    /** The same, but not by one of many votes: each is a guess, and a liar could send one for every bit. */
-    boolean matchesWithinItsTries(String site, TaskResult result) {
-        return overflowed.contains(site) ? pledges.matches(site, result) : matches(site, result);
+    /** The site's votes, or none if it has cast many: each is a guess, and a liar could send one for every bit. */
+    List<Vote> votesWithinItsTries(String site) {
+        return overflowed.contains(site) ? List.of() : votesOf(site);
     }
 
     /** Whether the site is known to have voted for another result, or pledged one. */

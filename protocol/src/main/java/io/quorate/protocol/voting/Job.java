@@ -45,6 +45,7 @@ final class Job {
             EngineCommands engine,
             List<Claims> claims,
             Pledger.Quota quota,
+            Guesses guesses,
             ProbeReports.Allowance probePledges) {}
 
     private static final long LEAST_BYTES_TO_LEAVE_OUTPUTS = 256 << 20;
@@ -63,6 +64,7 @@ final class Job {
     private final List<Claims> claims = new ArrayList<>();
     private final Takeovers takeovers;
     private final Pledger.Quota quota = new Pledger.Quota();
+    private final Guesses guesses;
     private final Standstill standstill;
     private boolean hasBlobs;
     private boolean hasOutcome;
@@ -99,7 +101,8 @@ final class Job {
         intake = new VoteIntake(context, job, tallies, log, pendingElsewhere);
         exchange = new Exchange(context, job, clock, tallies, announcer);
         engine = new EngineCommands(open, context.outbox());
-        Shared shared = new Shared(clock, log, announcer, engine, claims, quota, new ProbeReports.Allowance());
+        guesses = new Guesses(tallies, site.trust());
+        Shared shared = new Shared(clock, log, announcer, engine, claims, quota, guesses, new ProbeReports.Allowance());
         for (BoundJob each : bound) {
             stripes.add(new Stripe(
                     site, each, tallies.all().get(each.stripe()), VoteLog.ofStripe(record, each.stripe()), shared));
@@ -274,6 +277,8 @@ final class Job {
 
     void advance(long nowMillis, boolean engineAttached) {
         clock.advanceTo(nowMillis);
+        guesses.resume(
+                quota::isLeft, task -> stripes.get(numbers.stripeOf(task)).takeStance(numbers.taskInStripe(task)));
         stripes.forEach(Stripe::advance);
         quota.renew();
         takeovers.advance();

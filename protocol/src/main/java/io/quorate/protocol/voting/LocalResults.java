@@ -89,6 +89,11 @@ final class LocalResults {
                         || state(task).timesFailedAlike() >= FAILURES_BEFORE_VOTE);
     }
 
+    /** The task must have a result here. */
+    String machine(int task) {
+        return state(task).latest().orElseThrow().getMachine();
+    }
+
     /** Compares the task's attempts with its agreed result, once both that and its input are known. */
     void judge(int task) {
         Optional<TaskResult> agreed = tally.agreed(task);

@@ -10,6 +10,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 
 /**
  * Compares this site's results with its peers' before it votes, in a way that tells a liar nothing of an error.
@@ -29,6 +30,10 @@ final class Pledger {
         void renew() {
             left = STEPS_PER_TURN;
         }
+
+        boolean isLeft() {
+            return left > 0;
+        }
     }
 
     private final Context context;
@@ -37,11 +42,24 @@ final class Pledger {
     private final Quota quota;
     private final Announcer announcer;
     private final VoteLog log;
+    private final Guesses guesses;
+    private final IntFunction<String> machines;
     private final BitSet postponed = new BitSet();
 
     private ByteString seed;
 
-    Pledger(Context context, BoundJob job, Tally tally, Quota quota, Announcer announcer, VoteLog log) {
+    /** @param machines for each task, the machine that computed its latest result */
+    Pledger(
+            Context context,
+            BoundJob job,
+            Tally tally,
+            Quota quota,
+            Announcer announcer,
+            VoteLog log,
+            Guesses guesses,
+            IntFunction<String> machines) {
+        this.guesses = guesses;
+        this.machines = machines;
         this.context = context;
         this.job = job;
         this.tally = tally;
@@ -82,8 +100,12 @@ final class Pledger {
         Pledges pledges = tally.ballot(task).pledges();
         Optional<Pledges.Own> own = pledges.own(result);
         boolean hasConfirmed = false;
+        guesses.update(job.jobTask(task));
         for (Pledges.Entry other : own.isEmpty() ? List.<Pledges.Entry>of() : pledges.all()) {
-            if (pledges.isToCompare(own.get(), other) && takeStep(task)) {
+            if (pledges.isToCompare(own.get(), other)
+                    && guesses.admits(
+                            job.jobTask(task), budget(task, other.site()), pledges.isConfirmedByPeer(own.get(), other))
+                    && takeStep(task)) {
                 compare(task, own.get(), other);
                 hasConfirmed = true;
             }
@@ -95,7 +117,8 @@ final class Pledger {
         ByteString key = context.keyExchange().key(own.secret(), other.share());
         long sent = Digests.confirmation(key, own.site(), own.share(), other.site(), other.share());
         long expected = Digests.confirmation(key, other.site(), other.share(), own.site(), own.share());
-        tally.ballot(task).pledges().compared(own, other, sent, expected);
+        Pledges.Comparison comparison = tally.ballot(task).pledges().compared(own, other, sent, expected);
+        guesses.addPledge(job.jobTask(task), budget(task, other.site()), own.result(), comparison);
         announcer.confirm(
                 other.site(), new Confirmation(job.jobTask(task), Confirmation.pair(own.share(), other.share()), sent));
     }
@@ -119,10 +142,35 @@ final class Pledger {
 
     /** Whether f peers have the result. None can have learned it here, and a liar has had only a few guesses. */
     boolean isSupported(int task, TaskResult result) {
-        Ballot ballot = tally.ballot(task);
-        return ballot.comparable().stream()
-                        .filter(peer -> !peer.equals(context.self()) && ballot.matchesWithinItsTries(peer, result))
+        return tally.ballot(task).comparable().stream()
+                        .filter(peer -> !peer.equals(context.self()) && isKnownAt(peer, task, result))
                         .count()
                 >= context.federation().faults();
+    }
+
+    /** Whether the site has pledged the result, or has voted for it within its guesses. */
+    boolean isKnownAt(String site, int task, TaskResult result) {
+        Ballot ballot = tally.ballot(task);
+        boolean isKnown = ballot.pledges().matches(site, result);
+        for (Ballot.Vote vote : isKnown ? List.<Ballot.Vote>of() : ballot.votesWithinItsTries(site)) {
+            boolean matches = vote.seal().equals(job.seal(site, task, result));
+            boolean isAdmitted = site.equals(context.self())
+                    || guesses.addVote(job.jobTask(task), budget(task, site), result, vote.seal(), matches);
+            isKnown |= isAdmitted && matches;
+        }
+        return isKnown;
+    }
+
+    /** Whether the peer has missed so many results of the task's machine that its word on this one is not looked at. */
+    boolean hasSpentItsGuesses(String peer, int task) {
+        return budget(task, peer).isSpent();
+    }
+
+    private GuessBudget budget(int task, String peer) {
+        return guesses.budget(peer, machines.apply(task));
+    }
+
+    void agreed(int task, TaskResult result, List<String> rightMachines) {
+        guesses.agreed(job.jobTask(task), result, rightMachines);
     }
 }

@@ -20,7 +20,7 @@ final class Pledges {
     record Own(String site, ByteString share, ByteString secret, TaskResult result) implements Entry {}
 
     /** Of one of this site's pledges with one of a peer's. Either site may be the first to confirm its key. */
-    private static final class Comparison {
+    static final class Comparison {
         private final String peer;
         private final int pair;
 
@@ -44,8 +44,12 @@ final class Pledges {
             return own != null && own.result().equals(result);
         }
 
-        private boolean isDecided() {
+        boolean isDecided() {
             return own != null && isReceived;
+        }
+
+        boolean isEqual() {
+            return isEqual;
         }
 
         /** Called once with each of the two. */
@@ -114,6 +118,13 @@ final class Pledges {
                 .orElse(!isStale(other));
     }
 
+    /** Whether the peer has confirmed its key for the two pledges. */
+    boolean isConfirmedByPeer(Own own, Entry other) {
+        return find(other.site(), Confirmation.pair(own.share(), other.share()))
+                .filter(begun -> begun.isReceived)
+                .isPresent();
+    }
+
     /** Once either site has long been wrong, the peer's old results would use up its tries, and leave none for the right one. */
     private boolean isStale(Entry pledge) {
         List<Entry> ofSite = of(pledge.site());
@@ -134,12 +145,13 @@ final class Pledges {
     }
 
     /** This site has computed its key, and sends one confirmation of it and expects the other. */
-    void compared(Own own, Entry other, long sent, long expected) {
+    Comparison compared(Own own, Entry other, long sent, long expected) {
         int pair = Confirmation.pair(own.share(), other.share());
         Comparison comparison = find(other.site(), pair).orElseGet(() -> start(other.site(), pair));
         comparison.own = own;
         comparison.sent = sent;
         comparison.add(expected);
+        return comparison;
     }
 
     /**

@@ -59,6 +59,7 @@ final class Recovery {
     private final PriorityQueue<Reminder> reminders =
             new PriorityQueue<>(Comparator.comparingLong(Reminder::atMillis).thenComparingInt(Reminder::task));
     private final Backoff probes = new Backoff(FIRST_PROBE_MILLIS, MAX_PROBE_MILLIS);
+    private boolean expectsTieBreaks = true;
 
     Recovery(
             BoundJob job,
@@ -139,7 +140,7 @@ final class Recovery {
     void dispute(int task) {
         disputed.set(task);
         review(task);
-        awaitingTieBreak.set(task, task < layout.maps());
+        awaitingTieBreak.set(task, task < layout.maps() && expectsTieBreaks);
     }
 
     void supported(int task, boolean isSupported) {
@@ -149,8 +150,9 @@ final class Recovery {
         supported.set(task, isSupported);
     }
 
-    /** The stripe is stuck, so perhaps no standby can break the ties. */
+    /** The stripe is stuck, so perhaps no standby can break the ties, nor those that are found later. */
     void stopAwaitingTieBreaks() {
+        expectsTieBreaks &= awaitingTieBreak.isEmpty();
         toReview.or(awaitingTieBreak);
         awaitingTieBreak.clear();
     }
@@ -307,6 +309,7 @@ final class Recovery {
             if (results.state(task).redos() >= REDOS_BEFORE_IGNORING_QUARANTINE) {
                 findings.machinesExhausted(task, results.state(task).suspects());
             }
+            results.state(task).beginProbing();
             runAgain(task);
         }
     }

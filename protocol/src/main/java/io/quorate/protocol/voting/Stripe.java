@@ -77,7 +77,7 @@ final class Stripe {
         recovery = new Recovery(job, context.federation(), clock, tally, results, engine, findings, site.trust());
         statements = new StatementBook(context, job);
         parts = new PartCheck(job, clock, site.host());
-        pledger = new Pledger(context, job, tally, shared.quota(), announcer, log);
+        pledger = new Pledger(context, job, tally, shared.quota(), announcer, log, shared.guesses(), results::machine);
         voter = new Voter(site, job, clock, tally, results, statements, announcer, parts, pledger);
         probeReports = new ProbeReports(shared.probePledges(), clock, site.trust());
         lineup = new Lineup(job, site.presence());
@@ -218,7 +218,7 @@ final class Stripe {
     }
 
     /** Called when this site's result for the task, or what is agreed about its input, may have changed. */
-    private void takeStance(int task) {
+    void takeStance(int task) {
         vote(task);
         judge(task);
         disputes.examine(task);
@@ -239,6 +239,9 @@ final class Stripe {
     }
 
     private void judge(int task) {
+        tally.agreed(task)
+                .ifPresent(agreed ->
+                        pledger.agreed(task, agreed, results.state(task).machinesThatGave(agreed)));
         results.judge(task);
         int round = layout.roundOf(task);
         if (round < layout.lastRound() && results.roundMatches(round)) {

@@ -55,6 +55,16 @@ record Tallies(Stripes stripes, List<Tally> all) {
         return tasks;
     }
 
+    /** Negative if there is none. */
+    int firstUnagreed() {
+        for (int stripe = 0; stripe < all.size(); stripe++) {
+            if (!all.get(stripe).isAllAgreed()) {
+                return stripes.jobTask(stripe, all.get(stripe).firstUnagreed());
+            }
+        }
+        return -1;
+    }
+
     int settlements() {
         return (int) sum(Tally::settlements);
     }

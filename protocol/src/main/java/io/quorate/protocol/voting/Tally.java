@@ -267,6 +267,11 @@ final class Tally {
         return (BitSet) unagreed.clone();
     }
 
+    /** Negative if there is none. */
+    int firstUnagreed() {
+        return unagreed.nextSetBit(0);
+    }
+
     boolean isAllAgreed() {
         return unagreed.isEmpty();
     }

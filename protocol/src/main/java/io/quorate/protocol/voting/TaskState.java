@@ -1,9 +1,11 @@
 package io.quorate.protocol.voting;
 
 import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.TaskResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** What this site's engine has done about one task. */
 final class TaskState {
@@ -16,7 +18,13 @@ final class TaskState {
     private boolean askedForAgreedInput;
     private int redos;
 
+    /** Null unless the task is probed, which few are. */
+    private ProbeHistory probes;
+
     void record(Attempt attempt) {
+        if (probes != null && !attempt.getRepeated() && !attempt.getReused()) {
+            probes.add(attempt);
+        }
         if (attempt.hasTrouble()) {
             trouble = attempt;
             return;
@@ -76,6 +84,14 @@ final class TaskState {
         return taken;
     }
 
+    /** Among the attempts that are not judged yet. */
+    List<String> machinesThatGave(TaskResult result) {
+        return unjudged.stream()
+                .filter(attempt -> attempt.getResult().equals(result))
+                .map(Attempt::getMachine)
+                .toList();
+    }
+
     /** How many attempts in a row, up to the latest, gave the same result from the same input. */
     int timesAlike() {
         int count = 0;
@@ -99,7 +115,7 @@ final class TaskState {
         return count;
     }
 
-    /** Whether the latest attempt computed an earlier result again, on another machine if the site has one. */
+    /** Whether the latest attempt computed an earlier result again, on another machine if the site has one that can. */
     boolean isReproduced(Trust trust) {
         if (latest == null || latest.getRepeated() || latest.getReused()) {
             return false;
@@ -107,7 +123,15 @@ final class TaskState {
         String machine = latest.getMachine();
         return unjudged.stream()
                         .anyMatch(old -> isAlike(old) && !old.getMachine().equals(machine))
-                || (timesAlike() > 1 && !trust.hasMachineBeside(List.of(machine)));
+                || (timesAlike() > 1 && !trust.hasMachineBeside(List.of(machine)))
+                || isOnlySteadyResult(trust);
+    }
+
+    private boolean isOnlySteadyResult(Trust trust) {
+        List<String> fruitless = probes == null || trouble != null ? List.of() : probes.fruitlessBeside(latest);
+        return !fruitless.isEmpty()
+                && !trust.hasMachineBeside(Stream.concat(fruitless.stream(), Stream.of(latest.getMachine()))
+                        .toList());
     }
 
     /** Whether an earlier attempt, on any machine, had the latest result too. */
@@ -160,7 +184,12 @@ final class TaskState {
         redos++;
     }
 
+    void beginProbing() {
+        probes = probes == null ? new ProbeHistory() : probes;
+    }
+
     void resetRedos() {
+        probes = null;
         redos = 0;
     }
 }

@@ -108,7 +108,7 @@ final class Voter {
                         .map(Attempt::getResult)
                         .filter(result -> !Tally.isFailure(result)
                                 && ballot.comparable().stream()
-                                        .noneMatch(site -> ballot.matchesWithinItsTries(site, result)))
+                                        .noneMatch(site -> pledger.isKnownAt(site, task, result)))
                         .isPresent();
     }
 
@@ -165,7 +165,8 @@ final class Voter {
 
     /**
      * The sites that have shown another result for an unsettled task than this site's. One that has since changed its mind
-     * stays among them until this site has voted, since it may have guessed.
+     * stays among them until this site has voted, since it may have guessed. So does one that has spent its guesses, whatever
+     * it has said: a dispute must not tell it whether one more was right.
      */
     List<String> opponents(int task) {
         Optional<TaskResult> own = results.votable(task).map(Attempt::getResult);
@@ -173,10 +174,15 @@ final class Voter {
             return List.of();
         }
         Ballot ballot = tally.ballot(task);
-        return ballot.comparable().stream()
-                .filter(site -> !site.equals(self) && ballot.contradicts(site, own.get()))
+        return ballot.participants().stream()
+                .filter(site -> !site.equals(self))
+                .filter(site -> ballot.contradicts(site, own.get()) || isUnheard(site, task, own.get()))
                 .filter(site -> !ballot.matches(site, own.get()) || !hasVotedFor(task, own.get()))
                 .toList();
+    }
+
+    private boolean isUnheard(String peer, int task, TaskResult own) {
+        return !Tally.isFailure(own) && pledger.hasSpentItsGuesses(peer, task) && !pledger.isKnownAt(peer, task, own);
     }
 
     void dispute(int task) {

@@ -8,16 +8,17 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Only sites a and b can compute, and each has one bad machine of two. Neither can reproduce a result on another machine,
- * so each votes only once a comparison shows that the other has it too.
+ * so each votes only once a comparison shows that the other has it too, or its bad machine has shown itself.
  */
 class BadMachinesScenarioTest {
     private static final long MINUTE_MILLIS = 60_000;
 
-    private final Scenario scenario = new Scenario(World.Shape.of(1, 2), 4);
+    private Scenario scenario = new Scenario(World.Shape.of(1, 2), 4);
 
     @BeforeEach
     void leaveTwoSites() {
@@ -45,20 +46,33 @@ class BadMachinesScenarioTest {
         assertCommitsWithin(job, 10 * MINUTE_MILLIS);
     }
 
+    @ParameterizedTest
+    @CsvSource({"REPEATS_ERROR, REPEATS_ERROR", "REPEATS_ERROR, FULL_DISK"})
+    void sitesThatHaveSpentTheirGuessesOnEachOthersErrorsStillAgree(Defect atA, Defect atB) {
+        scenario = new Scenario(World.Shape.of(1, 2), 100);
+        leaveTwoSites();
+
+        passingErrorsLeaveATryForTheRightResult(atA, atB);
+    }
+
     @Test
-    @ExpectedToFail(
-            value = "a site cannot tell a peer with many lasting errors from a liar that guesses",
-            withExceptions = AssertionError.class)
     void aLastingErrorAfterThreePassingOnesLeavesATryForTheRightResult() {
-        FakeJob job = useUpTheTriesOfSiteA();
+        FakeJob job = useUpTheTriesOfSiteA(Defect.FULL_DISK);
 
         assertCommitsWithin(job, 60 * MINUTE_MILLIS);
     }
 
     @Test
     @ExpectedToFail(
-            value = "while three sites give random results, a site pledges each of its errors at once",
+            value = "a site whose two machines each repeat a result cannot tell a peer's fifth pledge from a guess",
             withExceptions = AssertionError.class)
+    void itAlsoDoesIfBothBadMachinesRepeatTheirErrors() {
+        FakeJob job = useUpTheTriesOfSiteA(Defect.REPEATS_ERROR);
+
+        assertCommitsWithin(job, 60 * MINUTE_MILLIS);
+    }
+
+    @Test
     void aSiteThatIsMendedFirstKeepsATryForTheNextThoughThreeWereWrong() {
         Stream.of("a", "b", "c").forEach(site -> scenario.afflictAll(site, Defect.FLIPS_BITS));
         FakeJob job = scenario.submit(scenario.job("night"));
@@ -70,9 +84,10 @@ class BadMachinesScenarioTest {
         assertCommitsWithin(job, 60 * MINUTE_MILLIS);
     }
 
-    @Test
-    void aJobWhoseTriesAreUsedUpGoesOnOnceABadMachineIsMended() {
-        FakeJob job = useUpTheTriesOfSiteA();
+    @ParameterizedTest
+    @EnumSource(names = {"FULL_DISK", "REPEATS_ERROR"})
+    void aJobWhoseTriesAreUsedUpGoesOnOnceABadMachineIsMended(Defect atB) {
+        FakeJob job = useUpTheTriesOfSiteA(atB);
 
         machine("b", 0).repair();
 
@@ -96,9 +111,9 @@ class BadMachinesScenarioTest {
     }
 
     /** In the end each site has one sound machine. */
-    private FakeJob useUpTheTriesOfSiteA() {
+    private FakeJob useUpTheTriesOfSiteA(Defect atB) {
         scenario.afflictAll("a", Defect.FLIPS_BITS);
-        machine("b", 0).afflict(Defect.FULL_DISK);
+        machine("b", 0).afflict(atB);
         FakeJob job = scenario.submit(scenario.job("night"));
         scenario.pass(5 * MINUTE_MILLIS);
         machine("a", 0).afflict(Defect.REPEATS_ERROR);

@@ -6,7 +6,6 @@ import io.quorate.protocol.simulation.Machine.Defect;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Within f: b is wrong, d has no input, and a and c each have one machine of two that spoils a map. Site c is late. */
 class StalePledgeScenarioTest {
@@ -18,9 +17,6 @@ class StalePledgeScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "after a restart neither right result is its site's newest pledge, so they are never compared",
-            withExceptions = AssertionError.class)
     void itAlsoCommitsIfASiteIsRestarted() {
         assertCommits(true);
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
+import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.model.CPace;
 import io.quorate.protocol.model.Digests;
@@ -15,9 +16,9 @@ import io.quorate.protocol.wire.VotingMessage;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a seal and a pledge give. Site a has computed a part, perhaps a wrong one, and b may lie. */
 class SealTest {
@@ -116,9 +117,6 @@ class SealTest {
 
     /** One fault has flipped the same bit in the part of every task. The liar pledges another bit in each. */
     @Test
-    @ExpectedToFail(
-            value = "a liar has its few guesses in each task that one fault spoils, and they add up",
-            withExceptions = AssertionError.class)
     void aLiarThatSpreadsItsGuessesOverManySpoiledTasksHitsNone() {
         TaskResult wrong = resultOf(flip(RIGHT, 100));
         List<TaskResult> guesses = eachSingleFlip();
@@ -163,7 +161,15 @@ class SealTest {
     private Pledger pledgerAtA() {
         VoteLog log = new VoteLog(context.outbox(), job.id());
         Announcer announcer = new Announcer(context, job, new JobClock(Timing.DEFAULT, 0, 0), tallies(), log);
-        return new Pledger(context, job, tally, new Pledger.Quota(), announcer, log);
+        return new Pledger(
+                context,
+                job,
+                tally,
+                new Pledger.Quota(),
+                announcer,
+                log,
+                new Guesses(tallies(), new Trust(context, new Recovered(new TreeMap<>()))),
+                task -> "a1");
     }
 
     private Tallies tallies() {

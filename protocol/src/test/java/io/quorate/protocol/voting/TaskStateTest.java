@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.Trouble;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,56 @@ class TaskStateTest {
         assertThat(isReproducedAfter(attempt("a1", "x"))).isFalse();
         assertThat(isReproducedAfter(attempt("a1", "x").setRepeated(true))).isFalse();
         assertThat(isReproducedAfter(attempt("a2", "x").setReused(true))).isFalse();
+    }
+
+    @Test
+    void aMachineThatFourTimesGivesANewResultOrNoneIsNoSecondMachine() {
+        trust.machinesAlive(List.of("a1", "a2"));
+
+        assertThat(isReproducedBeside("a2", "p", "q", "")).isFalse();
+        assertThat(isReproducedBeside("a2", "r")).isTrue();
+    }
+
+    @Test
+    void aMachineThatRepeatsItselfMayBeTheSoundOne() {
+        trust.machinesAlive(List.of("a1", "a2"));
+
+        assertThat(isReproducedBeside("a2", "p", "q", "y", "r", "y", "s", "t")).isFalse();
+    }
+
+    @Test
+    void soMayOneThatHasNotTried() {
+        trust.machinesAlive(List.of("a1", "a2", "a3"));
+
+        assertThat(isReproducedBeside("a2", "p", "q", "r", "s")).isFalse();
+        assertThat(isReproducedBeside("a3", "", "", "", "")).isTrue();
+    }
+
+    /** The trouble may have been the whole site's, as when its input was damaged. */
+    @Test
+    void troubleFromBeforeTheResultSaysNothingOfAMachine() {
+        trust.machinesAlive(List.of("a1", "a2"));
+        state.beginProbing();
+        for (int probe = 0; probe < 8; probe++) {
+            state.record(trouble("a2").build());
+        }
+
+        assertThat(isReproducedBeside("a2", "y")).isFalse();
+    }
+
+    /** Machine a1 gives the same result before and after each of these. An empty one stands for trouble. */
+    private boolean isReproducedBeside(String machine, String... results) {
+        state.beginProbing();
+        state.record(attempt("a1", "x").build());
+        for (String result : results) {
+            state.record((result.isEmpty() ? trouble(machine) : attempt(machine, result)).build());
+            state.record(attempt("a1", "x").build());
+        }
+        return state.isReproduced(trust);
+    }
+
+    private static Attempt.Builder trouble(String machine) {
+        return Attempt.newBuilder().setMachine(machine).setTrouble(Trouble.getDefaultInstance());
     }
 
     private boolean isReproducedAfter(Attempt.Builder attempt) {

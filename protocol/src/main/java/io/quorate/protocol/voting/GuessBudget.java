@@ -1,0 +1,92 @@
+package io.quorate.protocol.voting;
+
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.OptionalInt;
+import java.util.TreeSet;
+
+/**
+ * How many guesses one peer has left at the results of one of this site's machines, in one job.
+ *
+ * <p>One fault can spoil all of a machine's tasks alike, so a liar's guesses in different tasks add up. A guess is given back if it
+ * matches, or if the machine has computed the task rightly. So a peer gets at most {@code 32 + 16 + 2 * 8} guesses at a lasting fault.
+ */
+final class GuessBudget {
+    /** Comparisons that this site has confirmed first. The peer knows how they ended, and may never tell. */
+    private static final int MAX_UNANSWERED = 32;
+
+    private static final int MAX_MISSES = 16;
+
+    /** A job's first open task is compared even beyond the budget, until the machine has been wrong on so many of those. */
+    private static final int MAX_LOST_EXEMPTIONS = 2;
+
+    private final String machine;
+    private final Trust trust;
+    private int unanswered;
+    private int misses;
+    private int lostExemptions;
+    private int lastLostExemption = -1;
+
+    /** The tasks with a guess that was not let in: while the budget was only busy, and since it is spent. */
+    private final NavigableSet<Integer> waiting = new TreeSet<>();
+
+    private final NavigableSet<Integer> refused = new TreeSet<>();
+
+    GuessBudget(String machine, Trust trust) {
+        this.machine = machine;
+        this.trust = trust;
+    }
+
+    String machine() {
+        return machine;
+    }
+
+    /**
+     * A site's only machine has no limit, which would be of no use: the site votes for any result that it gives twice.
+     *
+     * @param isAnswered this site sees at once how the guess ends, so two sites never wait for each other
+     */
+    boolean allows(boolean isAnswered) {
+        return (misses < MAX_MISSES && (isAnswered || unanswered < MAX_UNANSWERED))
+                || !trust.hasMachineBeside(List.of(machine));
+    }
+
+    boolean isSpent() {
+        return !allows(true);
+    }
+
+    boolean allowsExemption() {
+        return lostExemptions < MAX_LOST_EXEMPTIONS;
+    }
+
+    void exemptionLost(int task) {
+        lostExemptions += task == lastLostExemption ? 0 : 1;
+        lastLostExemption = task;
+    }
+
+    void addUnanswered(int count) {
+        unanswered += count;
+    }
+
+    void addMisses(int count) {
+        misses += count;
+    }
+
+    void postpone(int task) {
+        (isSpent() ? refused : waiting).add(task);
+    }
+
+    void forget(int task) {
+        waiting.remove(task);
+        refused.remove(task);
+    }
+
+    /** A postponed task that can be compared now, or is to be disputed because the budget has been spent. */
+    OptionalInt takeReady() {
+        if (!isSpent() && !allows(false)) {
+            return OptionalInt.empty();
+        }
+        Integer task = isSpent() || refused.isEmpty() ? waiting.pollFirst() : refused.pollFirst();
+        return task == null ? OptionalInt.empty() : OptionalInt.of(task);
+    }
+}

@@ -1,0 +1,178 @@
+package io.quorate.protocol.voting;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.wire.TaskResult;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
+
+/**
+ * The peers' pledges and votes that this site has tested against its own results, in all stripes of a job. Each may be a liar's
+ * guess at an error, and is charged to a {@link GuessBudget}. Tasks are numbered through the whole job.
+ */
+final class Guesses {
+    private enum State {
+        UNANSWERED,
+        MISSED,
+        MATCHED
+    }
+
+    /** A pledge has a comparison, and a vote has a seal. Those of one task are linked, since most tasks have one. */
+    private static final class Guess {
+        private final GuessBudget budget;
+        private final TaskResult target;
+        private final boolean isExempt;
+        private final Guess earlier;
+        private Pledges.Comparison comparison;
+        private ByteString seal;
+        private State state = State.MATCHED;
+
+        private Guess(GuessBudget budget, TaskResult target, boolean isExempt, Guess earlier) {
+            this.budget = budget;
+            this.target = target;
+            this.isExempt = isExempt;
+            this.earlier = earlier;
+        }
+
+        private void become(State next) {
+            charge(-1);
+            state = next;
+            charge(1);
+        }
+
+        private void charge(int count) {
+            budget.addUnanswered(state == State.UNANSWERED ? count : 0);
+            budget.addMisses(state == State.MISSED ? count : 0);
+        }
+    }
+
+    private record Key(String peer, String machine) {}
+
+    private final Tallies tallies;
+    private final Trust trust;
+    private final Map<Key, GuessBudget> budgets = new LinkedHashMap<>();
+    private final Guess[] newest;
+    private final BitSet postponed = new BitSet();
+    private int lastExempt = -1;
+
+    Guesses(Tallies tallies, Trust trust) {
+        this.trust = trust;
+        this.tallies = tallies;
+        newest = new Guess[tallies.stripes().tasks()];
+    }
+
+    GuessBudget budget(String peer, String machine) {
+        return budgets.computeIfAbsent(new Key(peer, machine), any -> new GuessBudget(machine, trust));
+    }
+
+    /**
+     * Whether one more guess is let in. If not, {@link #resume} hands the task back later.
+     *
+     * <p>Two correct sites with bad machines may have spent their budgets on each other. They still compare the job's first
+     * open task, and its agreement shows them which machines are bad.
+     */
+    boolean admits(int task, GuessBudget budget, boolean isAnswered) {
+        if (budget.allows(isAnswered) || (budget.allowsExemption() && task == tallies.firstUnagreed())) {
+            return true;
+        }
+        budget.postpone(task);
+        postponed.set(task);
+        return false;
+    }
+
+    /** The guess must have been admitted. */
+    void addPledge(int task, GuessBudget budget, TaskResult target, Pledges.Comparison comparison) {
+        Guess guess = add(task, budget, target, comparison.isDecided());
+        guess.comparison = comparison;
+        guess.become(stateOf(comparison));
+    }
+
+    /** Returns whether the vote is let in. It is one guess at a machine's error, however often the machine runs the task. */
+    boolean addVote(int task, GuessBudget budget, TaskResult target, ByteString seal, boolean matches) {
+        if (of(task).stream().anyMatch(old -> old.budget == budget && seal.equals(old.seal))) {
+            return true;
+        }
+        if (!admits(task, budget, true)) {
+            return false;
+        }
+        Guess guess = add(task, budget, target, true);
+        guess.seal = seal;
+        guess.become(matches ? State.MATCHED : State.MISSED);
+        return true;
+    }
+
+    private Guess add(int task, GuessBudget budget, TaskResult target, boolean isAnswered) {
+        newest[task] = new Guess(budget, target, !budget.allows(isAnswered), newest[task]);
+        return newest[task];
+    }
+
+    /** Takes note of the confirmations that have arrived. */
+    void update(int task) {
+        for (Guess guess : of(task)) {
+            if (guess.state == State.UNANSWERED) {
+                guess.become(stateOf(guess.comparison));
+            }
+        }
+    }
+
+    private static State stateOf(Pledges.Comparison comparison) {
+        if (!comparison.isDecided()) {
+            return State.UNANSWERED;
+        }
+        return comparison.isEqual() ? State.MATCHED : State.MISSED;
+    }
+
+    /**
+     * A guess at an error stays charged until the job ends, unless the error has passed.
+     *
+     * @param rightMachines those that have computed the agreed result
+     */
+    void agreed(int task, TaskResult result, List<String> rightMachines) {
+        for (Guess guess : of(task)) {
+            boolean wasRight = guess.target.equals(result) || rightMachines.contains(guess.budget.machine());
+            guess.become(wasRight ? State.MATCHED : State.MISSED);
+            if (guess.isExempt && !wasRight) {
+                guess.budget.exemptionLost(task);
+            }
+        }
+        newest[task] = null;
+        if (postponed.get(task)) {
+            postponed.clear(task);
+            budgets.values().forEach(budget -> budget.forget(task));
+        }
+    }
+
+    /** Hands over the postponed tasks whose turn has come, for as long as the caller can take them. */
+    void resume(BooleanSupplier canTake, IntConsumer action) {
+        if (postponed.isEmpty()) {
+            return;
+        }
+        int first = tallies.firstUnagreed();
+        if (first != lastExempt && first >= 0 && postponed.get(first)) {
+            lastExempt = first;
+            action.accept(first);
+        }
+        for (GuessBudget budget : List.copyOf(budgets.values())) {
+            while (canTake.getAsBoolean()) {
+                OptionalInt task = budget.takeReady();
+                if (task.isEmpty()) {
+                    break;
+                }
+                action.accept(task.getAsInt());
+            }
+        }
+    }
+
+    private List<Guess> of(int task) {
+        List<Guess> guesses = new ArrayList<>(1);
+        for (Guess guess = newest[task]; guess != null; guess = guess.earlier) {
+            guesses.add(guess);
+        }
+        return guesses;
+    }
+}
