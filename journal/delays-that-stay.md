@@ -13,6 +13,8 @@ Simulated, with a scan that takes as long for one stripe as for all:
 | The same with 18 stripes | 65 | 266 | 4.1 |
 | The same with 60 stripes | 90 | 416 | 4.6 |
 
+Since [guesses have a budget](guesses-added-up.md), the case of 18 stripes takes 171 s. With 12 maps in each stripe, not 40, it still takes 3.5 runs.
+
 Stripes share a scan only if their maps are asked for together, and each stripe decides its own tie-breaks and takeover. With 18 stripes the correct sites
 also ran about twice their share, partly one map to a scan, before the takeovers came at 120 s, 165 s and 175 s. A cure must gather those steps without delaying the first.
 Tests: `StandbyScenarioTest.aSiteThatHangsCostsTwoAndAHalfRunsWhereDisksSetThePace` and `aLiarThatDisputesEveryMapOfManyStripesCostsTwoAndAHalfRuns`.

@@ -88,13 +88,15 @@ class StandbyScenarioTest {
             value = "stripes break their ties and are taken over apart, each time with a scan",
             withExceptions = AssertionError.class)
     void aLiarThatDisputesEveryMapOfManyStripesCostsTwoAndAHalfRuns() {
-        assertThat(millisOfManyStripes(Mishap.SPOILS_EVERY_MAP_ONCE))
-                .isLessThan(millisOfManyStripes(Mishap.NONE) * 5 / 2 + 10_000);
+        for (int maps : List.of(40, 12)) {
+            assertThat(millisOfManyStripes(maps, Mishap.SPOILS_EVERY_MAP_ONCE))
+                    .isLessThan(millisOfManyStripes(maps, Mishap.NONE) * 5 / 2 + 10_000);
+        }
     }
 
     /** A scan takes as long for one stripe as for all. */
-    private static long millisOfManyStripes(Mishap mishap) {
-        Scenario scenario = new Scenario(World.Shape.of(1, 2), 40);
+    private static long millisOfManyStripes(int maps, Mishap mishap) {
+        Scenario scenario = new Scenario(World.Shape.of(1, 2), maps);
         scenario.world.nodes().forEach(node -> node.engine().mapCost = share -> 1);
         FakeJob job =
                 scenario.submit(scenario.stripedJob("night", 18, List.of(1)).taking(5_000));
