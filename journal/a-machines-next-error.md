@@ -37,7 +37,7 @@ A liar can still guess blindly: four pledges and four votes for each result, and
 since a right guess looks like a correct peer's result. But the guesses add up over the tasks that one fault spoils. If the liar holds its answers back, a machine
 of the target's job computes 360 maps before it is in quarantine. That makes 2,900 guesses, against 80,000 bits in a table of 10 KB. Before the fix their number had no limit.
 
-This is open, and two further limits were considered but not built:
+Two further limits were considered. The second [was built later](guesses-added-up.md), with answers to its troubles:
 
 | Limit | Trouble |
 |---|---|
@@ -48,7 +48,7 @@ This is open, and two further limits were considered but not built:
 
 `GuessingLiarScenarioTest.anErrorThatALiarFindsInOneTaskIsNoUseInTheMachinesNext` and `aJobRunsNoTaskTwiceAfterAnEqualOneWasCancelled` failed before.
 The first also fails if a site answers every pledge, or votes at once. `aFifthVoteSupportsNothingThoughTheLiarHasCastFourOnEveryMap` fails without the limit on votes.
-`SealTest` tries real single bits against the real key exchange, and has the test of what remains.
+`SealTest` tries real single bits against the real key exchange.
 
 The simulation's liars follow the new messages, and its key exchange is a cheap fake. `Guesser` learns an error from any seal, as before, and now from a fifth answer.
 Tests that required it to have learned an error now require that it tried, and learned nothing. The planted bug that lets votes be echoed now lets confirmations be echoed too.

@@ -24,6 +24,8 @@ A liar has no more guesses than before.
 
 ## What remains
 
+[A later fix](only-steady-machine.md) ended these stalls and the one below, unless the bad machines repeat their errors.
+
 The tries still run out in two cases. Each needs a stall on wrong results, after which no site that can compute has two sound machines, or only sound ones.
 
 - A site had three passing errors, and then one that recurs. No peer can tell that from a liar that guesses.

@@ -4,16 +4,21 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.OptionalInt;
 import java.util.TreeSet;
+import java.util.function.IntSupplier;
 
 /**
  * How many guesses one peer has left at the results of one of this site's machines, in one job.
  *
  * <p>One fault can spoil all of a machine's tasks alike, so a liar's guesses in different tasks add up. A guess is given back if it
- * matches, or if the machine has computed the task rightly. So a peer gets at most {@code 32 + 16 + 2 * 8} guesses at a lasting fault.
+ * matches, or if the machine has computed the task rightly.
+ * So a peer gets {@code 32 + 16 + 2 * 8} guesses at a lasting fault, on a machine that runs up to 384 tasks.
  */
 final class GuessBudget {
     /** Comparisons that this site has confirmed first. The peer knows how they ended, and may never tell. */
     private static final int MAX_UNANSWERED = 32;
+
+    /** More are let in if a machine's results would take more round trips than this, so that waiting does not look like lag. */
+    private static final int MAX_ROUND_TRIPS = 12;
 
     private static final int MAX_MISSES = 16;
 
@@ -21,6 +26,7 @@ final class GuessBudget {
     private static final int MAX_LOST_EXEMPTIONS = 2;
 
     private final String machine;
+    private final IntSupplier results;
     private final Trust trust;
     private int unanswered;
     private int misses;
@@ -32,7 +38,9 @@ final class GuessBudget {
 
     private final NavigableSet<Integer> refused = new TreeSet<>();
 
-    GuessBudget(String machine, Trust trust) {
+    /** @param results how many results of the machine have been pledged in the job */
+    GuessBudget(String machine, IntSupplier results, Trust trust) {
+        this.results = results;
         this.machine = machine;
         this.trust = trust;
     }
@@ -47,8 +55,12 @@ final class GuessBudget {
      * @param isAnswered this site sees at once how the guess ends, so two sites never wait for each other
      */
     boolean allows(boolean isAnswered) {
-        return (misses < MAX_MISSES && (isAnswered || unanswered < MAX_UNANSWERED))
+        return (misses < MAX_MISSES && (isAnswered || unanswered < window()))
                 || !trust.hasMachineBeside(List.of(machine));
+    }
+
+    private int window() {
+        return Math.max(MAX_UNANSWERED, results.getAsInt() / MAX_ROUND_TRIPS);
     }
 
     boolean isSpent() {

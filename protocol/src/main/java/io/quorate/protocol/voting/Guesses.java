@@ -1,5 +1,7 @@
 package io.quorate.protocol.voting;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.wire.TaskResult;
 import java.util.ArrayList;
@@ -56,6 +58,7 @@ final class Guesses {
     private final Tallies tallies;
     private final Trust trust;
     private final Map<Key, GuessBudget> budgets = new LinkedHashMap<>();
+    private final Multiset<String> results = HashMultiset.create();
     private final Guess[] newest;
     private final BitSet postponed = new BitSet();
     private int lastExempt = -1;
@@ -67,7 +70,12 @@ final class Guesses {
     }
 
     GuessBudget budget(String peer, String machine) {
-        return budgets.computeIfAbsent(new Key(peer, machine), any -> new GuessBudget(machine, trust));
+        return budgets.computeIfAbsent(
+                new Key(peer, machine), any -> new GuessBudget(machine, () -> results.count(machine), trust));
+    }
+
+    void resultPledged(String machine) {
+        results.add(machine);
     }
 
     /**

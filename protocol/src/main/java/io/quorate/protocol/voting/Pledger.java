@@ -91,6 +91,7 @@ final class Pledger {
                         .setShare(share)
                         .setSecret(secret)
                         .setResult(result));
+        guesses.resultPledged(machines.apply(task));
         announcer.pledge(new Pledge(job.jobTask(task), share));
         return true;
     }

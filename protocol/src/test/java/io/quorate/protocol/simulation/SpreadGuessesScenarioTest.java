@@ -92,10 +92,11 @@ class SpreadGuessesScenarioTest {
         assertCommits();
     }
 
-    @Test
-    void resultsThatComeAllAtOnceAreComparedWithoutASecondRun() {
-        scenario = new Scenario(World.Shape.of(1, 2), MAPS);
-        for (int map = 0; map < MAPS; map++) {
+    @ParameterizedTest
+    @ValueSource(ints = {MAPS, 10_000})
+    void resultsThatComeAllAtOnceAreComparedWithoutASecondRun(int maps) {
+        scenario = new Scenario(World.Shape.of(1, 2), maps);
+        for (int map = 0; map < maps; map++) {
             scenario.engine("a").kept.put(map, 0L);
             scenario.engine("b").kept.put(map, 0L);
         }
