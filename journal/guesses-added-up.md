@@ -40,8 +40,9 @@ and checks that a hit beyond the budget changes no byte that the site sends. Wit
 ## What it costs
 
 - Results that come all at once, as kept maps do, take up to 12 round trips to compare, where they took one. On links with a round trip of a second or so, that can start a standby.
-- 2% more traffic in such a job. A job whose machines finish under 32 tasks in a round trip never waits.
-- Beside a peer or a machine with many errors, some right results are disputed too.
+- Up to 2% more traffic in such a job. A job whose machines finish under 32 tasks in a round trip never waits.
+- Beside a peer or a machine with many errors, some right results are disputed too. In a simulated job of 2,000 maps, one bad machine costs no more than before.
+  One at each active site cost 74 s for 45 s, and 100 spoiled kept maps 11 s for 7 s.
 - About 50 bytes of heap for each comparison of an open task.
 
 ## What remains
