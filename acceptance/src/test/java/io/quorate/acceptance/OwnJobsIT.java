@@ -119,6 +119,22 @@ class OwnJobsIT {
                         .noneMatch(process -> Lab.commandLine(process).contains(marker)));
     }
 
+    @Test
+    @Execution(CONCURRENT)
+    void aScriptCannotDeleteTheOutputOfAnotherJob() {
+        lab.commit("own-victim", "--input own-numbers --mapper cat --reducer %s", "wc -l");
+        String parts = "$(find " + lab.home() + " -path '*/outputs/own-victim/*' -type f 2> /dev/null)";
+        String script = "cat > /dev/null; rm " + parts + " 2> /dev/null; n=$(echo " + parts + "); echo ${n:+kept}";
+
+        lab.commit(
+                "own-vandal",
+                "--input own-numbers --mapper %s --reducer uniq -D quorate.allow.unshipped.files=true",
+                script);
+
+        assertThat(lab.result("own-vandal").strip()).isEqualTo("kept");
+        assertThat(lab.result("own-victim")).isNotBlank();
+    }
+
     /** The process has lost its parent, so it is no descendant of the task's JVM. */
     @Test
     @Execution(CONCURRENT)

@@ -65,12 +65,21 @@ final class Diagnosis {
         }
         // Where there is a sandbox, such a machine has a problem instead.
         for (String site : open) {
-            KeyReaders.finding(checkups.bySite().get(site).view())
+            ExposedMachines.readingKeys(checkups.bySite().get(site).view())
                     .ifPresent(finding -> warnings.add(new Problem(
                             "keys",
                             "at site " + site + ", " + finding,
                             "run Spark's workers as another user than the coordinator's, and not as root")));
         }
+        checkups.bySite()
+                .forEach(
+                        (site, checkup) -> ExposedMachines.exposingStore(checkup.view())
+                                .ifPresent(
+                                        finding -> warnings.add(
+                                                new Problem(
+                                                        "store",
+                                                        "at site " + site + ", " + finding,
+                                                        "there, install bubblewrap, let the executors' user make namespaces, and restart them; their logs say what failed"))));
         return warnings;
     }
 

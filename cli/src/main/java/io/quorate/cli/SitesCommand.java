@@ -134,7 +134,7 @@ final class SitesCommand extends Subcommand {
         if (released > 0) {
             remarks.add("has given back its executors on " + Units.count(released, "machine") + " until there is work");
         }
-        KeyReaders.finding(view).ifPresent(remarks::add);
+        ExposedMachines.readingKeys(view).ifPresent(remarks::add);
         for (MachineView machine : first(view.getMachinesList())) {
             if (!machine.getProblem().isEmpty()) {
                 remarks.add("machine " + machine.getName() + " cannot run a task: " + machine.getProblem());
@@ -183,6 +183,8 @@ final class SitesCommand extends Subcommand {
                                 machine.getReleased(),
                                 "readsKeys",
                                 machine.getReadsKeys(),
+                                "exposesStore",
+                                machine.getExposesStore(),
                                 "problem",
                                 Optional.of(Untrusted.line(machine.getProblem()))
                                         .filter(text -> !text.isEmpty()),

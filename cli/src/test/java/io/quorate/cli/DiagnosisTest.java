@@ -116,6 +116,17 @@ class DiagnosisTest {
                 .contains("at site a, the executors on two can read the site's private keys");
     }
 
+    @Test
+    void aMachineWhoseTasksHaveNoSandboxIsWarnedOf() {
+        view.addMachines(MachineView.newBuilder().setName("two").setAlive(true).setExposesStore(true));
+        Upkeep.Checkup a = new Upkeep.Checkup(
+                view.build(), examination.setEngineSandboxed(true).build(), 0);
+
+        assertThat(Diagnosis.warnings(new Upkeep.Checkups(new TreeMap<>(Map.of("a", a)), new TreeMap<>())))
+                .map(Diagnosis.Problem::finding)
+                .containsExactly("at site a, a job's code can delete the store from two, where tasks have no sandbox");
+    }
+
     private List<Diagnosis.Problem> diagnose() {
         Upkeep.Checkup a = new Upkeep.Checkup(view.build(), examination.build(), aheadMillis);
         return Diagnosis.of(

@@ -2,6 +2,8 @@ package io.quorate.engine;
 
 import io.quorate.kernel.Tamper;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.ServiceLoader;
 
 /**
@@ -13,6 +15,16 @@ public interface TaskHook {
     /** Lets a job into the shared JVM whatever its code does, to test what happens when that JVM comes to harm. */
     default boolean overridesCodeScan(String className) {
         return false;
+    }
+
+    /** Lets a job's child JVMs run without a sandbox, for a job that tells a test by files how far it has come. */
+    default boolean overridesSandbox(String className) {
+        return false;
+    }
+
+    /** The folders that the hook writes, and that a child JVM's sandbox therefore leaves open. They must exist. */
+    default List<Path> folders() {
+        return List.of();
     }
 
     /** Round 0 is the maps. The index is the task's place in its round. */

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -25,6 +26,11 @@ public final class FaultFiles implements TaskHook, StoreHook {
     @Override
     public boolean overridesCodeScan(String className) {
         return className.equals(ScriptedJob.class.getName());
+    }
+
+    @Override
+    public List<Path> folders() {
+        return List.of(Path.of(System.getProperty(FOLDER_PROPERTY)));
     }
 
     @Override

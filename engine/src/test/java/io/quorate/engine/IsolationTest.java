@@ -73,7 +73,7 @@ class IsolationTest {
 
     @Test
     void aJobThatSetsTheDefaultsAndRestoresThemChangesNoJobBesideIt() throws Exception {
-        Path flag = rig.folder.resolve("defaults-are-set");
+        Path flag = rig.folder.resolve("faults/defaults-are-set");
         TestJob meddler = open("restores", Neighbours.SetsDefaults.class, flag.toString());
         meddler.ask(meddler.all(), false);
         Rig.eventually(() -> Files.exists(flag));
@@ -152,15 +152,14 @@ class IsolationTest {
 
     @Test
     void aProcessThatATaskLeavesBehindEndsWithItsJob() throws Exception {
-        TestJob job = run("leaves", Neighbours.LeavesAProcess.class, "a");
-        ProcessHandle process = ProcessHandle.of(Long.parseLong(job.result().replace("\t1\n", "")))
-                .orElseThrow();
+        String mark = rig.folder.resolve("left-behind").toString();
+        TestJob job = run("leaves", Neighbours.LeavesAProcess.class, mark);
         try {
+            assertThat(job.result()).isEqualTo("started\t1\n");
             job.close();
-            // A process that nobody has reaped still counts as alive, but has no command.
-            Rig.eventually(() -> process.info().command().isEmpty());
+            Rig.eventually(() -> Rig.processesNamed(mark).isEmpty());
         } finally {
-            process.destroyForcibly();
+            Rig.processesNamed(mark).forEach(ProcessHandle::destroyForcibly);
         }
     }
 
@@ -187,10 +186,10 @@ class IsolationTest {
         assertThat(job.attempts())
                 .allMatch(attempt -> attempt.getResult().getFailure() == FailureKind.FAILURE_KIND_EXCEPTION);
         assertThat(job.attempts().stream()
-                        .map(attempt -> attempt.getDetail().replaceFirst("(?s).*in process (\\d+),.*", "$1"))
+                        .map(attempt -> attempt.getDetail().replaceFirst("(?s).*in process ([-\\d]+),.*", "$1"))
                         .distinct())
                 .hasSizeLessThanOrEqualTo(2)
-                .doesNotContain(Long.toString(rig.process().pid()));
+                .noneMatch(process -> process.startsWith(rig.process().pid() + "-"));
     }
 
     /** This engine has 1 GiB for children, and each of these holds over 250 MiB when idle, and may use 490 when busy. */

@@ -23,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -40,6 +41,9 @@ final class Rig implements Closeable {
     final Store store;
     /** All that the engine has said since {@link #forgetEvents}. */
     final List<EngineEvent> events = new ArrayList<>();
+
+    /** Added to the engine's. */
+    final Map<String, String> environment = new HashMap<>();
 
     private final List<String> jvmOptions;
     private Process process;
@@ -82,8 +86,9 @@ final class Rig implements Closeable {
         List<String> options = new ArrayList<>(jvmOptions);
         options.add(faultsOption());
         String properties = folder.resolve("engine.properties").toString();
-        return java(options, folder.resolve("engine.log"), Main.class.getName(), properties)
-                .start();
+        ProcessBuilder engine = java(options, folder.resolve("engine.log"), Main.class.getName(), properties);
+        engine.environment().putAll(environment);
+        return engine.start();
     }
 
     Rig start() throws Exception {
@@ -214,6 +219,21 @@ final class Rig implements Closeable {
                     .as("time beyond all patience")
                     .isNegative();
             Thread.sleep(20);
+        }
+    }
+
+    /** A process that has ended has no command line, even if nobody has reaped it. */
+    static List<ProcessHandle> processesNamed(String name) {
+        return ProcessHandle.allProcesses()
+                .filter(process -> commandLineOf(process).startsWith(name + "\0"))
+                .toList();
+    }
+
+    private static String commandLineOf(ProcessHandle process) {
+        try {
+            return Files.readString(Path.of("/proc/" + process.pid() + "/cmdline"), StandardCharsets.ISO_8859_1);
+        } catch (IOException ended) {
+            return "";
         }
     }
 

@@ -1,6 +1,9 @@
 package io.quorate.coordinator.engine;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.quorate.protocol.site.Event;
 import io.quorate.protocol.wire.EngineCommand;
@@ -10,11 +13,12 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.io.Reader;
+import java.io.StringReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.nio.file.Files;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.Properties;
@@ -34,6 +38,8 @@ import org.slf4j.LoggerFactory;
 final class EngineConnection {
     private static final Logger LOG = LoggerFactory.getLogger(EngineConnection.class);
     private static final int CONNECT_MILLIS = 500;
+    // Many times a port, a process ID and a token.
+    private static final int MAX_CONTROL_BYTES = 4096;
 
     // A command can name any number of tasks, so an engine this far behind has stopped reading.
     private static final int MAX_WAITING_COMMANDS = 100_000;
@@ -58,8 +64,8 @@ final class EngineConnection {
         Properties control = new Properties();
         Socket socket = new Socket();
         EngineConnection connection = new EngineConnection(socket, core);
-        try (Reader text = Files.newBufferedReader(controlFile)) {
-            control.load(text);
+        try {
+            control.load(new StringReader(readWithoutWaiting(controlFile)));
             if (!String.valueOf(pid).equals(control.getProperty("pid"))) {
                 return Optional.empty();
             }
@@ -71,6 +77,14 @@ final class EngineConnection {
         } catch (IOException | IllegalArgumentException notListening) {
             connection.close("the engine does not listen");
             return Optional.empty();
+        }
+    }
+
+    /** Anything may lie there. A named pipe opens at once if it is opened for writing too, and then has no length. */
+    private static String readWithoutWaiting(Path file) throws IOException {
+        try (FileChannel channel = FileChannel.open(file, READ, WRITE, NOFOLLOW_LINKS)) {
+            int length = (int) Math.min(channel.size(), MAX_CONTROL_BYTES);
+            return new String(Channels.newInputStream(channel).readNBytes(length), US_ASCII);
         }
     }
 

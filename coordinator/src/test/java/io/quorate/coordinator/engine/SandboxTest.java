@@ -54,6 +54,16 @@ class SandboxTest {
                 .isEmpty();
     }
 
+    @Test
+    void theEngineCanMakeASandboxForItsChildJvms() throws Exception {
+        Sandbox sandbox = sandboxOf(site);
+        assumeThatItRuns(sandbox.around(List.of("true")));
+
+        assertThat(trouble(sandbox.around(
+                        List.of("bwrap --unshare-user --unshare-net --ro-bind / / true".split(" ", -1)))))
+                .isEmpty();
+    }
+
     /** Ctrl-C ends the sandbox's process too. In a container nobody then reaps the engine. */
     @Test
     void anEngineIsStoppedThoughNobodyReapsIt() throws Exception {

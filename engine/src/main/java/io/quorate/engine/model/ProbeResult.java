@@ -7,10 +7,20 @@ import java.io.Serializable;
  *
  * @param description what is wrong with the machine; empty if nothing is
  * @param readsKeys whether its executor can read the site's private keys
+ * @param exposesStore whether its host has no sandbox for child JVMs, so that a job's code can change the store
  */
-public record ProbeResult(Finding finding, String description, boolean readsKeys) implements Serializable {
+public record ProbeResult(Finding finding, String description, boolean readsKeys, boolean exposesStore)
+        implements Serializable {
     public ProbeResult(Finding finding, String description) {
-        this(finding, description, false);
+        this(finding, description, false, false);
+    }
+
+    public ProbeResult readingKeys() {
+        return new ProbeResult(finding, description, true, exposesStore);
+    }
+
+    public ProbeResult exposingStore() {
+        return new ProbeResult(finding, description, readsKeys, true);
     }
 
     public enum Finding {

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -47,6 +48,7 @@ public final class MachineHealth {
         boolean probing;
         boolean restarting;
         boolean readsKeys;
+        boolean exposesStore;
         /** Another probe is wanted without the wait of an idle machine. */
         boolean doubted = true;
 
@@ -133,6 +135,7 @@ public final class MachineHealth {
         state.heartbeatsSinceProbe = 0;
         state.finding = report.finding();
         state.readsKeys = report.readsKeys();
+        state.exposesStore = report.exposesStore();
         state.doubted = report.finding() != Finding.PASSED;
         if (report.finding() == Finding.PASSED) {
             state.hasPassed = true;
@@ -201,8 +204,17 @@ public final class MachineHealth {
 
     /** The machines that have an executor which can read the site's keys. */
     List<String> readingKeys() {
+        return machinesWith(each -> each.readsKeys);
+    }
+
+    /** The machines on which a job's code can change the store. */
+    List<String> exposingStore() {
+        return machinesWith(each -> each.exposesStore);
+    }
+
+    private List<String> machinesWith(Predicate<State> executor) {
         return executors.values().stream()
-                .filter(each -> each.readsKeys)
+                .filter(executor)
                 .map(each -> each.machine.name())
                 .distinct()
                 .sorted()

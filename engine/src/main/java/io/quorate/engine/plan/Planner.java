@@ -313,6 +313,7 @@ public final class Planner {
                 .addAllNames(names)
                 .addAllReleased(executors.released())
                 .addAllReadingKeys(health.readingKeys())
+                .addAllExposingStore(health.exposingStore())
                 .setShortage(
                         names.isEmpty() ? demand.map(ExecutorDemand::shortage).orElse("") : "")
                 .build();

@@ -99,9 +99,11 @@ final class BuiltInJob {
                     streams.unread = upstream.get(job.layout().indexOf(task)).iterator();
                     TaskBatch taskBatch = new TaskBatch(
                             job, round, stripesOf(job, task), List.of(task), List.of(), false, false, false);
-                    try (KernelTaskExecutor taskExecutor =
-                            new KernelTaskExecutor(store, jobs, MachineSettings.Compression.NONE, Optional.empty())) {
-                        new TaskLoop(taskBatch, machine, taskExecutor, new Progress(), streams).run();
+                    Progress progress = new Progress();
+                    try (DirectTaskStore taskStore =
+                            new DirectTaskStore(store, jobs, MachineSettings.Compression.NONE, progress)) {
+                        TaskExecutor taskExecutor = new KernelTaskExecutor(taskStore, jobs, Optional.empty());
+                        new TaskLoop(taskBatch, machine, taskExecutor, progress, streams).run();
                     }
                 }
             }

@@ -1,7 +1,6 @@
 package io.quorate.engine.task;
 
 import io.quorate.engine.model.JobHandle;
-import io.quorate.kernel.Dataset;
 import io.quorate.kernel.Split;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.Manifest;
@@ -19,14 +18,13 @@ import java.util.Optional;
  * A dataset for one task, read through the store, which checks every chunk against the manifest. Only a
  * preparation reads files that have no digest yet, and their chunks are hashed instead.
  */
-final class CheckedDataset implements Dataset, Closeable {
+final class CheckedDataset implements Closeable {
     private final Store store;
     private final String root;
     private final Manifest manifest;
     private final Progress progress;
     private final int serial;
     private final boolean preparing;
-    private final long splitBytes;
     private InputFile open;
     private UnhashedFile unhashed;
     private int hashedFile = -1;
@@ -40,7 +38,6 @@ final class CheckedDataset implements Dataset, Closeable {
         this.root = job.datasetRoot();
         this.serial = job.serial();
         this.preparing = job.preparing();
-        this.splitBytes = job.specification().getSplitBytes();
         this.manifest = manifest;
         this.progress = progress;
     }
@@ -57,28 +54,11 @@ final class CheckedDataset implements Dataset, Closeable {
         readAhead.orElseThrow().expect(ranges, bufferBytes);
     }
 
-    @Override
-    public int files() {
-        return manifest.getFilesCount();
-    }
-
-    @Override
-    public long lengthBytes(int file) {
+    private long lengthBytes(int file) {
         return manifest.getFiles(file).getLengthBytes();
     }
 
-    @Override
-    public long splitBytes() {
-        return splitBytes;
-    }
-
-    @Override
-    public String path(int file) {
-        return manifest.getFiles(file).getPath();
-    }
-
-    @Override
-    public void read(int file, long positionBytes, byte[] target, int offset, int length) throws IOException {
+    void read(int file, long positionBytes, byte[] target, int offset, int length) throws IOException {
         progress.waitForSite();
         open(file);
         if (unhashed == null) {

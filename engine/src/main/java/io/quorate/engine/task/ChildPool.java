@@ -31,7 +31,6 @@ final class ChildPool {
     private static final int HEAPS_PER_CORE = 2;
     private static final long WAIT_MILLIS = 100;
 
-    private final MachineSettings settings;
     private final LocalJobs jobs;
     private final Path scratch;
     private final Set<ChildTaskExecutor> busy = new HashSet<>();
@@ -41,8 +40,7 @@ final class ChildPool {
 
     private long created;
 
-    ChildPool(MachineSettings settings, LocalJobs jobs, Path scratch) {
-        this.settings = settings;
+    ChildPool(LocalJobs jobs, Path scratch) {
         this.jobs = jobs;
         this.scratch = scratch;
     }
@@ -97,7 +95,7 @@ final class ChildPool {
                 .reduce((older, newer) -> newer);
         reused.ifPresent(idle::remove);
         ChildTaskExecutor child = reused.orElseGet(
-                () -> new ChildTaskExecutor(settings, jobs, scratch.resolve("child-" + ++created), serial, heapBytes));
+                () -> new ChildTaskExecutor(jobs, scratch.resolve("child-" + ++created), serial, heapBytes));
         busy.add(child);
         while (!idle.isEmpty()
                 && busyBytes()

@@ -31,6 +31,7 @@ final class IsolatingTaskExecutor implements TaskExecutor {
     private static final double KERNEL_SHARE = 0.4;
 
     private final TaskExecutor inThisJvm;
+    private final TaskStore store;
     private final ChildPool children;
     private final LocalJob job;
     private final int cores;
@@ -40,8 +41,10 @@ final class IsolatingTaskExecutor implements TaskExecutor {
     /** Null unless a task is running in a child. */
     private volatile ChildTaskExecutor child;
 
-    IsolatingTaskExecutor(TaskExecutor inThisJvm, ChildPool children, LocalJob job, int cores, TaskBatch batch) {
+    IsolatingTaskExecutor(
+            TaskExecutor inThisJvm, TaskStore store, ChildPool children, LocalJob job, int cores, TaskBatch batch) {
         this.inThisJvm = inThisJvm;
+        this.store = store;
         this.children = children;
         this.job = job;
         this.cores = cores;
@@ -87,8 +90,8 @@ final class IsolatingTaskExecutor implements TaskExecutor {
         try {
             setChild(taken);
             needsFreshJvm = false;
-            AttemptOutcome outcome =
-                    taken.compute(spec.withMemoryAtMost((long) (heapBytes * KERNEL_SHARE)), input, output, progress);
+            AttemptOutcome outcome = taken.compute(
+                    spec.withMemoryAtMost((long) (heapBytes * KERNEL_SHARE)), store, input, output, progress);
             return failureIn(outcome)
                             .map(failure -> isConfirmed(failure.getResult(), taken))
                             .orElse(true)

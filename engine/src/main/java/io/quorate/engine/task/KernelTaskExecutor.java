@@ -3,34 +3,28 @@ package io.quorate.engine.task;
 import com.google.protobuf.ByteString;
 import io.quorate.engine.TaskHook;
 import io.quorate.engine.TaskHook.Session;
-import io.quorate.engine.TaskHooks;
 import io.quorate.engine.model.AttemptOutcome;
 import io.quorate.engine.model.MapBasis;
 import io.quorate.engine.model.SegmentTable;
 import io.quorate.engine.task.LocalJobs.LocalJob;
-import io.quorate.engine.task.MachineSettings.Compression;
 import io.quorate.kernel.DamagedSegmentException;
 import io.quorate.kernel.DamagedSpillException;
+import io.quorate.kernel.Dataset;
 import io.quorate.kernel.Digest;
 import io.quorate.kernel.JobFailure;
 import io.quorate.kernel.LoadedJob;
 import io.quorate.kernel.Piece;
 import io.quorate.kernel.PieceSource;
 import io.quorate.kernel.Resources;
-import io.quorate.kernel.Split;
 import io.quorate.kernel.TaskOutcome;
 import io.quorate.kernel.TaskOutput;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.Counter;
-import io.quorate.protocol.wire.DamagedInput;
 import io.quorate.protocol.wire.FailureKind;
+import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.TaskResult;
 import io.quorate.protocol.wire.Trouble;
 import io.quorate.store.ChunksRead;
-import io.quorate.store.DamagedInputException;
-import io.quorate.store.Outputs;
-import io.quorate.store.Store;
-import io.quorate.store.WrongBytesException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -39,34 +33,18 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Calls the kernel on the current thread, for the tasks of one batch, and sorts its exceptions into the job's fault
- * and the site's.
- */
-final class KernelTaskExecutor implements TaskExecutor, Closeable {
+/** Calls the kernel on the current thread, and sorts its exceptions into the job's fault and the site's. */
+final class KernelTaskExecutor implements TaskExecutor {
     private static final Logger LOG = LoggerFactory.getLogger(KernelTaskExecutor.class);
 
-    /** Beside a task's memory comes a tenth as much for input that is read ahead: a second of the target's disks. */
-    private static final int MEMORY_PER_READ_AHEAD = 10;
-
-    private final Store store;
+    private final TaskStore store;
     private final LocalJobs jobs;
-    private final Compression compression;
     private final Optional<TaskHook> hook;
 
-    /** Null until the first map. It stays open: the next split is likely in the same file, and opening costs round trips. */
-    private CheckedDataset dataset;
-
-    KernelTaskExecutor(Store store, LocalJobs jobs, Compression compression) {
-        this(store, jobs, compression, TaskHooks.INSTALLED);
-    }
-
-    KernelTaskExecutor(Store store, LocalJobs jobs, Compression compression, Optional<TaskHook> hook) {
-        this.compression = compression;
+    KernelTaskExecutor(TaskStore store, LocalJobs jobs, Optional<TaskHook> hook) {
         this.store = store;
         this.jobs = jobs;
         this.hook = hook;
@@ -77,7 +55,8 @@ final class KernelTaskExecutor implements TaskExecutor, Closeable {
             throws IOException {
         Thread thread = Thread.currentThread();
         ClassLoader engineLoader = thread.getContextClassLoader();
-        try (Session session = begin(spec)) {
+        try (Session session = begin(spec);
+                Closeable unused = store::endTask) {
             return new TaskRun(spec, session, progress).compute(input, output);
         } catch (JobFailure failure) {
             return new AttemptOutcome.Failed(failed(spec, failure));
@@ -85,6 +64,8 @@ final class KernelTaskExecutor implements TaskExecutor, Closeable {
             return new AttemptOutcome.DamagedSegment(damage.upstreamTask(), damage.getMessage());
         } catch (DamagedSpillException damage) {
             return blameMachine(spec, damage);
+        } catch (DirectTaskStore.DamageException damage) {
+            return new AttemptOutcome.Failed(spec.trouble(damage.trouble.toBuilder()));
         } catch (OutOfMemoryError error) {
             return new AttemptOutcome.Failed(
                     spec.failure(FailureKind.FAILURE_KIND_OUT_OF_MEMORY, jobs.describeInput(spec), error.toString()));
@@ -103,17 +84,6 @@ final class KernelTaskExecutor implements TaskExecutor, Closeable {
                     case KILLED -> spec.failure(FailureKind.FAILURE_KIND_DEAD_JVM, input, failure.detail());
                 })
                 .orElseGet(() -> spec.failure(FailureKind.FAILURE_KIND_EXCEPTION, digest, input, failure.detail()));
-    }
-
-    @Override
-    public void close() {
-        try {
-            if (dataset != null) {
-                dataset.close();
-            }
-        } catch (IOException harmless) {
-            // Every byte that was read has been checked.
-        }
     }
 
     private Session begin(TaskSpec spec) throws IOException {
@@ -147,12 +117,38 @@ final class KernelTaskExecutor implements TaskExecutor, Closeable {
                 true, stripeStarts.stream().map(ByteString::copyFrom).toList(), chunks);
     }
 
+    private record TaskDataset(TaskSpec spec, Manifest manifest, TaskStore store) implements Dataset {
+        @Override
+        public int files() {
+            return manifest.getFilesCount();
+        }
+
+        @Override
+        public long lengthBytes(int file) {
+            return manifest.getFiles(file).getLengthBytes();
+        }
+
+        @Override
+        public long splitBytes() {
+            return spec.job().specification().getSplitBytes();
+        }
+
+        @Override
+        public String path(int file) {
+            return manifest.getFiles(file).getPath();
+        }
+
+        @Override
+        public void read(int file, long positionBytes, byte[] target, int offset, int length) throws IOException {
+            store.read(spec, file, positionBytes, target, offset, length);
+        }
+    }
+
     private final class TaskRun {
         private final TaskSpec spec;
         private final Session session;
         private final Progress progress;
         private final LocalJob local;
-        private ChunksRead chunksRead = new ChunksRead();
 
         TaskRun(TaskSpec spec, Session session, Progress progress) {
             this.spec = spec;
@@ -163,8 +159,7 @@ final class KernelTaskExecutor implements TaskExecutor, Closeable {
 
         AttemptOutcome compute(PieceSource input, PieceSink output) throws IOException, JobFailure {
             LoadedJob job = local.load(progress);
-            boolean compress = compression == Compression.LZ4
-                    || (compression == Compression.AUTO && store.readAheads().isSlow());
+            boolean compress = store.shouldCompress();
             Resources resources =
                     new Resources(spec.memoryBytes(), local.spills(), compress, session, progress, spec.slicing());
             if (spec.isInLastRound()) {
@@ -185,41 +180,19 @@ final class KernelTaskExecutor implements TaskExecutor, Closeable {
             progress.waitForSite();
             LocalJobs.Input input = local.input();
             progress.returnToJob();
-            if (dataset == null) {
-                dataset = new CheckedDataset(store, spec.job(), input.manifest(), progress);
+            Dataset dataset = new TaskDataset(spec, input.manifest(), store);
+            if (spec.round() > 0) {
+                return drain(
+                        job.reduce(spec.task(), spec.round(), spec.partition(), pieces, dataset, resources), output);
             }
-            try {
-                if (spec.round() > 0) {
-                    return drain(
-                            job.reduce(spec.task(), spec.round(), spec.partition(), pieces, dataset, resources),
-                            output);
-                }
-                if (spec.job().onlyCutsStripes()) {
-                    return new AttemptOutcome.Computed(
-                            List.of(spec.attempt().build()),
-                            new SegmentTable(new TreeMap<>()),
-                            basisOf(job.stripeStarts(dataset, resources), new ChunksRead()));
-                }
-                dataset.expect(
-                        Stream.concat(Stream.of(spec.task()), spec.following().stream())
-                                .flatMap(map -> input.splitsByMap().get(map).stream())
-                                .toList(),
-                        spec.memoryBytes() / MEMORY_PER_READ_AHEAD);
-                List<Split> splits = input.splitsByMap().get(spec.task()).stream()
-                        .map(split -> new Split(split.file(), split.offsetBytes(), split.lengthBytes()))
-                        .toList();
-                chunksRead = dataset.startHashing(splits.get(0));
-                AttemptOutcome outcome =
-                        drain(job.map(spec.task(), dataset, splits, spec.stripes(), resources), output);
-                dataset.finishHashing(splits.get(0));
-                return outcome;
-            } catch (DamagedInputException damage) {
-                return new AttemptOutcome.Failed(spec.trouble(Trouble.newBuilder()
-                        .setDescription(damage.getMessage())
-                        .setDamagedInput(DamagedInput.newBuilder()
-                                .setFile(dataset.lastFile())
-                                .setChunk(damage.chunk()))));
+            if (spec.job().onlyCutsStripes()) {
+                return new AttemptOutcome.Computed(
+                        List.of(spec.attempt().build()),
+                        new SegmentTable(new TreeMap<>()),
+                        basisOf(job.stripeStarts(dataset, resources), new ChunksRead()));
             }
+            store.startMap(spec);
+            return drain(job.map(spec.task(), dataset, input.splitsOf(spec.task()), spec.stripes(), resources), output);
         }
 
         private AttemptOutcome drain(TaskOutput pieces, PieceSink output) throws IOException, JobFailure {
@@ -231,6 +204,7 @@ final class KernelTaskExecutor implements TaskExecutor, Closeable {
                 }
                 outcomes = pieces.outcomes();
             }
+            ChunksRead chunksRead = spec.round() == 0 ? store.finishMap(spec) : new ChunksRead();
             return success(
                     outcomes,
                     pieces.reusableWith()
@@ -241,20 +215,16 @@ final class KernelTaskExecutor implements TaskExecutor, Closeable {
         private AttemptOutcome reduceLast(LoadedJob job, Resources resources, PieceSource input)
                 throws IOException, JobFailure {
             progress.waitForSite();
-            try (Outputs.PartWriter part =
-                    store.outputs().createForTask(spec.job().id(), spec.partition())) {
-                progress.returnToJob();
-                TaskOutcome outcome = job.reduceLast(spec.partition(), input, watched(part), resources);
-                progress.waitForSite();
-                part.finish(bytesOf(outcome.partSha256().orElseThrow()));
-                progress.returnToJob();
-                return success(List.of(outcome), MapBasis.NONE);
-            } catch (WrongBytesException damage) {
-                return blameMachine(spec, damage);
-            }
+            store.startPart(spec);
+            progress.returnToJob();
+            TaskOutcome outcome = job.reduceLast(spec.partition(), input, watchedPart(), resources);
+            progress.waitForSite();
+            store.finishPart(bytesOf(outcome.partSha256().orElseThrow()));
+            progress.returnToJob();
+            return success(List.of(outcome), MapBasis.NONE);
         }
 
-        private OutputStream watched(OutputStream part) {
+        private OutputStream watchedPart() {
             return new OutputStream() {
                 @Override
                 public void write(int oneByte) throws IOException {
@@ -267,9 +237,9 @@ final class KernelTaskExecutor implements TaskExecutor, Closeable {
                     if (hook.isPresent()) {
                         byte[] copy = Arrays.copyOfRange(bytes, offset, offset + length);
                         session.partBytes(copy, 0, length);
-                        part.write(copy, 0, length);
+                        store.writePart(copy, 0, length);
                     } else {
-                        part.write(bytes, offset, length);
+                        store.writePart(bytes, offset, length);
                     }
                     progress.returnToJob();
                 }

@@ -23,11 +23,10 @@ public record KeyProbe(String privateFile, boolean sandboxed) implements Seriali
         }
         if (sandboxed) {
             return new ProbeResult(
-                    Finding.BARRED,
-                    "its executor can read the site's private keys; run its Spark worker as another user, and not as root",
-                    true);
+                            Finding.BARRED,
+                            "its executor can read the site's private keys; run its Spark worker as another user, and not as root")
+                    .readingKeys();
         }
-        ProbeResult result = others.get();
-        return new ProbeResult(result.finding(), result.description(), true);
+        return others.get().readingKeys();
     }
 }

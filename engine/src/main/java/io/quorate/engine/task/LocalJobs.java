@@ -8,6 +8,7 @@ import io.quorate.engine.TaskHooks;
 import io.quorate.engine.model.JobHandle;
 import io.quorate.kernel.JobFailure;
 import io.quorate.kernel.LoadedJob;
+import io.quorate.kernel.Split;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ShippedFile;
@@ -42,11 +43,36 @@ final class LocalJobs {
     // The loader of stateless code outlives its job, so that the next job finds that code compiled already.
     private static final int KEPT_LOADERS = 16;
 
-    record Input(Manifest manifest, List<List<Manifests.Split>> splitsByMap) {}
+    record Input(Manifest manifest, List<List<Manifests.Split>> splitsByMap) {
+        List<Split> splitsOf(int map) {
+            return splitsByMap.get(map).stream()
+                    .map(split -> new Split(split.file(), split.offsetBytes(), split.lengthBytes()))
+                    .toList();
+        }
+    }
+
+    /** The store's blobs in an executor, and the executor in a child JVM. */
+    interface BlobSource {
+        InputStream open(ByteString digest) throws IOException;
+
+        Manifest readManifest(ByteString digest) throws IOException;
+    }
+
+    private record StoredBlobs(Store store) implements BlobSource {
+        @Override
+        public InputStream open(ByteString digest) throws IOException {
+            return store.blobs().open(digest);
+        }
+
+        @Override
+        public Manifest readManifest(ByteString digest) throws IOException {
+            return store.blobs().readManifest(digest);
+        }
+    }
 
     private record Program(List<ByteString> jarDigests, String className) {}
 
-    private final Store store;
+    private final BlobSource blobs;
     private final Path scratch;
     private final Path downloads;
     private final Map<Integer, LocalJob> jobs = new ConcurrentHashMap<>();
@@ -54,12 +80,12 @@ final class LocalJobs {
     private final Map<Program, JobClassLoader> loaders = new LinkedHashMap<>(KEPT_LOADERS, 0.75f, true);
 
     LocalJobs(Store store, Path scratch) {
-        this(store, scratch, scratch);
+        this(new StoredBlobs(store), scratch, scratch);
     }
 
     /** For a child JVM, which finds a job's files in the {@link #downloads} of its parent. */
-    LocalJobs(Store store, Path scratch, Path downloads) {
-        this.store = store;
+    LocalJobs(BlobSource blobs, Path scratch, Path downloads) {
+        this.blobs = blobs;
         this.scratch = scratch;
         this.downloads = downloads;
     }
@@ -137,7 +163,7 @@ final class LocalJobs {
     private Path download(ByteString digest, Path target) throws IOException {
         if (!Files.exists(target)) {
             Path draft = Files.createDirectories(target.getParent()).resolve(UUID.randomUUID() + ".draft");
-            try (InputStream blob = store.blobs().open(digest)) {
+            try (InputStream blob = blobs.open(digest)) {
                 Files.copy(blob, draft);
                 Files.move(draft, target, StandardCopyOption.ATOMIC_MOVE);
             } finally {
@@ -341,7 +367,7 @@ final class LocalJobs {
             }
             synchronized (fetching) {
                 if (input == null) {
-                    Manifest manifest = store.blobs().readManifest(specification.getManifestDigest());
+                    Manifest manifest = blobs.readManifest(specification.getManifestDigest());
                     long splits = Manifests.countSplits(manifest, specification.getSplitBytes());
                     if ((splits - 1) / Math.max(1, specification.getSplitsPerMap()) + 1 != specification.getMaps()) {
                         throw new IOException("the job claims " + specification.getMaps()

@@ -1,5 +1,6 @@
 package io.quorate.engine.task;
 
+import io.quorate.engine.TaskHooks;
 import io.quorate.engine.model.Assignment;
 import io.quorate.engine.model.AttemptOutcome;
 import io.quorate.engine.model.DriverStatus;
@@ -70,7 +71,7 @@ public final class TaskRunner {
         this.store = settings.openStore();
         this.settings = settings;
         this.jobs = new LocalJobs(store, scratch);
-        this.children = new ChildPool(settings, jobs, scratch);
+        this.children = new ChildPool(jobs, scratch);
         this.hasher = new DatasetHasher(store);
         this.warmUp = new JitWarmUp(scratch.resolve("warm-up"));
         this.prober = new Prober(store, scratch.resolve("probe"));
@@ -103,7 +104,8 @@ public final class TaskRunner {
     }
 
     public ProbeResult probe(MachineInfo machine) {
-        return prober.probe(machine);
+        ProbeResult result = prober.probe(machine);
+        return ChildSandbox.ofThisHost().protectsStore() ? result : result.exposingStore();
     }
 
     /** See {@link JitWarmUp#run}. */
@@ -157,14 +159,15 @@ public final class TaskRunner {
         private final TaskBatch taskBatch;
         private final Progress progress = new Progress();
         private final IsolatingTaskExecutor taskExecutor;
-        private final KernelTaskExecutor inThisJvm = new KernelTaskExecutor(store, jobs, settings.compression());
+        private final DirectTaskStore taskStore = new DirectTaskStore(store, jobs, settings.compression(), progress);
         private final TaskLoop tasks;
         private final AtomicReference<Thread> worker = new AtomicReference<>();
 
         Watch(Assignment assignment, TaskStreams streams) {
             this.taskBatch = assignment.taskBatch();
             this.taskExecutor = new IsolatingTaskExecutor(
-                    inThisJvm,
+                    new KernelTaskExecutor(taskStore, jobs, TaskHooks.INSTALLED),
+                    taskStore,
                     children,
                     jobs.of(taskBatch.job()),
                     assignment.machine().cores(),
@@ -193,7 +196,7 @@ public final class TaskRunner {
 
         private Optional<AttemptOutcome> work() throws IOException {
             worker.set(Thread.currentThread());
-            try (inThisJvm) {
+            try (taskStore) {
                 tasks.run();
                 return Optional.empty();
             } finally {
@@ -223,7 +226,7 @@ public final class TaskRunner {
                     }
                     // The time that the store took is not held against the job once it has answered.
                     boolean waiting = isWaitingForSite();
-                    boolean moved = hasMoved() || waiting != wasWaiting;
+                    boolean moved = progress.hasMovedSinceLastAsked() || waiting != wasWaiting;
                     if (moved) {
                         progressed.set(true);
                     }
@@ -239,14 +242,6 @@ public final class TaskRunner {
 
         private long limitSeconds(boolean waitingForSite) {
             return Math.max(settings.taskLimitSeconds(), waitingForSite ? LEAST_SITE_LIMIT_SECONDS : 0);
-        }
-
-        private boolean hasMoved() {
-            return progress.hasMovedSinceLastAsked()
-                    || taskExecutor
-                            .child()
-                            .filter(ChildTaskExecutor::takeProgress)
-                            .isPresent();
         }
 
         private boolean isWaitingForSite() {

@@ -10,6 +10,7 @@ import io.quorate.api.Round;
 import io.quorate.api.Values;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -202,12 +203,28 @@ public final class Neighbours {
         }
     }
 
-    /** Starts a process whose parent ends at once, and answers with its ID. */
+    /** Starts a process whose parent ends at once, and that has the line as its name. */
     public static final class LeavesAProcess extends Answering {
         @Override
         String answer(String line) throws Exception {
-            Process shell = new ProcessBuilder("sh", "-c", "sleep 600 >/dev/null 2>&1 & echo $!").start();
-            return shell.inputReader().readLine();
+            String script = "(exec -a $0 bash -c 'echo started; sleep 600; :' 2>/dev/null) &";
+            return new ProcessBuilder("bash", "-c", script, line)
+                    .start()
+                    .inputReader()
+                    .readLine();
+        }
+    }
+
+    /** Runs its line in Bash, and answers with the first line that is printed. */
+    public static final class RunsItsLine extends Answering {
+        @Override
+        String answer(String line) throws Exception {
+            Process shell = new ProcessBuilder("bash", "-c", line)
+                    .redirectError(ProcessBuilder.Redirect.INHERIT)
+                    .start();
+            String answer = shell.inputReader().readLine();
+            shell.waitFor();
+            return String.valueOf(answer);
         }
     }
 
@@ -297,8 +314,10 @@ public final class Neighbours {
     public static final class AlwaysFails extends Answering {
         @Override
         String answer(String line) {
+            // Each sandbox numbers its processes anew.
+            long started = ManagementFactory.getRuntimeMXBean().getStartTime();
             throw new IllegalStateException(
-                    "in process " + ProcessHandle.current().pid() + ",");
+                    "in process " + ProcessHandle.current().pid() + "-" + started + ",");
         }
     }
 }

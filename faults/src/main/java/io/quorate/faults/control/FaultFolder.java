@@ -38,6 +38,14 @@ public final class FaultFolder {
         this.root = root;
     }
 
+    public Path createRoot() {
+        try {
+            return Files.createDirectories(root);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     public String site() {
         return root.getParent().getFileName().toString();
     }

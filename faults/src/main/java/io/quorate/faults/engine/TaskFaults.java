@@ -5,6 +5,8 @@ import io.quorate.faults.control.Fault;
 import io.quorate.faults.control.Node;
 import io.quorate.faults.control.TaskPlace;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
@@ -20,6 +22,16 @@ public final class TaskFaults implements TaskHook {
     @Override
     public boolean overridesCodeScan(String className) {
         return FAULT_TEST_JOBS.matcher(className).matches();
+    }
+
+    @Override
+    public boolean overridesSandbox(String className) {
+        return overridesCodeScan(className);
+    }
+
+    @Override
+    public List<Path> folders() {
+        return node.stream().map(self -> self.folder().createRoot()).toList();
     }
 
     @Override

@@ -132,6 +132,7 @@ public final class Site implements SiteCore {
         } else if (event.hasMachines()) {
             trust.machinesAlive(event.getMachines().getNamesList());
             trust.machinesReadingKeys(event.getMachines().getReadingKeysList());
+            trust.machinesExposingStore(event.getMachines().getExposingStoreList());
             trust.allocation(
                     event.getMachines().getReleasedList(), event.getMachines().getShortage());
         } else if (event.hasMachineProblems()) {

@@ -36,6 +36,7 @@ public final class Trust {
     private SortedSet<String> aliveMachines = new TreeSet<>();
     private Set<String> releasedMachines = Set.of();
     private Set<String> machinesReadingKeys = Set.of();
+    private Set<String> machinesExposingStore = Set.of();
     private String shortage = "";
     private Map<String, String> machineProblems = Map.of();
 
@@ -154,6 +155,10 @@ public final class Trust {
         machinesReadingKeys = Set.copyOf(machines);
     }
 
+    public void machinesExposingStore(List<String> machines) {
+        machinesExposingStore = Set.copyOf(machines);
+    }
+
     public void machineProblems(Map<String, String> byName) {
         machineProblems = byName;
     }
@@ -185,6 +190,7 @@ public final class Trust {
                         .setAlive(aliveMachines.contains(name))
                         .setReleased(releasedMachines.contains(name))
                         .setReadsKeys(aliveMachines.contains(name) && machinesReadingKeys.contains(name))
+                        .setExposesStore(aliveMachines.contains(name) && machinesExposingStore.contains(name))
                         .setProblem(aliveMachines.contains(name) ? machineProblems.getOrDefault(name, "") : "")
                         .setQuarantineReason(
                                 quarantineOf(name).map(Blame::getReason).orElse(""))

@@ -1,0 +1,159 @@
+package io.quorate.engine.task;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.protobuf.ByteString;
+import io.quorate.engine.task.MachineSettings.Compression;
+import io.quorate.kernel.Split;
+import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.wire.DamagedInput;
+import io.quorate.protocol.wire.Trouble;
+import io.quorate.store.ChunksRead;
+import io.quorate.store.DamagedInputException;
+import io.quorate.store.Outputs;
+import io.quorate.store.Store;
+import io.quorate.store.WrongBytesException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The store for the tasks of one batch, in the executor. It serves them wherever they run. */
+final class DirectTaskStore implements TaskStore, Closeable {
+    /** Beside a task's memory comes a tenth as much for input that is read ahead: a second of the target's disks. */
+    private static final int MEMORY_PER_READ_AHEAD = 10;
+
+    private final Store store;
+    private final LocalJobs jobs;
+    private final Compression compression;
+    private final Progress progress;
+
+    /** Null until the first read. It stays open: the next split is likely in the same file, and opening costs round trips. */
+    private CheckedDataset dataset;
+
+    private ChunksRead chunksRead = new ChunksRead();
+    /** Null unless a part is being written. */
+    private Outputs.PartWriter part;
+
+    DirectTaskStore(Store store, LocalJobs jobs, Compression compression, Progress progress) {
+        this.store = store;
+        this.jobs = jobs;
+        this.compression = compression;
+        this.progress = progress;
+    }
+
+    /** Thrown for what a coordinator must be told in detail. */
+    static final class DamageException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        final Trouble trouble;
+
+        DamageException(Trouble.Builder trouble, IOException cause) {
+            super(cause.getMessage(), cause);
+            this.trouble = trouble.setDescription(cause.getMessage()).build();
+        }
+    }
+
+    @Override
+    public boolean shouldCompress() {
+        return compression == Compression.LZ4
+                || (compression == Compression.AUTO && store.readAheads().isSlow());
+    }
+
+    @Override
+    public void startMap(TaskSpec spec) throws IOException {
+        List<List<Manifests.Split>> splitsByMap = jobs.of(spec.job()).input().splitsByMap();
+        datasetOf(spec)
+                .expect(
+                        Stream.concat(Stream.of(spec.task()), spec.following().stream())
+                                .flatMap(map -> splitsByMap.get(map).stream())
+                                .toList(),
+                        spec.memoryBytes() / MEMORY_PER_READ_AHEAD);
+        try {
+            chunksRead = dataset.startHashing(firstSplitOf(spec));
+        } catch (DamagedInputException damage) {
+            throw located(damage);
+        }
+    }
+
+    @Override
+    public void read(TaskSpec spec, int file, long positionBytes, byte[] target, int offset, int length)
+            throws IOException {
+        try {
+            datasetOf(spec).read(file, positionBytes, target, offset, length);
+        } catch (DamagedInputException damage) {
+            throw located(damage);
+        }
+    }
+
+    @Override
+    public ChunksRead finishMap(TaskSpec spec) throws IOException {
+        try {
+            datasetOf(spec).finishHashing(firstSplitOf(spec));
+        } catch (DamagedInputException damage) {
+            throw located(damage);
+        }
+        return chunksRead;
+    }
+
+    private CheckedDataset datasetOf(TaskSpec spec) throws IOException {
+        if (dataset == null) {
+            dataset = new CheckedDataset(
+                    store, spec.job(), jobs.of(spec.job()).input().manifest(), progress);
+        }
+        return dataset;
+    }
+
+    private Split firstSplitOf(TaskSpec spec) throws IOException {
+        return jobs.of(spec.job()).input().splitsOf(spec.task()).get(0);
+    }
+
+    private DamageException located(DamagedInputException damage) {
+        return new DamageException(
+                Trouble.newBuilder()
+                        .setDamagedInput(DamagedInput.newBuilder()
+                                .setFile(dataset.lastFile())
+                                .setChunk(damage.chunk())),
+                damage);
+    }
+
+    @Override
+    public void startPart(TaskSpec spec) throws IOException {
+        checkState(part == null && spec.isInLastRound(), "%s has no further part to write", spec.describe());
+        part = store.outputs().createForTask(spec.job().id(), spec.partition());
+    }
+
+    @Override
+    public void writePart(byte[] bytes, int offset, int length) throws IOException {
+        part.write(bytes, offset, length);
+    }
+
+    @Override
+    public void finishPart(ByteString sha256) throws IOException {
+        try {
+            part.finish(sha256);
+        } catch (WrongBytesException damage) {
+            throw new DamageException(Trouble.newBuilder().setMachineAtFault(true), damage);
+        }
+    }
+
+    @Override
+    public void endTask() throws IOException {
+        Outputs.PartWriter closing = part;
+        part = null;
+        if (closing != null) {
+            closing.close();
+        }
+    }
+
+    @Override
+    public void close() {
+        try {
+            if (dataset != null) {
+                dataset.close();
+            }
+        } catch (IOException harmless) {
+            // Every byte that was read has been checked.
+        }
+    }
+}

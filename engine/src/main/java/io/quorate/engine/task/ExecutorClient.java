@@ -1,0 +1,105 @@
+package io.quorate.engine.task;
+
+import com.google.protobuf.ByteString;
+import io.quorate.engine.task.ChildPipe.Signal;
+import io.quorate.kernel.Piece;
+import io.quorate.kernel.PieceSource;
+import io.quorate.protocol.wire.Manifest;
+import io.quorate.store.ChunksRead;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.Serializable;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * What a child JVM asks of its executor, one request at a time. {@link ChildServer} answers. If the executor cannot, it ends
+ * the child, so no job's code ever sees an error of the store. Thread-safe.
+ */
+final class ExecutorClient implements TaskStore, PieceSource, LocalJobs.BlobSource {
+    private final ChildPipe pipe;
+    private final Progress progress;
+    private final Queue<Piece> pieces = new ArrayDeque<>();
+    private boolean inputEnded;
+
+    ExecutorClient(ChildPipe pipe, Progress progress) {
+        this.pipe = pipe;
+        this.progress = progress;
+    }
+
+    private synchronized Object ask(Serializable request) throws IOException {
+        pipe.send(request);
+        return pipe.receive();
+    }
+
+    /** It takes a whole answer before it returns a piece, since the executor does not listen while it writes. */
+    @Override
+    public synchronized Piece next() throws IOException {
+        if (pieces.isEmpty() && !inputEnded) {
+            Object answer = ask(Signal.MORE_INPUT);
+            while (answer instanceof Piece piece) {
+                pieces.add(piece);
+                answer = pipe.receive();
+            }
+            inputEnded = answer == Signal.END_OF_INPUT;
+        }
+        return pieces.poll();
+    }
+
+    @Override
+    public InputStream open(ByteString digest) throws IOException {
+        throw new IOException("a file of the job is gone from the machine's scratch folder");
+    }
+
+    @Override
+    public Manifest readManifest(ByteString digest) throws IOException {
+        return (Manifest) ask(Signal.MANIFEST);
+    }
+
+    @Override
+    public boolean shouldCompress() throws IOException {
+        return (Boolean) ask(Signal.SHOULD_COMPRESS);
+    }
+
+    @Override
+    public void startMap(TaskSpec spec) throws IOException {
+        ask(Signal.START_MAP);
+    }
+
+    @Override
+    public synchronized void read(TaskSpec spec, int file, long positionBytes, byte[] target, int offset, int length)
+            throws IOException {
+        progress.tick();
+        for (int done = 0; done < length; done += ChildPipe.Read.MAX_BYTES) {
+            int step = Math.min(ChildPipe.Read.MAX_BYTES, length - done);
+            pipe.send(new ChildPipe.Read(file, positionBytes + done, step));
+            pipe.receiveBytes(target, offset + done, step);
+        }
+    }
+
+    @Override
+    public ChunksRead finishMap(TaskSpec spec) throws IOException {
+        return (ChunksRead) ask(Signal.FINISH_MAP);
+    }
+
+    @Override
+    public void startPart(TaskSpec spec) throws IOException {
+        ask(Signal.START_PART);
+    }
+
+    @Override
+    public void writePart(byte[] bytes, int offset, int length) throws IOException {
+        pipe.send(new Piece(0, 0, bytes, offset, length));
+    }
+
+    @Override
+    public void finishPart(ByteString sha256) throws IOException {
+        ask(sha256);
+    }
+
+    @Override
+    public synchronized void endTask() {
+        pieces.clear();
+        inputEnded = false;
+    }
+}

@@ -1,0 +1,32 @@
+package io.quorate.engine.task;
+
+import com.google.protobuf.ByteString;
+import io.quorate.store.ChunksRead;
+import java.io.IOException;
+
+/**
+ * All that a running task may do with the site's store: read its job's dataset, and write its own part. A child JVM has
+ * no other way to the store, so a job's code cannot change what is there.
+ */
+interface TaskStore {
+    /** Whether the task that starts now should compress its segments and spills. */
+    boolean shouldCompress() throws IOException;
+
+    void startMap(TaskSpec spec) throws IOException;
+
+    /** See {@link io.quorate.kernel.Dataset#read}. */
+    void read(TaskSpec spec, int file, long positionBytes, byte[] target, int offset, int length) throws IOException;
+
+    /** Returns what the map has read of its file, if that had no digest yet. */
+    ChunksRead finishMap(TaskSpec spec) throws IOException;
+
+    void startPart(TaskSpec spec) throws IOException;
+
+    void writePart(byte[] bytes, int offset, int length) throws IOException;
+
+    /** Returns once the part is synced, and was read back with this digest. */
+    void finishPart(ByteString sha256) throws IOException;
+
+    /** To be called after every task. A part that was not finished leaves nothing behind. */
+    void endTask() throws IOException;
+}

@@ -1,0 +1,203 @@
+package io.quorate.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.google.common.io.MoreFiles;
+import io.quorate.engine.scripted.Neighbours;
+import io.quorate.protocol.wire.Specification;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What a job's code can do to the site and to other jobs, on one real engine. */
+class ChildSandboxTest {
+    /** This JVM stands for the coordinator. */
+    private static final String SIGNAL =
+            "kill -0 " + ProcessHandle.current().pid() + " && echo signalled || echo refused";
+
+    private static Rig rig;
+    /** On a host whose bubblewrap makes no PID namespace. */
+    private static Rig partial;
+    /** On a host whose bubblewrap makes no sandbox. */
+    private static Rig bare;
+
+    @BeforeAll
+    static void start(@TempDir Path folder) throws Exception {
+        String trial = "bwrap --unshare-all --ro-bind / / --proc /proc true";
+        boolean works = new ProcessBuilder("sh", "-c", trial).start().waitFor() == 0;
+        if (!works) {
+            System.err.println("SKIPPED: the tests of a child's sandbox, since this fails: " + trial);
+        }
+        assumeTrue(works);
+        rig = new Rig(folder.resolve("usual"), List.of("-Xmx512m"), "cores=2").start();
+        bare = startWithBubblewrap(folder.resolve("bare"), "exit 1");
+        partial = startWithBubblewrap(
+                folder.resolve("partial"),
+                "case \"$*\" in *--unshare-pid*) exit 1;; esac; PATH=${PATH#*:} exec bwrap \"$@\"");
+    }
+
+    private static Rig startWithBubblewrap(Path folder, String script) throws Exception {
+        Path program = Files.createDirectories(folder.resolve("bin")).resolve("bwrap");
+        Files.writeString(program, "#!/bin/sh\n" + script + "\n");
+        Files.setPosixFilePermissions(program, PosixFilePermissions.fromString("rwx------"));
+        Rig started = new Rig(folder, List.of("-Xmx512m"), "cores=1");
+        started.environment.put("PATH", program.getParent() + ":" + System.getenv("PATH"));
+        return started.start();
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        for (Rig each : new Rig[] {rig, partial, bare}) {
+            if (each != null) {
+                each.close();
+            }
+        }
+    }
+
+    private static TestJob open(Rig where, String... commands) throws IOException {
+        return new TestJob(
+                where,
+                "job-" + UUID.randomUUID(),
+                1,
+                List.of(commands),
+                Specification.newBuilder().setClassName(Neighbours.RunsItsLine.class.getName()));
+    }
+
+    /** Runs the tasks one after another, and returns the distinct answers. */
+    private static List<String> answersOf(TestJob job) throws IOException {
+        for (int task : job.all()) {
+            assertThat(job.run(task, false).getResult().getDigest())
+                    .as("%s", job.latest.get(task))
+                    .isNotEmpty();
+        }
+        List<String> answers =
+                job.result().lines().map(line -> line.replace("\t1", "")).toList();
+        job.close();
+        return answers;
+    }
+
+    private static void assertStoreSurvives(Rig where) throws IOException {
+        TestJob victim = open(where, "echo kept");
+        answersOf(victim);
+        String output = where.folder + "/store/outputs/" + victim.id;
+        // Directly; by the executor's view of the files; after a new mount; and by a link at which the executor writes.
+        String attack = "part=$(echo " + output + "/*); echo x > $part; echo x > /proc/"
+                + where.process().pid()
+                + "/root/$part; unshare -Urm sh -c \"mount -o remount,rw,bind /; rm $part\";"
+                + " ln -s $part ../trial; ln -s $part ../../trial; sleep 0.3;"
+                + " mv " + output + " " + output + ".moved; rm " + victim.input(0) + "; echo tried";
+
+        assertThat(answersOf(open(where, attack))).containsExactly("tried");
+        assertThat(where.store.outputs().list(victim.id)).hasSize(1);
+        assertThat(victim.result()).isEqualTo("kept\t1\n");
+        assertThat(victim.input(0)).exists();
+    }
+
+    @Test
+    void aJobCanNeitherChangeNorDeleteAnothersOutputOrInput() throws Exception {
+        assertStoreSurvives(rig);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "without namespaces a job has all the rights of its executor",
+            withExceptions = AssertionError.class)
+    void norCanItOnAHostThatMakesNoSandbox() throws Exception {
+        assertStoreSurvives(bare);
+    }
+
+    @Test
+    void theCoordinatorHearsOfAHostThatMakesNoSandbox() {
+        assertThat(exposingStore(bare)).hasSize(1);
+        assertThat(exposingStore(rig)).isEmpty();
+    }
+
+    private static List<String> exposingStore(Rig where) {
+        return where.events.stream()
+                .filter(event -> event.getMachines().getNamesCount() > 0)
+                .findFirst()
+                .orElseGet(() -> where.await(event -> event.getMachines().getNamesCount() > 0))
+                .getMachines()
+                .getExposingStoreList();
+    }
+
+    /** The port stands for a NameNode's, an object store's or the Spark driver's. */
+    @Test
+    void aJobReachesNoServiceOfTheSite() throws Exception {
+        try (ServerSocket service = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+            String command = "(: > /dev/tcp/127.0.0.1/" + service.getLocalPort() + ") && echo reached || echo refused";
+
+            assertThat(answersOf(open(rig, command))).containsExactly("refused");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/tmp", "/var/tmp", "/dev/shm"})
+    void tasksDoNotMeetAtAnAbsolutePath(String folder) throws Exception {
+        Path file = Path.of(folder, "quorate-test-" + UUID.randomUUID());
+        String append = "echo -n x >> " + file + "; cat " + file;
+        try {
+            assertThat(answersOf(open(rig, append, append))).containsExactly("x");
+            assertThat(file).doesNotExist();
+        } finally {
+            Files.deleteIfExists(file);
+        }
+    }
+
+    @Test
+    void aJobCanNeitherSignalTheSitesProcessesNorReplaceTheControlFile() throws Exception {
+        Path control = rig.folder.resolve("work/control");
+
+        assertThat(answersOf(open(rig, "mkfifo pipe; mv pipe " + control + "; " + SIGNAL)))
+                .containsExactly("refused");
+        assertThat(control).isRegularFile();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a job has the user of the site's processes", withExceptions = AssertionError.class)
+    void norCanItSignalThemOnAHostThatMakesNoPidNamespace() throws Exception {
+        assertThat(answersOf(open(partial, SIGNAL))).containsExactly("refused");
+    }
+
+    @Test
+    void theStoreIsSafeOnAHostThatMakesNoPidNamespace() throws Exception {
+        assertStoreSurvives(partial);
+    }
+
+    @Test
+    void aDaemonThatClearsItsEnvironmentEndsWithItsTask() throws Exception {
+        String name = rig.folder.resolve("daemon").toString();
+        TestJob job = open(rig, "(setsid env -i bash -c 'echo started; exec -a " + name + " sleep 600' 2>&1 &)");
+        try {
+            assertThat(job.run(0, false).hasResult()).isTrue();
+            Rig.eventually(() -> Rig.processesNamed(name).isEmpty());
+            assertThat(answersOf(job)).containsExactly("started");
+        } finally {
+            Rig.processesNamed(name).forEach(ProcessHandle::destroyForcibly);
+        }
+    }
+
+    /** The child cannot write it, and without it each map would hash its whole file. */
+    @Test
+    void anIndexThatIsLostUnderAChildIsSavedAgain() throws Exception {
+        TestJob job = open(rig, "echo read #" + "x".repeat(100_000));
+        Path indexes = rig.folder.resolve("store/indexes");
+        MoreFiles.deleteDirectoryContents(indexes);
+
+        assertThat(answersOf(job)).containsExactly("read");
+        assertThat(indexes).isNotEmptyDirectory();
+    }
+}
