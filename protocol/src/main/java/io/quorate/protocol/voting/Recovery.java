@@ -4,6 +4,7 @@ import io.quorate.protocol.core.Backoff;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.FailureKind;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -49,6 +50,9 @@ final class Recovery {
     private final BitSet supported = new BitSet();
 
     private final BitSet failed = new BitSet();
+    /** The tasks that {@link #hasHungTwice} held for when they were last retried. */
+    private final BitSet hung = new BitSet();
+
     private final BitSet metFullScratch = new BitSet();
     private final BitSet awaitingTieBreak = new BitSet();
     private final BitSet paused = new BitSet();
@@ -247,6 +251,7 @@ final class Recovery {
                 engine.ask(task, false, List.of());
             }
         } else if (results.votable(task).isEmpty()) {
+            hung.set(task, hasHungTwice(task));
             redo(task, true);
         } else if (Tally.isFailure(latest.get().getResult())) {
             // Voted. If too few others fail alike, the cause may be here, and may pass.
@@ -346,7 +351,17 @@ final class Recovery {
                 return Optional.of("it keeps getting " + job.describe(task) + " wrong");
             }
         }
-        return Optional.empty();
+        return hung.stream()
+                .filter(this::hasHungTwice)
+                .mapToObj(task -> job.describe(task) + " hangs there")
+                .findFirst();
+    }
+
+    /** Each try takes the whole task limit, and 2f+1 sites must have theirs, so the standbys should not wait for the last. */
+    private boolean hasHungTwice(int task) {
+        TaskState state = results.state(task);
+        return state.timesFailedAlike() >= 2
+                && state.latest().orElseThrow().getResult().getFailure() == FailureKind.FAILURE_KIND_HANG;
     }
 
     /** Such a task is only run again to settle a dispute. A site would step aside and back as its machines took turns. */
