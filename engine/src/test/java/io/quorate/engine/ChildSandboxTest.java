@@ -137,7 +137,7 @@ class ChildSandboxTest {
     /** The port stands for a NameNode's, an object store's or the Spark driver's. */
     @Test
     void aJobReachesNoServiceOfTheSite() throws Exception {
-        try (ServerSocket service = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+        try (ServerSocket service = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             String command = "(: > /dev/tcp/127.0.0.1/" + service.getLocalPort() + ") && echo reached || echo refused";
 
             assertThat(answersOf(open(rig, command))).containsExactly("refused");
