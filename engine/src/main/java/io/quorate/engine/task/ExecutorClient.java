@@ -21,13 +21,28 @@ final class ExecutorClient implements TaskStore, PieceSource, LocalJobs.BlobSour
     private final Progress progress;
     private final Queue<Piece> pieces = new ArrayDeque<>();
     private boolean inputEnded;
+    private boolean inTask;
 
     ExecutorClient(ChildPipe pipe, Progress progress) {
         this.pipe = pipe;
         this.progress = progress;
     }
 
+    synchronized void startTask() {
+        inTask = true;
+        inputEnded = false;
+        pieces.clear();
+    }
+
+    /** A thread that a task has left behind would otherwise take the next task from the pipe. */
+    private void requireTask() throws IOException {
+        if (!inTask) {
+            throw new IOException("the task has ended, so its input cannot be read any more");
+        }
+    }
+
     private synchronized Object ask(Serializable request) throws IOException {
+        requireTask();
         pipe.send(request);
         return pipe.receive();
     }
@@ -69,6 +84,7 @@ final class ExecutorClient implements TaskStore, PieceSource, LocalJobs.BlobSour
     @Override
     public synchronized void read(TaskSpec spec, int file, long positionBytes, byte[] target, int offset, int length)
             throws IOException {
+        requireTask();
         progress.tick();
         for (int done = 0; done < length; done += ChildPipe.Read.MAX_BYTES) {
             int step = Math.min(ChildPipe.Read.MAX_BYTES, length - done);
@@ -99,7 +115,6 @@ final class ExecutorClient implements TaskStore, PieceSource, LocalJobs.BlobSour
 
     @Override
     public synchronized void endTask() {
-        pieces.clear();
-        inputEnded = false;
+        inTask = false;
     }
 }
