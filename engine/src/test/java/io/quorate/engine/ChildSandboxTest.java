@@ -180,7 +180,8 @@ class ChildSandboxTest {
     @Test
     void aDaemonThatClearsItsEnvironmentEndsWithItsTask() throws Exception {
         String name = rig.folder.resolve("daemon").toString();
-        TestJob job = open(rig, "(setsid env -i bash -c 'echo started; exec -a " + name + " sleep 600' 2>&1 &)");
+        String daemon = "setsid env -i bash -c 'echo started; exec -a " + name + " sleep 600' 2>&1";
+        TestJob job = open(rig, "head -1 < <(" + daemon + " &)");
         try {
             assertThat(job.run(0, false).hasResult()).isTrue();
             Rig.eventually(() -> Rig.processesNamed(name).isEmpty());

@@ -207,7 +207,7 @@ public final class Neighbours {
     public static final class LeavesAProcess extends Answering {
         @Override
         String answer(String line) throws Exception {
-            String script = "(exec -a $0 bash -c 'echo started; sleep 600; :' 2>/dev/null) &";
+            String script = "head -1 < <(exec -a $0 bash -c 'echo started; sleep 600; :' 2>/dev/null &)";
             return new ProcessBuilder("bash", "-c", script, line)
                     .start()
                     .inputReader()
