@@ -25,5 +25,11 @@ class EconomyIT {
         assertThat(crossed).isLessThan(status.intermediateBytes() / 100);
         assertThat(status.crossSiteBytes()).isBetween(1L, crossed);
         assertThat(lab.result("large")).isEqualTo(expected);
+
+        before = lab.linkBytes();
+        status = lab.commit("small-splits", "--input large --job settlement --split-size 256K");
+
+        assertThat(lab.linkBytes() - before).isLessThan(status.intermediateBytes() / 100);
+        assertThat(lab.result("small-splits")).isEqualTo(expected);
     }
 }

@@ -33,7 +33,7 @@ class FederationSizesIT {
     void sevenSitesShareTheStripesAndOutliveTwoOfThem() {
         Lab lab = Lab.shared("--sites 7 --faults 2");
         String expected = lab.generate("striped", "--size 4M");
-        String job = "--input striped --job settlement --stripes 7 --partitions 7 --sharing-sites 7";
+        String job = "--input striped --job settlement --stripes 7 --partitions 7 --sharing-sites 7 --separate-splits";
 
         Finished.Status status = lab.commit("shared", job);
         lab.run("lab corrupt a --at reduce --rate 1").expect(0);

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 @Order(14)
 class StripesIT {
     private static final int STRIPES = 6;
-    private static final String IN_STRIPES = " --stripes 6 --partitions 12 --split-size 2M";
+    private static final String IN_STRIPES = " --stripes 6 --partitions 12 --split-size 2M --separate-splits";
     private static final String NIGHT = "--input striped --job settlement" + IN_STRIPES;
     private static final String ALL_SHARE = " --prefer a,b,c,d --sharing-sites 4";
 

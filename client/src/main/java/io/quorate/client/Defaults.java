@@ -36,6 +36,11 @@ final class Defaults {
 
     private static final long LARGEST_JOINED_MAP_BYTES = 1024 * MIB;
 
+    /** A vote costs about 650 bytes between sites: 0.2% of what the settlement job makes of so much input. */
+    private static final long INPUT_BYTES_PER_MAP_VOTE = MIB;
+    /** A job costs about 40 KB before its first task, so no joining brings a smaller one under 1%. */
+    private static final long SMALLEST_JOINED_BYTES = 4 * MIB;
+
     private Defaults() {}
 
     static long splitBytes(long totalBytes) {
@@ -59,6 +64,16 @@ final class Defaults {
     static int splitsPerMap(long splits, long splitBytes, int stripes) {
         long wanted = LongMath.divide(splits * stripes, MOST_MAP_VOTES, RoundingMode.CEILING);
         return stripes == 1 ? 1 : (int) Math.max(1, Math.min(wanted, LARGEST_JOINED_MAP_BYTES / splitBytes));
+    }
+
+    /** How many splits a map must read for the number of votes to follow the size of the input, and not its cutting. */
+    static int splitsPerMapForTraffic(long totalBytes, long splits, long largestSplitBytes, int stripes) {
+        if (totalBytes < SMALLEST_JOINED_BYTES) {
+            return 1;
+        }
+        long votes = Math.max(TASKS_TO_FILL_A_MACHINE, totalBytes / INPUT_BYTES_PER_MAP_VOTE);
+        long wanted = Math.min(splits, LongMath.saturatedMultiply(splits, stripes) / votes);
+        return (int) Math.max(1, Math.min(wanted, LARGEST_JOINED_MAP_BYTES / Math.max(1, largestSplitBytes)));
     }
 
     private static long taskBytes(long totalBytes) {

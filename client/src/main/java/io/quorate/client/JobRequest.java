@@ -30,6 +30,7 @@ public final class JobRequest {
     OptionalInt stripes = OptionalInt.empty();
     OptionalLong splitBytes = OptionalLong.empty();
     long leastDefaultSplitBytes = 1;
+    boolean separateSplits;
     OptionalLong expectedBytes = OptionalLong.empty();
     Optional<String> via = Optional.empty();
 
@@ -82,6 +83,13 @@ public final class JobRequest {
             throw QuorateException.refused("the split size must be at least one byte");
         }
         splitBytes = OptionalLong.of(bytes);
+        return this;
+    }
+
+    /** Makes every split a map of its own, whatever its votes cost between the sites. The result is the same. */
+    @CanIgnoreReturnValue
+    public JobRequest separateSplits() {
+        separateSplits = true;
         return this;
     }
 

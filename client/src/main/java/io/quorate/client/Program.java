@@ -10,6 +10,7 @@ import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Layouts;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.Manifest;
+import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.transport.wire.BlobDigests;
 import io.quorate.transport.wire.UploadPiece;
@@ -109,17 +110,35 @@ final class Program {
                 .build();
     }
 
+    /** The layout for a dataset, in which a map reads several splits if one for each would cost too many votes. */
     Specification layoutFor(long totalBytes, Manifest manifest) {
         Specification layout = layoutFor(totalBytes);
-        long splits = Manifests.countSplits(manifest, layout.getSplitBytes());
-        int splitsPerMap = Defaults.splitsPerMap(splits, layout.getSplitBytes(), Math.max(1, layout.getStripes()));
-        if (splitsPerMap > 1 && !Jobs.isBuiltIn(code.getClassName())) {
-            // A user's mapper must see one split, as it does without stripes. One stripe keeps the votes few instead.
-            return request.stripes.isPresent() ? layout : layoutFor(totalBytes, 1);
+        long splitBytes = layout.getSplitBytes();
+        long splits = Manifests.countSplits(manifest, splitBytes);
+        int forMemory = Defaults.splitsPerMap(splits, splitBytes, Math.max(1, layout.getStripes()));
+        if (forMemory > 1 && !Jobs.isBuiltIn(code.getClassName())) {
+            // Every stripe would run a user's mapper on all lines. One stripe keeps the votes few instead.
+            layout = request.stripes.isPresent() ? layout : layoutFor(totalBytes, 1);
+            forMemory = 1;
         }
+        long largestFileBytes = manifest.getFilesList().stream()
+                .mapToLong(ManifestFile::getLengthBytes)
+                .max()
+                .orElse(0);
+        int forTraffic = Defaults.splitsPerMapForTraffic(
+                totalBytes, splits, Math.min(splitBytes, largestFileBytes), Math.max(1, layout.getStripes()));
+        int splitsPerMap = mayJoinSplits() ? Math.max(forMemory, forTraffic) : 1;
         return layout.toBuilder()
                 .setSplitsPerMap(splitsPerMap == 1 ? 0 : splitsPerMap)
                 .build();
+    }
+
+    /** Each split has a mapper of its own, but a combiner would see them all, and a user's might then give another result. */
+    private boolean mayJoinSplits() {
+        return !request.separateSplits
+                && (Jobs.isBuiltIn(code.getClassName())
+                        ? request.code.isSameAsOnClassPath()
+                        : plan.get().rounds().get(0).combiner().isEmpty());
     }
 
     private List<Integer> partitions(long totalBytes, int stripes) {
@@ -148,7 +167,7 @@ final class Program {
     boolean canRunIn(Specification layout) {
         List<Integer> partitions = layout.getPartitionsList();
         return (layout.getStripes() < 2 || mayHaveStripes())
-                && (layout.getSplitsPerMap() < 2 || Jobs.isBuiltIn(code.getClassName()))
+                && (layout.getSplitsPerMap() < 2 || mayJoinSplits())
                 && partitions.stream()
                         .anyMatch(count -> plan.get().partitions(count).equals(partitions));
     }

@@ -33,7 +33,7 @@ final class DealingContext extends TaskContext {
     void giveCountersToLastStripe() {
         Collector last = collectors[collectors.length - 1];
         if (last != null) {
-            counters().forEach((name, value) -> last.counter(name).add(value));
+            last.addCounters(counters());
         }
     }
 }

@@ -8,7 +8,7 @@ import io.quorate.protocol.wire.Specification;
  * All that the benchmark uses and the reference commit lacks. {@code bench/copy-to} replaces this class, so that both
  * versions meet the same faults.
  */
-final class NewerApi {
+public final class NewerApi {
     /** The maps that sites would keep of every night do not fit on one host's disk. No run reuses any. */
     static final String LAB_OPTIONS = " --set engine.keep_size=1K";
 
@@ -20,6 +20,10 @@ final class NewerApi {
             case TWO_SITES -> request.sharingSites(2);
             case ONE_STRIPE -> request.stripes(1);
         };
+    }
+
+    public static void separateSplits(JobRequest request) {
+        request.separateSplits();
     }
 
     static int stripes(Specification specification) {

@@ -1,6 +1,7 @@
 package io.quorate.bench.scenario;
 
 import io.quorate.bench.data.Workload;
+import io.quorate.bench.rig.NewerApi;
 import io.quorate.bench.rig.Sample;
 import io.quorate.bench.rig.Sites;
 import io.quorate.bench.rig.Workbench;
@@ -44,7 +45,7 @@ final class Overheads {
             // Splits end with their files, so there are somewhat more maps than this.
             long splitBytes = workload.sizeBytes() / maps;
             alternate(bench, workload, other, maps + "-maps/", names, request -> {
-                request.splitBytes(splitBytes);
+                NewerApi.separateSplits(request.splitBytes(splitBytes));
                 return maps < 1000 ? request : request.partitions(PARTITIONS_FOR_MANY_MAPS);
             });
         }

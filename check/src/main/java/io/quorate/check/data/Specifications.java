@@ -285,6 +285,8 @@ public final class Specifications {
         }
         options.addAll(List.of(
                 "--partitions", "" + specification.partitions(), "--split-size", "" + specification.splitBytes()));
+        // Faults should find many tasks at work.
+        options.add("--separate-splits");
         if (specification.stripes() > 1) {
             options.addAll(List.of("--stripes", "" + specification.stripes()));
         }

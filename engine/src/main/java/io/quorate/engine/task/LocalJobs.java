@@ -280,6 +280,7 @@ final class LocalJobs {
                                 specification.getPartitionsList(),
                                 job.stripes().count(),
                                 files)
+                        .withSplitsPerMap(Math.max(1, specification.getSplitsPerMap()))
                         .withStripeStarts(
                                 Lists.transform(specification.getStripeStartsList(), ByteString::toByteArray));
             }

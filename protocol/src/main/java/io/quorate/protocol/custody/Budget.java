@@ -131,6 +131,11 @@ final class Budget {
         return Math.max(0, share((long) projected) - setAside(0));
     }
 
+    /** What one peer's share of 1% leaves for copies that nothing calls for. The floor of small jobs pays for none. */
+    long spareBytes() {
+        return TrafficBound.onePercentOf(intermediateBytes) / site.federation().size() - setAside(stripes.tasks());
+    }
+
     private long share(long intermediate) {
         int sites = site.federation().size();
         return TrafficBound.bytes(sites, stripes.tasks(), intermediate) / sites;

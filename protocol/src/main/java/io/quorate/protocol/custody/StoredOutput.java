@@ -348,9 +348,9 @@ final class StoredOutput implements Scrubber.Subject {
         return dueMillis <= site.nowMillis();
     }
 
-    /** An output is small if one sender's share pays for all of it. The wait lets the holders learn of the commit. */
+    /** An output is small if one sender's share of 1% pays for all of it. The wait lets the holders learn of the commit. */
     private BitSet slack() {
-        BitSet slack = costOfAll <= job.budget().projectedPeerBytes() ? lacking(copies::wantsSlack) : new BitSet();
+        BitSet slack = costOfAll <= job.budget().spareBytes() ? lacking(copies::wantsSlack) : new BitSet();
         return slack.isEmpty() || hasCome(knownSinceMillis + 2 * site.timing().heartbeatMillis())
                 ? slack
                 : new BitSet();

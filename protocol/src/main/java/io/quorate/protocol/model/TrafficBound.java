@@ -14,6 +14,11 @@ public final class TrafficBound {
         long floor = (FLOOR_BYTES + FLOOR_BYTES_PER_TASK * tasks)
                 * Math.max(PAIRS_OF_FOUR_SITES, sites * (sites - 1))
                 / PAIRS_OF_FOUR_SITES;
-        return Math.max(intermediateBytes / 100, floor);
+        return Math.max(onePercentOf(intermediateBytes), floor);
+    }
+
+    /** The bound without its floor. */
+    public static long onePercentOf(long intermediateBytes) {
+        return intermediateBytes / 100;
     }
 }

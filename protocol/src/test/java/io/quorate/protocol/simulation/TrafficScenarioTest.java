@@ -6,18 +6,48 @@ import io.quorate.protocol.model.TrafficBound;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Jobs whose control messages are many beside their data. */
 class TrafficScenarioTest {
     private static final long HOUR_MILLIS = 3_600_000;
 
-    /** As a settlement of 260 MB in splits of 256 KB, which has 80 MB of intermediate data. */
+    /** One more copy of its output would be within the floor of small jobs. */
+    @Test
+    void noSpareCopyTakesAJobOverOnePercent() {
+        Scenario scenario = new Scenario();
+        FakeJob job = scenario.job("night").writing(350_000, 22_000);
+
+        scenario.run(job);
+        scenario.pass(60_000);
+
+        assertUnderOnePercent(scenario, job);
+    }
+
+    /** The smallest jobs that docs/protocol.md says keep to 1%. */
+    @ParameterizedTest
+    @CsvSource({"1,1,1,20", "63,1,1,20000", "2000,1,1,100", "16,1,400,1000", "1,6,1,20", "43,6,16,20000", "1,64,1,1000"
+    })
+    void aJobOfTheStatedSizeSendsUnderOnePercent(int maps, int stripes, int parts, int taskMillis) {
+        Scenario scenario = new Scenario(World.Shape.of(1, 2), maps);
+        FakeJob job = scenario.stripedJob("night", stripes, List.of(parts)).taking(taskMillis);
+        long statedBytes =
+                6_000_000 + 1_000_000L * stripes + 100_000L * job.stripes().tasks();
+
+        scenario.run(job.writing(statedBytes / ((long) stripes * maps), 1_000));
+        scenario.pass(60_000);
+
+        assertUnderOnePercent(scenario, job);
+    }
+
+    /** As a settlement of 260 MB that was prepared in splits of 256 KB, which has 80 MB of intermediate data. */
     @Test
     @ExpectedToFail(
             value = "each task costs some hundred bytes of votes, however little it writes",
             withExceptions = AssertionError.class)
-    void aJobOfSmallTasksSendsUnderOnePercentOfItsIntermediateData() {
+    void aJobOfSmallMapsThatAreNotJoinedSendsUnderOnePercent() {
         Scenario scenario = new Scenario(World.Shape.of(1, 2), 1_040);
         FakeJob job = scenario.stripedJob("night", 6, List.of(1, 1))
                 .writing(13_000, 1_000)
@@ -25,9 +55,7 @@ class TrafficScenarioTest {
 
         scenario.run(job);
 
-        assertThat(scenario.world.oracle().traffic().bytesOf(job.id()))
-                .as("bytes sent for %,d bytes of intermediate data", job.intermediateBytes())
-                .isLessThan(job.intermediateBytes() / 100);
+        assertUnderOnePercent(scenario, job);
     }
 
     /** It counts all that an idle federation would not have sent, so also the claims that heartbeats repeat. */
@@ -65,6 +93,12 @@ class TrafficScenarioTest {
             node.engine().forgetEverything();
             node.start();
         }
+    }
+
+    private static void assertUnderOnePercent(Scenario scenario, FakeJob job) {
+        assertThat(scenario.world.oracle().traffic().bytesOf(job.id()))
+                .as("bytes sent for %,d bytes of intermediate data", job.intermediateBytes())
+                .isLessThan(job.intermediateBytes() / 100);
     }
 
     private static long totalBytes(Scenario scenario) {
