@@ -58,6 +58,21 @@ class TrafficScenarioTest {
         assertUnderOnePercent(scenario, job);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "a lost part is copied if that fits the floor, though it could be computed again",
+            withExceptions = AssertionError.class)
+    void aSmallJobThatLosesACopyKeepsToOnePercent() {
+        Scenario scenario = new Scenario();
+        FakeJob job = scenario.job("night").writing(350_000, 15_000);
+        scenario.run(job);
+
+        scenario.site("a").crash();
+        scenario.pass(600_000);
+
+        assertUnderOnePercent(scenario, job);
+    }
+
     /** It counts all that an idle federation would not have sent, so also the claims that heartbeats repeat. */
     @Test
     void aJobThatIsStalledForAnHourKeepsToTheFloor() {
