@@ -284,10 +284,10 @@ class HadoopIT {
     void smallFilesThatShareATaskKeepTheirNumbersAndParts() {
         List<String> names = IntStream.range(0, 65).mapToObj(n -> "bank" + n).toList();
         Path input = lab.write("small", Maps.toMap(names, name -> (name.repeat(2_000) + "\n").repeat(7)));
-        String command = "hadoop --timeout 4m %s %s " + Numbering.class.getName() + " %s %s";
+        String command = " --timeout 4m %s %s " + Numbering.class.getName() + " %s %s";
 
-        Finished joined = lab.run(command, "joined", JAR, input, lab.file("joined-out"));
-        Finished apart = lab.run(command, "--separate-splits apart", JAR, input, lab.file("apart-out"));
+        Finished joined = lab.run("hadoop" + command, "joined", JAR, input, lab.file("joined-out"));
+        Finished apart = lab.run("hadoop --separate-splits" + command, "apart", JAR, input, lab.file("apart-out"));
 
         assertThat(joined.expect(0).out())
                 .contains("part-m-00064")
