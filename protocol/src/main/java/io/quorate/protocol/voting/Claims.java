@@ -52,8 +52,15 @@ final class Claims {
             reusedMaps++;
         } else {
             attempts++;
-            probes += recovery.isStuck(attempt.getTask()) ? 1 : 0;
+            probes += isProbe(attempt.getTask()) ? 1 : 0;
         }
+    }
+
+    /** Stripes share a map's scan, so a probe for one of them is reported in the others too. */
+    private boolean isProbe(int task) {
+        return job.layout().roundOf(task) == 0
+                ? allStripes.stream().anyMatch(each -> each.recovery.isStuck(task))
+                : recovery.isStuck(task);
     }
 
     void engineWorks(boolean works) {

@@ -28,8 +28,7 @@ class TrafficScenarioTest {
 
     /** The smallest jobs that docs/protocol.md says keep to 1%. */
     @ParameterizedTest
-    @CsvSource({"1,1,1,20", "63,1,1,20000", "500,1,1,100", "16,1,400,1000", "1,6,1,20", "43,6,16,20000", "1,64,1,1000"
-    })
+    @CsvSource({"1,1,1,20", "63,1,1,20000", "500,1,1,100", "16,1,400,1000", "1,6,1,20", "43,6,16,20000", "1,64,1,1000"})
     void aJobOfTheStatedSizeSendsUnderOnePercent(int maps, int stripes, int parts, int taskMillis) {
         Scenario scenario = new Scenario(World.Shape.of(1, 2), maps);
         FakeJob job = scenario.stripedJob("night", stripes, List.of(parts)).taking(taskMillis);
@@ -88,6 +87,33 @@ class TrafficScenarioTest {
                         "bytes sent for a job of which site a says: %s",
                         stalled.view("a", job).getStallReason())
                 .isLessThan(TrafficBound.bytes(4, Scenario.TASKS, job.intermediateBytes()));
+    }
+
+    /** Each probe of the stuck map scans its split for the other stripes too. */
+    @Test
+    void aStripedJobThatIsStuckInOneStripeFallsQuietInAll() {
+        Scenario scenario = new Scenario(World.Shape.of(1, 2), 1);
+        FakeJob job = scenario.stripedJob("night", 16, List.of(1)).writing(100, 100);
+        scenario.submit(job.nondeterministicAt(0));
+        scenario.pass(HOUR_MILLIS / 3);
+        long before = scenario.world.oracle().traffic().bytesOf(job.id());
+
+        scenario.pass(HOUR_MILLIS / 6);
+
+        assertThat(scenario.world.oracle().traffic().bytesOf(job.id()) - before).isLessThan(5_000);
+    }
+
+    /** The oracle objects as soon as the bound is passed. */
+    @Test
+    @ExpectedToFail(
+            value = "each of a task's first results is pledged, and costs as much as a task",
+            withExceptions = AssertionError.class)
+    void aJobOfManyTasksThatAllSitesGetWrongKeepsToTheFloor() {
+        Scenario scenario = new Scenario(World.Shape.of(1, 2), 8);
+        List.of("a", "b", "c", "d").forEach(site -> scenario.afflictAll(site, Machine.Defect.FLIPS_BITS));
+
+        scenario.submit(scenario.stripedJob("night", 64, List.of(1)).writing(100, 100));
+        scenario.pass(180_000);
     }
 
     /** The oracle objects as soon as the bound is passed. */
