@@ -6,18 +6,47 @@ import io.quorate.protocol.model.TrafficBound;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Jobs whose control messages are many beside their data. */
 class TrafficScenarioTest {
     private static final long HOUR_MILLIS = 3_600_000;
 
-    /** As a settlement of 260 MB in splits of 256 KB, which has 80 MB of intermediate data. */
+    /** One more copy of its output would be within the floor of small jobs. */
+    @Test
+    void noSpareCopyTakesAJobOverOnePercent() {
+        Scenario scenario = new Scenario();
+        FakeJob job = scenario.job("night").writing(350_000, 22_000);
+
+        scenario.run(job);
+        scenario.pass(60_000);
+
+        assertUnderOnePercent(scenario, job);
+    }
+
+    /** The smallest jobs that docs/protocol.md says keep to 1%. */
+    @ParameterizedTest
+    @CsvSource({"1,1,1,20", "63,1,1,20000", "500,1,1,100", "16,1,400,1000", "1,6,1,20", "43,6,16,20000", "1,64,1,1000"})
+    void aJobOfTheStatedSizeSendsUnderOnePercent(int maps, int stripes, int parts, int taskMillis) {
+        Scenario scenario = new Scenario(World.Shape.of(1, 2), maps);
+        FakeJob job = scenario.stripedJob("night", stripes, List.of(parts)).taking(taskMillis);
+        long statedBytes =
+                6_000_000 + 1_000_000L * stripes + 100_000L * job.stripes().tasks();
+
+        scenario.run(job.writing(statedBytes / ((long) stripes * maps), 1_000));
+        scenario.pass(60_000);
+
+        assertUnderOnePercent(scenario, job);
+    }
+
+    /** As a settlement of 260 MB that was prepared in splits of 256 KB, which has 80 MB of intermediate data. */
     @Test
     @ExpectedToFail(
             value = "each task costs some hundred bytes of votes, however little it writes",
             withExceptions = AssertionError.class)
-    void aJobOfSmallTasksSendsUnderOnePercentOfItsIntermediateData() {
+    void aJobOfSmallMapsThatAreNotJoinedSendsUnderOnePercent() {
         Scenario scenario = new Scenario(World.Shape.of(1, 2), 1_040);
         FakeJob job = scenario.stripedJob("night", 6, List.of(1, 1))
                 .writing(13_000, 1_000)
@@ -25,9 +54,22 @@ class TrafficScenarioTest {
 
         scenario.run(job);
 
-        assertThat(scenario.world.oracle().traffic().bytesOf(job.id()))
-                .as("bytes sent for %,d bytes of intermediate data", job.intermediateBytes())
-                .isLessThan(job.intermediateBytes() / 100);
+        assertUnderOnePercent(scenario, job);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a lost part is copied if that fits the floor, though it could be computed again",
+            withExceptions = AssertionError.class)
+    void aSmallJobThatLosesACopyKeepsToOnePercent() {
+        Scenario scenario = new Scenario();
+        FakeJob job = scenario.job("night").writing(350_000, 15_000);
+        scenario.run(job);
+
+        scenario.site("a").crash();
+        scenario.pass(600_000);
+
+        assertUnderOnePercent(scenario, job);
     }
 
     /** It counts all that an idle federation would not have sent, so also the claims that heartbeats repeat. */
@@ -45,6 +87,33 @@ class TrafficScenarioTest {
                         "bytes sent for a job of which site a says: %s",
                         stalled.view("a", job).getStallReason())
                 .isLessThan(TrafficBound.bytes(4, Scenario.TASKS, job.intermediateBytes()));
+    }
+
+    /** Each probe of the stuck map scans its split for the other stripes too. */
+    @Test
+    void aStripedJobThatIsStuckInOneStripeFallsQuietInAll() {
+        Scenario scenario = new Scenario(World.Shape.of(1, 2), 1);
+        FakeJob job = scenario.stripedJob("night", 16, List.of(1)).writing(100, 100);
+        scenario.submit(job.nondeterministicAt(0));
+        scenario.pass(HOUR_MILLIS / 3);
+        long before = scenario.world.oracle().traffic().bytesOf(job.id());
+
+        scenario.pass(HOUR_MILLIS / 6);
+
+        assertThat(scenario.world.oracle().traffic().bytesOf(job.id()) - before).isLessThan(5_000);
+    }
+
+    /** The oracle objects as soon as the bound is passed. */
+    @Test
+    @ExpectedToFail(
+            value = "each of a task's first results is pledged, and costs as much as a task",
+            withExceptions = AssertionError.class)
+    void aJobOfManyTasksThatAllSitesGetWrongKeepsToTheFloor() {
+        Scenario scenario = new Scenario(World.Shape.of(1, 2), 8);
+        List.of("a", "b", "c", "d").forEach(site -> scenario.afflictAll(site, Machine.Defect.FLIPS_BITS));
+
+        scenario.submit(scenario.stripedJob("night", 64, List.of(1)).writing(100, 100));
+        scenario.pass(180_000);
     }
 
     /** The oracle objects as soon as the bound is passed. */
@@ -65,6 +134,12 @@ class TrafficScenarioTest {
             node.engine().forgetEverything();
             node.start();
         }
+    }
+
+    private static void assertUnderOnePercent(Scenario scenario, FakeJob job) {
+        assertThat(scenario.world.oracle().traffic().bytesOf(job.id()))
+                .as("bytes sent for %,d bytes of intermediate data", job.intermediateBytes())
+                .isLessThan(job.intermediateBytes() / 100);
     }
 
     private static long totalBytes(Scenario scenario) {
