@@ -24,7 +24,7 @@ A liar has no more guesses than before.
 
 ## What remains
 
-[A later fix](only-steady-machine.md) ended these stalls and the one below, unless the bad machines repeat their errors.
+[A later fix](only-steady-machine.md) ended these stalls and the one below, unless the bad machines repeat their errors or cannot run the task.
 
 The tries still run out in two cases. Each needs a stall on wrong results, after which no site that can compute has two sound machines, or only sound ones.
 

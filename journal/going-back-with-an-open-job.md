@@ -3,6 +3,7 @@
 ## How it showed
 
 All sites were stopped in the middle of a striped job, and started with the build of commit 4742309. The job committed 2,934 of 3,000 accounts. A tester found it, on running processes.
+With no job open, the older coordinators crashed on the newer outcomes.
 
 ## The cause
 

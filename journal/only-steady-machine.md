@@ -12,7 +12,7 @@ Only an agreed result could put it in quarantine, and none was agreed.
 
 ## The fix
 
-The probes of a stuck task show such a machine. If one machine keeps giving one result, and between its runs each other machine four times gives a new result or meets trouble,
+The probes of a stuck task show such a machine. If one machine keeps giving one result, and between its runs each other machine four times gives a new result,
 the result counts as reproduced. `ProbeHistory` has the rule. The site votes, and its peer checks the vote, which needs no try of the pledges.
 
 Either that result is right, or no machine of the site computes the task rightly, and the site is faulty. A machine that repeats any result of its own may be the sound one, so it still counts.
@@ -20,17 +20,20 @@ The number of tries is unchanged, and the rule adds one vote to a stalled job's 
 
 ## The tests
 
-Three tests that were expected to fail pass: `StalePledgeScenarioTest.itAlsoCommitsIfASiteIsRestarted`, and `aLastingErrorAfterThreePassingOnesLeavesATryForTheRightResult` and
-`aSiteThatIsMendedFirstKeepsATryForTheNextThoughThreeWereWrong` in `BadMachinesScenarioTest`. `TaskStateTest` has the cases in which a site must not vote.
+Two tests that were expected to fail pass: `StalePledgeScenarioTest.itAlsoCommitsIfASiteIsRestarted`, and
+`BadMachinesScenarioTest.aSiteThatIsMendedFirstKeepsATryForTheNextThoughThreeWereWrong`. `TaskStateTest` has the cases in which a site must not vote.
 
 ## What it costs
 
 A site whose machines are all bad, one with a lasting error and the others in other ways, now votes for that error, and a liar can second it. Those are two faulty sites.
 That was already so when the others were dead, in quarantine, or had failed the engine's own check.
 
-It takes nine probes at a site of two machines, so up to five minutes. A machine that only meets trouble is never put in quarantine, so each stuck task needs its own probes.
+It takes nine probes at a site of two machines, so up to five minutes.
 
 ## What remains
+
+The rule first counted a machine that only met trouble, which ended a third stall. That was taken out. Such a machine may be the site's sound one, and its full disk would then
+let a lasting error on the other be voted for. Late is better than wrong, so `aLastingErrorAfterThreePassingOnesLeavesATryForTheRightResult` is still expected to fail.
 
 If both sites have two machines that each repeat their own result, neither site knows which is right. Once the tries are used up, the peer's next pledge looks exactly like a liar's next guess
 at the lasting error. Any fixed number of tries can be used up by a long enough history, and tries that renew would let a liar find the error in time. So the job stalls, with a reason.

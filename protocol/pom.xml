@@ -38,6 +38,8 @@
         <configuration>
           <!-- Most scenarios use one core, and most other modules wait for this one. One JVM at least. -->
           <forkCount>0.16C</forkCount>
+          <!-- Each would otherwise grow to a quarter of the machine's memory before it collects. -->
+          <argLine>-Xmx8g</argLine>
         </configuration>
       </plugin>
     </plugins>

@@ -10,7 +10,7 @@ import java.util.List;
  * The recent attempts at a stuck task, which show the machines that cannot compute it.
  *
  * <p>A site with one sound machine can never reproduce a result on another. But if one machine keeps giving the same result
- * while each of the others never does, either that result is right, or the site has no sound machine and is faulty.
+ * while each of the others gives new ones, either that result is right, or the site has no sound machine and is faulty.
  */
 final class ProbeHistory {
     /** In a row, so that a machine's bad moment does not leave the word to one with a lasting error. */
@@ -27,7 +27,7 @@ final class ProbeHistory {
         attempts.add(attempt);
     }
 
-    /** The machines that met trouble or gave a new result every time, between attempts like this one on its machine. */
+    /** The machines that gave a new result every time, between attempts like this one on its machine. */
     List<String> fruitlessBeside(Attempt steady) {
         List<Attempt> others = new ArrayList<>();
         int enclosed = 0;
@@ -54,9 +54,10 @@ final class ProbeHistory {
         return machines;
     }
 
+    /** Trouble does not count: a machine whose disk is full for a while may be the only one that computes rightly. */
     private boolean isFruitless(Attempt attempt, Attempt steady) {
-        return attempt.hasTrouble()
-                || (attempt.getConsumed().equals(steady.getConsumed())
+        return !attempt.hasTrouble()
+                && (attempt.getConsumed().equals(steady.getConsumed())
                         && attempts.stream()
                                         .filter(other -> isAlike(other, attempt))
                                         .count()

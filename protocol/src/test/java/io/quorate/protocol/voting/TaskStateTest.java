@@ -45,10 +45,10 @@ class TaskStateTest {
     }
 
     @Test
-    void aMachineThatFourTimesGivesANewResultOrNoneIsNoSecondMachine() {
+    void aMachineThatFourTimesGivesANewResultIsNoSecondMachine() {
         trust.machinesAlive(List.of("a1", "a2"));
 
-        assertThat(isReproducedBeside("a2", "p", "q", "")).isFalse();
+        assertThat(isReproducedBeside("a2", "p", "q", "s")).isFalse();
         assertThat(isReproducedBeside("a2", "r")).isTrue();
     }
 
@@ -64,7 +64,14 @@ class TaskStateTest {
         trust.machinesAlive(List.of("a1", "a2", "a3"));
 
         assertThat(isReproducedBeside("a2", "p", "q", "r", "s")).isFalse();
-        assertThat(isReproducedBeside("a3", "", "", "", "")).isTrue();
+        assertThat(isReproducedBeside("a3", "t", "u", "v", "w")).isTrue();
+    }
+
+    @Test
+    void soMayOneThatOnlyMeetsTrouble() {
+        trust.machinesAlive(List.of("a1", "a2"));
+
+        assertThat(isReproducedBeside("a2", "", "", "", "", "", "")).isFalse();
     }
 
     /** The trouble may have been the whole site's, as when its input was damaged. */
