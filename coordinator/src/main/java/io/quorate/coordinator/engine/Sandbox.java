@@ -65,8 +65,7 @@ public record Sandbox(List<Path> readable, List<Path> writable, List<Path> hidde
         words.addAll(List.of("--cap-drop", "ALL", "--proc", "/proc", "--dev", "/dev", "--chdir", TMP.toString()));
         if (Files.getAttribute(Path.of("/proc/self"), "unix:uid").equals(0)) {
             // Root needs no capability to write the kernel's settings, and bubblewrap leaves them open. Nobody else
-            // gets
-            // this mount, since it keeps the engine from giving a child JVM a /proc of its own.
+            // gets this mount, since it keeps the engine from giving a child JVM a /proc of its own.
             words.addAll(List.of("--ro-bind", "/proc/sys", "/proc/sys"));
             // Without this one, root cannot make the sandbox of a child JVM inside this one.
             words.addAll(List.of("--cap-add", "CAP_SETFCAP"));
