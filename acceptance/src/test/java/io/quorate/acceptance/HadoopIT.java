@@ -316,23 +316,6 @@ class HadoopIT {
 
     @Test
     @Execution(CONCURRENT)
-    void smallFilesThatShareATaskKeepTheirNumbersAndParts() {
-        List<String> names = IntStream.range(0, 65).mapToObj(n -> "bank" + n).toList();
-        Path input = lab.write("small", Maps.toMap(names, name -> (name.repeat(2_000) + "\n").repeat(7)));
-        String command = " --timeout 4m %s %s " + Numbering.class.getName() + " %s %s";
-
-        Finished joined = lab.run("hadoop" + command, "joined", JAR, input, lab.file("joined-out"));
-        Finished apart = lab.run("hadoop --separate-splits" + command, "apart", JAR, input, lab.file("apart-out"));
-
-        assertThat(joined.expect(0).out())
-                .contains("part-m-00064")
-                .isEqualTo(apart.expect(0).out());
-        assertThat(lab.status("joined").maps().total()).isEqualTo(33);
-        assertThat(lab.status("apart").maps().total()).isEqualTo(65);
-    }
-
-    @Test
-    @Execution(CONCURRENT)
     void aMapperIsToldTheStoredLengthOfACompressedFile() throws IOException {
         Path input = Files.createDirectories(lab.file("measured")).resolve("a.gz");
         try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(input))) {

@@ -1,6 +1,6 @@
 package io.quorate.api;
 
-/** What mappers and reducers have in common: each serves one split or partition, on one thread. */
+/** What mappers and reducers have in common: each serves one task, on one thread. */
 public interface Lifecycle {
     /** Called before the first line or key, even if there is none. */
     default void start(Context context) throws Exception {}

@@ -118,8 +118,7 @@ final class Program {
         int forMemory = Defaults.splitsPerMap(splits, splitBytes, Math.max(1, layout.getStripes()));
         if (forMemory > 1 && !Jobs.isBuiltIn(code.getClassName())) {
             // Every stripe would run a user's mapper on all lines. One stripe keeps the votes few instead.
-            layout = request.stripes.isPresent() ? layout : layoutFor(totalBytes, 1);
-            forMemory = 1;
+            return request.stripes.isPresent() ? layout : layoutFor(totalBytes, 1);
         }
         long largestFileBytes = manifest.getFilesList().stream()
                 .mapToLong(ManifestFile::getLengthBytes)
@@ -133,12 +132,9 @@ final class Program {
                 .build();
     }
 
-    /** Each split has a mapper of its own, but a combiner would see them all, and a user's might then give another result. */
+    /** A user's mapper could leave something for the next split: only the end of a task clears its files and its JVM. */
     private boolean mayJoinSplits() {
-        return !request.separateSplits
-                && (Jobs.isBuiltIn(code.getClassName())
-                        ? request.code.isSameAsOnClassPath()
-                        : plan.get().rounds().get(0).combiner().isEmpty());
+        return !request.separateSplits && Jobs.isBuiltIn(code.getClassName()) && request.code.isSameAsOnClassPath();
     }
 
     private List<Integer> partitions(long totalBytes, int stripes) {

@@ -11,11 +11,8 @@ public final class ExampleJob implements Job {
     @Override
     public Plan plan(Parameters parameters) {
         parameters.getLong("limit", 0);
-        Round round = Round.of(() -> (key, values, context) -> context.emit(key, key));
-        if (parameters.find("combined").isPresent()) {
-            round = round.combinedBy(() -> (key, values, combined) -> {});
-        }
-        Plan plan = Plan.map(() -> (line, context) -> context.emit(line, line)).reduce(round);
+        Plan plan = Plan.map(() -> (line, context) -> context.emit(line, line))
+                .reduce(Round.of(() -> (key, values, context) -> context.emit(key, key)));
         if (parameters.find("twice").isPresent()) {
             plan = plan.reduce(plan.rounds().get(0));
         }

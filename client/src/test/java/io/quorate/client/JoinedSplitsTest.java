@@ -2,7 +2,6 @@ package io.quorate.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.Specification;
@@ -17,73 +16,45 @@ class JoinedSplitsTest extends WithFakeSites {
 
     @ParameterizedTest
     @CsvSource({
-        "40,6815744,262144,6",
-        "1,272629760,1024,1",
-        "20000,10000,134217728,1",
-        "20000,100000,8388608,6",
-        "3,20000000,4096,64"
+        "272629760,1040,262144,6",
+        "272629760,266240,1024,1",
+        "200000000,20000,10000,1",
+        "2000000000,20000,100000,6",
+        "60000000,14649,4096,64"
     })
-    void theVotesOnMapsFollowTheSizeOfTheInput(int files, long fileBytes, long splitBytes, int stripes) {
-        Manifest input = files(files, fileBytes);
-        JobRequest request = JobRequest.of("small", "night", code).parameter("striped", "");
+    void theVotesOnMapsFollowTheSizeOfTheInput(long bytes, long splits, long largestSplitBytes, int stripes) {
+        long maps = (splits - 1) / Defaults.splitsPerMapForTraffic(bytes, splits, largestSplitBytes, stripes) + 1;
 
-        Specification layout = layoutOf(request.splitBytes(splitBytes).stripes(stripes), input);
-
-        long maps = (Manifests.countSplits(input, splitBytes) - 1) / Math.max(1, layout.getSplitsPerMap()) + 1;
-        assertThat(maps * stripes * BYTES_PER_VOTE).isLessThan(files * fileBytes / 700);
+        assertThat(maps * stripes * BYTES_PER_VOTE).isLessThan(bytes / 700);
     }
 
     @Test
-    void splitsStayApartIfTheyAreLargeOrFewOrTheJobIsTinyOrTheSubmitterSaysSo() {
-        assertThat(splitsPerMap(request("large"), files(90_000, 600 * MIB))).isZero();
-        assertThat(splitsPerMap(request("few"), files(40, MIB / 8))).isZero();
-        assertThat(splitsPerMap(request("tiny").splitBytes(16), files(1, MIB))).isZero();
-        assertThat(splitsPerMap(request("asked").separateSplits(), files(1_000, MIB / 8)))
-                .isZero();
-    }
-
-    @Test
-    void aUsersCombinerNeverSeesThePairsOfTwoSplits() {
-        JobRequest combined = request("combined").parameter("combined", "");
-        Specification joined = layoutOf(request("plain"), files(1_000, MIB / 8));
-
-        assertThat(joined.getSplitsPerMap()).isEqualTo(8);
-        assertThat(splitsPerMap(combined, files(1_000, MIB / 8))).isZero();
-        assertThat(program(request("plain")).canRunIn(joined)).isTrue();
-        assertThat(program(combined).canRunIn(joined)).isFalse();
+    void splitsStayApartIfTheyAreLargeOrFewOrTheJobIsTiny() {
+        assertThat(Defaults.splitsPerMapForTraffic(90_000 * 600 * MIB, 90_000, 600 * MIB, 1))
+                .isOne();
+        assertThat(Defaults.splitsPerMapForTraffic(5 * MIB, 40, MIB / 8, 1)).isOne();
+        assertThat(Defaults.splitsPerMapForTraffic(MIB, MIB / 16, 16, 1)).isOne();
     }
 
     @Test
     void manyEmptyFilesDoNotPutAllOfALargeOneIntoOneMap() {
-        Manifest input = files(900_000, 0).toBuilder()
-                .addFiles(ManifestFile.newBuilder().setPath("large").setLengthBytes(8_192 * MIB))
-                .build();
-
-        Specification layout = layoutOf(request("uneven"), input);
-
-        assertThat(layout.getSplitsPerMap() * layout.getSplitBytes()).isEqualTo(1_024 * MIB);
+        assertThat(Defaults.splitsPerMapForTraffic(8_192 * MIB, 900_064, 128 * MIB, 1))
+                .isEqualTo(8);
     }
 
-    private int splitsPerMap(JobRequest request, Manifest input) {
-        return layoutOf(request, input).getSplitsPerMap();
-    }
-
-    private Specification layoutOf(JobRequest request, Manifest input) {
-        long totalBytes = input.getFilesList().stream()
-                .mapToLong(ManifestFile::getLengthBytes)
-                .sum();
-        return program(request).layoutFor(totalBytes, input);
-    }
-
-    private Program program(JobRequest request) {
-        return new Program(request, federation.notary.federation());
-    }
-
-    private static Manifest files(int count, long bytes) {
-        Manifest.Builder manifest = Manifest.newBuilder();
-        for (int file = 0; file < count; file++) {
-            manifest.addFilesBuilder().setPath("file" + file).setLengthBytes(bytes);
+    /** One split would find what another has left in /tmp, in a static field or in the JVM's settings. */
+    @Test
+    void aUsersJobHasATaskForEverySplit() {
+        Manifest.Builder files = Manifest.newBuilder();
+        for (int file = 0; file < 1_000; file++) {
+            files.addFiles(ManifestFile.newBuilder().setPath("file" + file).setLengthBytes(MIB / 8));
         }
-        return manifest.build();
+        Program program = new Program(request("own"), federation.notary.federation());
+
+        Specification layout = program.layoutFor(125 * MIB, files.build());
+
+        assertThat(layout.getSplitsPerMap()).isZero();
+        assertThat(program.canRunIn(layout.toBuilder().setSplitsPerMap(8).build()))
+                .isFalse();
     }
 }

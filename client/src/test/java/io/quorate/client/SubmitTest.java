@@ -81,7 +81,7 @@ class SubmitTest extends WithFakeSites {
                 .containsExactly(0, 0);
         assertThat(new Program(oneRound.stripes(2), sites).layoutFor(bytes, manySplits))
                 .extracting(Specification::getStripes, Specification::getSplitsPerMap)
-                .containsExactly(2, 2);
+                .containsExactly(2, 0);
         assertFails(
                 QuorateException.Kind.REFUSED,
                 "has several rounds",

@@ -33,7 +33,7 @@ final class DealingContext extends TaskContext {
     void giveCountersToLastStripe() {
         Collector last = collectors[collectors.length - 1];
         if (last != null) {
-            last.addCounters(counters());
+            counters().forEach((name, value) -> last.counter(name).add(value));
         }
     }
 }

@@ -41,7 +41,6 @@ public final class LoadedJob {
     private final int stripes;
     private final Map<String, Path> files;
     private List<byte[]> givenStarts = List.of();
-    private int splitsPerMap = 1;
 
     /** Replaced, not cleared, so that a sample that is under way cannot come back after it was forgotten. */
     private volatile AtomicReference<JobSample> keptSample = new AtomicReference<>();
@@ -104,19 +103,9 @@ public final class LoadedJob {
 
     /** The same job, with its stripes cut at these keys and not by a sample. With no keys, a sample still cuts them. */
     public LoadedJob withStripeStarts(List<byte[]> starts) {
-        return copy(List.copyOf(starts), splitsPerMap);
-    }
-
-    /** The same job, in which every map but the last reads so many splits. */
-    public LoadedJob withSplitsPerMap(int count) {
-        return copy(givenStarts, count);
-    }
-
-    private LoadedJob copy(List<byte[]> starts, int splitsPerMap) {
-        LoadedJob copy = new LoadedJob(className, plan, partitions, stripes, files);
-        copy.givenStarts = starts;
-        copy.splitsPerMap = splitsPerMap;
-        return copy;
+        LoadedJob fixed = new LoadedJob(className, plan, partitions, stripes, files);
+        fixed.givenStarts = List.copyOf(starts);
+        return fixed;
     }
 
     /** The smallest stripe key of each stripe but the first. */
@@ -137,7 +126,7 @@ public final class LoadedJob {
 
     /**
      * Runs a map for some of the job's stripes, which share one scan of its splits. The task's number names it in its
-     * pieces, and gives the splits the numbers that a {@code SplitMapper} can see.
+     * pieces, and only a {@code SplitMapper} can see it.
      */
     public TaskOutput map(
             int taskNumber, Dataset dataset, List<Split> splits, List<Integer> scanned, Resources resources)
@@ -177,26 +166,7 @@ public final class LoadedJob {
         }
     }
 
-    /** A user's mapper may remember what it has read, so each split gets a new one, as if it were a task of its own. */
     private void mapWhole(Plan mapping, int taskNumber, Dataset dataset, List<Split> splits, TaskContext context)
-            throws IOException, JobFailure {
-        int splitNumber = taskNumber * splitsPerMap;
-        if (splits.size() == 1 || Jobs.isBuiltIn(className)) {
-            runMapper(mapping, splitNumber, dataset, splits, context);
-            return;
-        }
-        Task task = context.task;
-        for (Split split : splits) {
-            int heldBefore = task.held();
-            SplitContext own = new SplitContext(context);
-            runMapper(mapping, splitNumber++, dataset, List.of(split), own);
-            task.releaseSince(heldBefore);
-            task.blame().run(() -> context.addCounters(own.counters()));
-            task.resources().progress().run();
-        }
-    }
-
-    private void runMapper(Plan mapping, int splitNumber, Dataset dataset, List<Split> splits, TaskContext context)
             throws IOException, JobFailure {
         JobRunner.map(
                 mapping,
@@ -204,7 +174,7 @@ public final class LoadedJob {
                 splits,
                 first -> LineReader.UNKNOWN_LENGTH,
                 context,
-                new AdapterRun.Place(splitNumber, partitions.get(0)));
+                new AdapterRun.Place(taskNumber, partitions.get(0)));
     }
 
     /** Like its reducer, the combiner of a user's job that can have stripes is new for each key, however many it has. */

@@ -73,18 +73,6 @@ final class Task implements AutoCloseable {
         releases.add(release);
     }
 
-    /** How many things wait to be released. */
-    int held() {
-        return releases.size();
-    }
-
-    /** Releases now what was acquired after {@link #held} gave this answer. */
-    void releaseSince(int held) {
-        while (releases.size() > held) {
-            releases.remove(held).run();
-        }
-    }
-
     @Override
     public void close() {
         if (isClosed()) {

@@ -1,7 +1,5 @@
 package io.quorate.kernel;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.quorate.api.Bytes;
 import io.quorate.api.Context;
 import io.quorate.api.Counter;
@@ -25,14 +23,9 @@ abstract class TaskContext implements Context {
         }
     }
 
-    // As the protocol counts them. A job with more fails, however its splits are grouped.
-    private static final int MAX_JOB_COUNTER_BYTES = 256 << 10;
-    private static final int BYTES_PER_COUNTER = 24;
-
     final Task task;
     private final SortedMap<String, Total> totals = new TreeMap<>();
     private boolean ignoresCounts;
-    private long addedNameBytes;
 
     TaskContext(Task task) {
         this.task = task;
@@ -56,18 +49,6 @@ abstract class TaskContext implements Context {
             totals.put(name, total);
         }
         return ignoresCounts ? amount -> {} : total;
-    }
-
-    /** Adds the counters of one of the task's splits. Together they may be as many as a whole job's. */
-    final void addCounters(SortedMap<String, Long> ofSplit) {
-        ofSplit.forEach((name, value) -> {
-            addedNameBytes += totals.containsKey(name) ? 0 : BYTES_PER_COUNTER + name.getBytes(UTF_8).length;
-            totals.computeIfAbsent(name, any -> new Total()).add(value);
-        });
-        if (addedNameBytes > MAX_JOB_COUNTER_BYTES) {
-            throw new IllegalArgumentException("the job has too many counters: they may take "
-                    + (MAX_JOB_COUNTER_BYTES >> 10) + " KiB. Emit such figures as output");
-        }
     }
 
     /** From now on counters are still made, but stay at zero. */

@@ -306,7 +306,6 @@ final class LocalJobs {
                                 specification.getPartitionsList(),
                                 job.stripes().count(),
                                 files)
-                        .withSplitsPerMap(Math.max(1, specification.getSplitsPerMap()))
                         .withStripeStarts(
                                 Lists.transform(specification.getStripeStartsList(), ByteString::toByteArray));
             }

@@ -21,12 +21,13 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** Runs a streaming job once on the kernel. */
 final class ScriptRun implements Dataset {
     final Map<String, Long> counters = new TreeMap<>();
     int splitBytes = Integer.MAX_VALUE;
-    int splitsPerMap = 1;
+    int lengthsAsked;
 
     private final Path folder;
     private final Resources resources;
@@ -66,21 +67,17 @@ final class ScriptRun implements Dataset {
     String result(String mapper, String reducer) throws IOException, JobFailure {
         with(StreamingJob.MAPPER, mapper).with(StreamingJob.REDUCER, reducer);
         Plan plan = new StreamingJob().plan(new Parameters(parameters));
-        LoadedJob job = new LoadedJob(plan, plan.partitions(1), shipped).withSplitsPerMap(splitsPerMap);
-        List<Split> splits = new ArrayList<>();
+        LoadedJob job = new LoadedJob(plan, plan.partitions(1), shipped);
+        List<Piece> pieces = new ArrayList<>();
+        int task = 0;
         for (int file = 0; file < files(); file++) {
             for (long offset = 0; offset == 0 || offset < lengthBytes(file); offset += splitBytes) {
-                splits.add(new Split(file, offset, splitBytes));
-            }
-        }
-        List<Piece> pieces = new ArrayList<>();
-        for (int first = 0; first < splits.size(); first += splitsPerMap) {
-            List<Split> own = splits.subList(first, Math.min(splits.size(), first + splitsPerMap));
-            try (TaskOutput output = job.map(first / splitsPerMap, this, own, List.of(0), resources)) {
-                for (Piece piece = output.next(); piece != null; piece = output.next()) {
-                    pieces.add(new Piece(piece.task(), piece.partition(), piece.toArray(), 0, piece.length()));
+                try (TaskOutput output = job.map(task++, this, new Split(file, offset, splitBytes), resources)) {
+                    for (Piece piece = output.next(); piece != null; piece = output.next()) {
+                        pieces.add(new Piece(piece.task(), piece.partition(), piece.toArray(), 0, piece.length()));
+                    }
+                    output.outcome().counters().forEach((name, value) -> counters.merge(name, value, Long::sum));
                 }
-                output.outcome().counters().forEach((name, value) -> counters.merge(name, value, Long::sum));
             }
         }
         ByteArrayOutputStream parts = new ByteArrayOutputStream();
@@ -91,6 +88,17 @@ final class ScriptRun implements Dataset {
             job.reduceLast(partition, () -> input.hasNext() ? input.next() : null, parts, resources);
         }
         return parts.toString(UTF_8);
+    }
+
+    /** Runs one map task that has a split for each file. */
+    void mapAllInOneTask(String mapper) throws IOException, JobFailure {
+        Plan plan = new StreamingJob().plan(new Parameters(with(StreamingJob.MAPPER, mapper).parameters));
+        List<Split> splits = IntStream.range(0, files())
+                .mapToObj(file -> new Split(file, 0, splitBytes))
+                .toList();
+        new LoadedJob(plan, plan.partitions(1), shipped)
+                .map(0, this, splits, List.of(0), resources)
+                .close();
     }
 
     @Override
@@ -110,6 +118,7 @@ final class ScriptRun implements Dataset {
 
     @Override
     public long lengthBytes(int file) {
+        lengthsAsked++;
         return pathOf(path(file)).toFile().length();
     }
 

@@ -99,17 +99,14 @@ class StreamingMapsTest {
                 .contains("0 17", "16 17");
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"NONE", "cat"})
-    void splitsThatShareATaskAreStillMapsOfTheirOwn(String reducer) throws Exception {
-        run.input("_SUCCESS", "").input("a", "x\n".repeat(9)).input("b", "").input("c", "y\n".repeat(5));
-        run.splitBytes = 6;
-        String mapper =
-                "echo $mapreduce_task_partition $mapreduce_job_maps $map_input_start $(wc -l) $(ls); touch mark";
-        String separate = run.result(mapper, reducer);
-
-        run.splitsPerMap = 4;
-        assertThat(run.result(mapper, reducer)).hasLineCount(6).isEqualTo(separate);
+    @Test
+    void aTaskOfManySmallFilesDoesNotGoThroughThemAllForEach() throws Exception {
+        int files = 60;
+        for (int file = 0; file < files; file++) {
+            run.input("bank" + file, "x\n");
+        }
+        run.mapAllInOneTask("cat");
+        assertThat(run.lengthsAsked).isBetween(files, files * files - 1);
     }
 
     @Test
