@@ -1,10 +1,7 @@
 package io.quorate.cli;
 
 import io.quorate.client.JobRequest;
-import io.quorate.client.QuorateException;
-import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.protocol.model.Federation;
-import io.quorate.protocol.wire.SubmitJob;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -30,13 +27,7 @@ final class SiteOptions {
 
     /** For a command that binds something else before its job. */
     void check(Federation federation) {
-        SubmitJob.Builder options = SubmitJob.newBuilder().addAllPreferredSites(preferred);
-        // In a request, 0 stands for the default.
-        replicas.ifPresent(count -> options.setReplicas(count == 0 ? -1 : count));
-        sharingSites.ifPresent(count -> options.setSharingSites(count == 0 ? -1 : count));
-        RequestRules.objectionToSites(options.build(), federation).ifPresent(reason -> {
-            throw QuorateException.refused(reason);
-        });
+        JobRequest.checkSites(federation, preferred, replicas, sharingSites);
     }
 
     void applyTo(JobRequest request) {

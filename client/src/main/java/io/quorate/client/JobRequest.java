@@ -2,6 +2,8 @@ package io.quorate.client;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.quorate.protocol.evidence.Limits;
+import io.quorate.protocol.evidence.RequestRules;
+import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.wire.SubmitJob;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -133,6 +135,17 @@ public final class JobRequest {
     public JobRequest knowing(HashedFile file) {
         hashed.put(file.path, file);
         return this;
+    }
+
+    /** Refuses now what a submit with these options would refuse, for a caller that binds the job's input first. */
+    public static void checkSites(
+            Federation federation, List<String> preferred, Optional<Integer> replicas, Optional<Integer> sharingSites) {
+        SubmitJob.Builder options = SubmitJob.newBuilder().addAllPreferredSites(preferred);
+        replicas.ifPresent(count -> options.setReplicas(count == 0 ? -1 : count));
+        sharingSites.ifPresent(count -> options.setSharingSites(count == 0 ? -1 : count));
+        RequestRules.objectionToSites(options.build(), federation).ifPresent(reason -> {
+            throw QuorateException.refused(reason);
+        });
     }
 
     /** The sites to make active. This and the options below are not part of the job's identity. */
