@@ -44,6 +44,10 @@ The lab finds processes by their session, so it neither lists nor pauses a sandb
 
 ## What remains
 
+The fix has added a way to a wrong result, which a tester showed. A mapper that fetched a rate, and fell back on 1 if it could not, gave 100 for 700 at every site.
+The fix stays, since one job could delete all output before. A cure that is still to be tried: a child's network namespace counts its failed connections in `/proc/PID/net/snmp`,
+so the executor could fail a task that has raised them. Libraries that look a name up in passing must not fail a correct job.
+
 A host without bubblewrap or namespaces runs children as before, and `doctor` names it. An unprivileged process has no other means that Java 17 can call.
 Refusing such a host would refuse Hadoop and streaming jobs in most containers.
 

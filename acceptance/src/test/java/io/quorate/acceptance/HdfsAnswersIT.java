@@ -85,8 +85,9 @@ class HdfsAnswersIT extends RightAnswers {
                 }
             }
             lab().run("dataset adopt unclosed unclosed").expect(0);
+            // The sites list their files again for the job, while the writers still have them open.
+            lab().commit("unclosed", "--input unclosed --job wordcount --partitions 1");
         }
-        lab().commit("unclosed", "--input unclosed --job wordcount --partitions 1");
         assertThat(lab().result("unclosed")).isEqualTo("first\t1\nsecond\t1\n");
     }
 

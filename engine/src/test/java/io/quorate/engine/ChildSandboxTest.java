@@ -4,14 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.io.MoreFiles;
+import io.quorate.engine.model.AttemptOutcome;
 import io.quorate.engine.scripted.Neighbours;
+import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.FailureKind;
 import io.quorate.protocol.wire.Specification;
+import io.quorate.protocol.wire.TaskResult;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.ObjectOutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Base64;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterAll;
@@ -141,6 +149,57 @@ class ChildSandboxTest {
             String command = "(: > /dev/tcp/127.0.0.1/" + service.getLocalPort() + ") && echo reached || echo refused";
 
             assertThat(answersOf(open(rig, command))).containsExactly("refused");
+        }
+    }
+
+    /** Every site refuses the connection alike, so no vote would notice what the task went on without. */
+    @Test
+    @ExpectedToFail(value = "a refused connection is not noticed", withExceptions = AssertionError.class)
+    void aTaskThatGoesOnWithoutTheNetworkHasNoOutput() throws Exception {
+        TestJob job = open(rig, "(: > /dev/tcp/127.0.0.1/9) && echo 7 || echo 1");
+        try {
+            assertThat(job.run(0, false).getResult().getFailureValue()).isNotZero();
+        } finally {
+            job.close();
+        }
+    }
+
+    @Test
+    void aJobCannotReportAnAttemptOfAnother() throws Exception {
+        Attempt forged = Attempt.newBuilder()
+                .setJobId("victim")
+                .setResult(TaskResult.newBuilder().setFailure(FailureKind.FAILURE_KIND_EXCEPTION))
+                .build();
+        ByteArrayOutputStream object = new ByteArrayOutputStream();
+        try (ObjectOutputStream out = new ObjectOutputStream(object)) {
+            out.writeObject(new AttemptOutcome.Failed(forged));
+        }
+        byte[] message = ByteBuffer.allocate(8 + object.size())
+                .putInt(0xF0_00_00_02)
+                .putInt(object.size())
+                .put(object.toByteArray())
+                .array();
+        TestJob job = open(
+                rig, "base64 -d <<< " + Base64.getEncoder().encodeToString(message) + " > /proc/$PPID/fd/4; sleep 1");
+        try {
+            assertThat(job.run(0, false).getTrouble().getDescription()).contains("another job");
+            assertThat(rig.events)
+                    .noneMatch(event -> event.getAttempt().getJobId().equals("victim"));
+        } finally {
+            job.close();
+        }
+    }
+
+    @Test
+    void aProcessThatATaskLeavesBehindEndsWithItsJobOnAHostThatMakesNoSandbox() throws Exception {
+        String name = bare.folder.resolve("left-behind").toString();
+        TestJob job =
+                open(bare, "head -1 < <(exec -a " + name + " bash -c 'echo started; sleep 600; :' 2>/dev/null &)");
+        try {
+            assertThat(answersOf(job)).containsExactly("started");
+            Rig.eventually(() -> Rig.processesNamed(name).isEmpty());
+        } finally {
+            Rig.processesNamed(name).forEach(ProcessHandle::destroyForcibly);
         }
     }
 

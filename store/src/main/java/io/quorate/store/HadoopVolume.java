@@ -9,6 +9,7 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -177,6 +178,7 @@ final class HadoopVolume implements Volume {
             FileListLimit limit,
             List<StoredFile> found)
             throws IOException {
+        boolean isInput = StorePaths.RESERVED.stream().noneMatch(own -> isUnder(folder, resolve(own)));
         RemoteIterator<? extends FileStatus> entries = entriesOf(folder);
         while (entries.hasNext()) {
             FileStatus status = entries.next();
@@ -190,7 +192,10 @@ final class HadoopVolume implements Volume {
             } else {
                 String name = escaped ? UploadedNames.original(path) : path;
                 limit.addFile(name.length());
-                long lengthBytes = isDelivery ? readableBytes(status) : HdfsReplicas.bytesBeforeALoss(status);
+                OptionalLong loss = isDelivery ? OptionalLong.empty() : HdfsReplicas.firstLostByte(status);
+                // The site's own files are open only while it writes them, and then nobody asks for their length.
+                long lengthBytes =
+                        loss.isPresent() ? loss.getAsLong() : isInput ? readableBytes(status) : status.getLen();
                 found.add(new StoredFile(
                         name,
                         lengthBytes,
@@ -198,6 +203,10 @@ final class HadoopVolume implements Volume {
                         stampOf(status).text()));
             }
         }
+    }
+
+    private static boolean isUnder(Path path, Path folder) {
+        return (path.toUri().getPath() + "/").startsWith(folder.toUri().getPath() + "/");
     }
 
     /** Until its writer closes a file, the NameNode lists a length that may be up to a block short, at every site alike. */

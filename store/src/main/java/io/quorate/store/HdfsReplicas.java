@@ -4,6 +4,7 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.net.URI;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -70,16 +71,16 @@ final class HdfsReplicas {
         }
     }
 
-    /** The NameNode lists a file at its full length though no DataNode has its blocks. This is its length up to the first of those. */
-    static long bytesBeforeALoss(FileStatus file) throws IOException {
+    /** The NameNode lists a file at its full length though no DataNode has its blocks. This is where the first of those starts. */
+    static OptionalLong firstLostByte(FileStatus file) throws IOException {
         if (file instanceof HdfsLocatedFileStatus located && located.getBlockLocations() != null) {
             for (BlockLocation block : located.getBlockLocations()) {
                 if (fewestReplicas(new BlockLocation[] {block}) == 0) {
-                    return block.getOffset();
+                    return OptionalLong.of(block.getOffset());
                 }
             }
         }
-        return file.getLen();
+        return OptionalLong.empty();
     }
 
     private static int fewestReplicas(BlockLocation[] blocks) throws IOException {

@@ -15,8 +15,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SortedSet;
-import java.util.TreeSet;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -145,14 +145,14 @@ public final class Inputs {
         ChunkIndex.write(volume, key, file.getDigest(), ChunkSums.ofDigests(chunkDigests));
     }
 
-    /** The numbers of the chunks that have a repair, by the digests of their files. */
-    public Map<ByteString, SortedSet<Long>> listRepairs() throws IOException {
-        Map<ByteString, SortedSet<Long>> repairs = new HashMap<>();
+    /** The length of each chunk's repair, by the file's digest and the chunk's number. A damaged one may be short. */
+    public Map<ByteString, SortedMap<Long, Long>> listRepairs() throws IOException {
+        Map<ByteString, SortedMap<Long, Long>> repairs = new HashMap<>();
         for (StoredFile file : volume.list(StorePaths.REPAIRS)) {
             Matcher name = REPAIR.matcher(file.path());
             if (name.matches()) {
-                repairs.computeIfAbsent(ByteString.fromHex(name.group(1)), digest -> new TreeSet<>())
-                        .add(Long.parseLong(name.group(2)));
+                repairs.computeIfAbsent(ByteString.fromHex(name.group(1)), digest -> new TreeMap<>())
+                        .put(Long.parseLong(name.group(2)), file.lengthBytes());
             }
         }
         return repairs;

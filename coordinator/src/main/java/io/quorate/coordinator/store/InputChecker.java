@@ -52,7 +52,7 @@ final class InputChecker {
     private InputChecked check(CheckInput command, long maxBytes) throws IOException {
         Manifest manifest = manifests.read(command.getManifestDigest(), maxBytes);
         InputChecked.Builder found = InputChecked.newBuilder();
-        Map<ByteString, SortedSet<Long>> repairs = inputs.listRepairs();
+        Map<ByteString, SortedMap<Long, Long>> repairs = inputs.listRepairs();
         for (var files : Manifests.byRoot(manifest, command.getRoot()).entrySet()) {
             findMissing(files.getKey(), files.getValue(), repairs, maxBytes, found);
         }
@@ -78,7 +78,7 @@ final class InputChecker {
     private void findMissing(
             String root,
             List<ManifestFile> files,
-            Map<ByteString, SortedSet<Long>> repairs,
+            Map<ByteString, SortedMap<Long, Long>> repairs,
             long maxBytes,
             InputChecked.Builder found)
             throws IOException {
@@ -100,9 +100,12 @@ final class InputChecker {
             }
             long firstChunk = present / CHUNK_BYTES;
             long missing = file.getLengthBytes() - firstChunk * CHUNK_BYTES;
-            for (long chunk :
-                    repairs.getOrDefault(file.getDigest(), new TreeSet<>()).tailSet(firstChunk)) {
-                missing -= Math.max(0, Manifests.chunkBytes(file.getLengthBytes(), chunk));
+            for (var repair : repairs.getOrDefault(file.getDigest(), new TreeMap<>())
+                    .tailMap(firstChunk)
+                    .entrySet()) {
+                if (repair.getValue() == Manifests.chunkBytes(file.getLengthBytes(), repair.getKey())) {
+                    missing -= repair.getValue();
+                }
             }
             if (missing > 0) {
                 found.setMissingBytes(found.getMissingBytes() + missing).setMissingPath(file.getPath());

@@ -74,6 +74,22 @@ class InputCustodyTest {
         assertThat(b.custody().view().getDatasets(0).getHoldersList()).containsExactly("a", "c", "d");
     }
 
+    @Test
+    void aRepairThatWasLostFillsNoGap() throws IOException {
+        startJob(INTERMEDIATE_BYTES, MAPS - 1);
+        Files.write(file, Arrays.copyOf(original, FILE_BYTES - 1));
+        report((FILE_BYTES - 1) / CHUNK_BYTES);
+        federation.run(5_000);
+        assertThat(a.custody().view().getDatasets(0).getProblem()).isEmpty();
+
+        for (Path repair : a.files("repairs")) {
+            Files.write(repair, new byte[0]);
+        }
+        a.restart();
+        federation.run(5_000);
+        assertThat(a.custody().view().getDatasets(0).getProblem()).contains("f1");
+    }
+
     private void cutOffAByte(TestSite site) throws IOException {
         Files.write(site.folder.resolve("in/f1"), Arrays.copyOf(original, FILE_BYTES - 1));
         site.restart();

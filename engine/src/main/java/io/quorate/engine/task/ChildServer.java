@@ -6,7 +6,9 @@ import io.quorate.engine.task.ChildPipe.Signal;
 import io.quorate.engine.task.LocalJobs.LocalJob;
 import io.quorate.kernel.Piece;
 import io.quorate.kernel.PieceSource;
+import io.quorate.protocol.wire.Attempt;
 import java.io.IOException;
+import java.util.List;
 
 /**
  * Serves one task that runs in a child JVM: takes its output, and answers its {@link ExecutorClient}. Which dataset is read
@@ -37,6 +39,7 @@ final class ChildServer {
             Object message = pipe.receive();
             progress.waitForSite();
             if (message instanceof AttemptOutcome outcome) {
+                requireOwn(outcome);
                 return outcome;
             } else if (message instanceof Piece piece && spec.isInLastRound()) {
                 store.writePart(piece.bytes(), piece.offset(), piece.length());
@@ -51,6 +54,24 @@ final class ChildServer {
                 answer((Signal) message, input);
             }
             progress.returnToJob();
+        }
+    }
+
+    /** The job's code can write to the pipe, and must not speak for another job or machine. */
+    private void requireOwn(AttemptOutcome outcome) throws IOException {
+        List<Attempt> attempts = List.of();
+        if (outcome instanceof AttemptOutcome.Computed computed) {
+            attempts = computed.attempts();
+        } else if (outcome instanceof AttemptOutcome.Failed failed) {
+            attempts = List.of(failed.attempt());
+        } else if (outcome instanceof AttemptOutcome.Killed killed) {
+            attempts = List.of(killed.attempt());
+        }
+        for (Attempt attempt : attempts) {
+            if (!attempt.getJobId().equals(spec.job().id())
+                    || !attempt.getMachine().equals(spec.machine())) {
+                throw new IOException("a child JVM has reported an attempt of another job or machine");
+            }
         }
     }
 
