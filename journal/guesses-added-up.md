@@ -28,6 +28,8 @@ Each pledge and vote that a site tests against a result is charged to a budget: 
 
 So a liar has 32 + 16 + 2 x 8 = 64 guesses at a lasting fault in the target's job, where it had 2,900. A machine that runs 12,000 tasks gives it 1,032, for 96,000.
 
+This fix caused two bugs: [a stall](spent-guesses-stalled-a-job.md), whose fix adds up to 32 guesses, and [a wait for each window](confirmations-waited-for-credit.md).
+
 Another design answered every pledge, and counted a match only if few misses came before it. It never waits. But the liar still learns the fault, and can use it at its
 first try in another job, or after a restart. Running a suspect's matches again before the statement has the same gap.
 

@@ -1,5 +1,7 @@
 package io.quorate.protocol.voting;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.voting.VoteBatches.Sealed;
@@ -10,6 +12,7 @@ import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.VotingMessage;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -24,15 +27,13 @@ final class Announcer {
     /** @param informed the sites whose own votes or pledges show that they have the result */
     private record Revelation(Reveal reveal, Set<String> informed) {}
 
-    private record Addressed<T>(String peer, T item) {}
-
     private final Context context;
     private final BoundJob job;
     private final Tallies tallies;
     private final VoteLog log;
     private final Pacer pacer;
     private final List<Pledge> pledges = new ArrayList<>();
-    private final List<Addressed<Confirmation>> confirmations = new ArrayList<>();
+    private final ListMultimap<String, Confirmation> confirmations = ArrayListMultimap.create();
 
     /** For each peer, the tasks on which this site lacks its pledge, and those on which it lacks this site's. */
     private final Map<String, BitSet> lacking = new TreeMap<>();
@@ -67,7 +68,7 @@ final class Announcer {
     }
 
     void confirm(String peer, Confirmation confirmation) {
-        confirmations.add(new Addressed<>(peer, confirmation));
+        confirmations.put(peer, confirmation);
     }
 
     void askForPledges(String peer, int task) {
@@ -118,7 +119,8 @@ final class Announcer {
     }
 
     void flush() {
-        if (waiting() > 0 && pacer.isDue(earning(), urgent, tallies.sum(Tally::intermediateBytes))) {
+        if (waiting() > 0
+                && pacer.isDue(earning(), mostConfirmations(), urgent, tallies.sum(Tally::intermediateBytes))) {
             pacer.sent(earning());
             while (waiting() > 0) {
                 broadcastNext();
@@ -136,6 +138,13 @@ final class Announcer {
     /** A task earns once for its pledge and once for its vote. */
     private int earning() {
         return pledges.size() + votes.size();
+    }
+
+    private int mostConfirmations() {
+        return confirmations.asMap().values().stream()
+                .mapToInt(Collection::size)
+                .max()
+                .orElse(0);
     }
 
     private int waiting() {
@@ -162,7 +171,6 @@ final class Announcer {
         }
         List<Revelation> revealed = take(revelations);
         List<Pledge> pledged = take(pledges);
-        List<Addressed<Confirmation>> confirmed = take(confirmations);
         for (String peer : context.peers()) {
             VotingMessage.Builder message =
                     common.clone().addAllLacksPledges(take(lacking, peer, VoteBatches.MAX_VOTES_PER_BATCH));
@@ -170,10 +178,7 @@ final class Announcer {
             if (!forPeer.isEmpty()) {
                 message.setPledges(Pledge.pack(forPeer));
             }
-            List<Confirmation> answers = confirmed.stream()
-                    .filter(each -> each.peer().equals(peer))
-                    .map(Addressed::item)
-                    .toList();
+            List<Confirmation> answers = take(confirmations.get(peer));
             if (!answers.isEmpty()) {
                 message.setConfirmations(Confirmation.pack(answers));
             }

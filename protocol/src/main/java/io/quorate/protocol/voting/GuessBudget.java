@@ -1,5 +1,7 @@
 package io.quorate.protocol.voting;
 
+import static java.util.concurrent.TimeUnit.MINUTES;
+
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.OptionalInt;
@@ -11,11 +13,12 @@ import java.util.function.IntSupplier;
  *
  * <p>One fault can spoil all of a machine's tasks alike, so a liar's guesses in different tasks add up. A guess is given back if it
  * matches, or if the machine has computed the task rightly.
- * So a peer gets {@code 32 + 16 + 2 * 8} guesses at a lasting fault, on a machine that runs up to 384 tasks.
+ * So a peer gets {@code 32 + 16 + 2 * 8} guesses at a lasting fault, on a machine that runs up to 384 tasks, and {@code 4 * 8}
+ * more if the job keeps standing still.
  */
 final class GuessBudget {
     /** Comparisons that this site has confirmed first. The peer knows how they ended, and may never tell. */
-    private static final int MAX_UNANSWERED = 32;
+    static final int MAX_UNANSWERED = 32;
 
     /** More are let in if a machine's results would take more round trips than this, so that waiting does not look like lag. */
     private static final int MAX_ROUND_TRIPS = 12;
@@ -23,7 +26,13 @@ final class GuessBudget {
     private static final int MAX_MISSES = 16;
 
     /** A job's first open task is compared even beyond the budget, until the machine has been wrong on so many of those. */
-    private static final int MAX_LOST_EXEMPTIONS = 2;
+    private static final int FREE_EXEMPTIONS = 2;
+
+    /**
+     * The machine may be sound again, and the only one that can end a stall. So it gets one more exemption when the job's first
+     * open task has been refused for the next of these times.
+     */
+    private static final List<Long> RESERVE_WAITS_MINUTES = List.of(1L, 4L, 16L, 64L);
 
     private final String machine;
     private final IntSupplier results;
@@ -32,6 +41,9 @@ final class GuessBudget {
     private int misses;
     private int lostExemptions;
     private int lastLostExemption = -1;
+    private int reservesTaken;
+    private int stalledTask = -1;
+    private long stalledSinceMillis;
 
     /** The tasks with a guess that was not let in: while the budget was only busy, and since it is spent. */
     private final NavigableSet<Integer> waiting = new TreeSet<>();
@@ -67,8 +79,22 @@ final class GuessBudget {
         return !allows(true);
     }
 
-    boolean allowsExemption() {
-        return lostExemptions < MAX_LOST_EXEMPTIONS;
+    /** Asked whenever the job's first open task has a guess that is not allowed. An exemption lasts until it is lost. */
+    boolean exempts(int task, long nowMillis) {
+        if (task != stalledTask) {
+            stalledTask = task;
+            stalledSinceMillis = nowMillis;
+        }
+        if (!hasExemption()
+                && reservesTaken < RESERVE_WAITS_MINUTES.size()
+                && nowMillis - stalledSinceMillis >= MINUTES.toMillis(RESERVE_WAITS_MINUTES.get(reservesTaken))) {
+            reservesTaken++;
+        }
+        return hasExemption();
+    }
+
+    private boolean hasExemption() {
+        return lostExemptions < FREE_EXEMPTIONS + reservesTaken;
     }
 
     void exemptionLost(int task) {

@@ -57,13 +57,15 @@ final class Guesses {
 
     private final Tallies tallies;
     private final Trust trust;
+    private final JobClock clock;
     private final Map<Key, GuessBudget> budgets = new LinkedHashMap<>();
     private final Multiset<String> results = HashMultiset.create();
     private final Guess[] newest;
     private final BitSet postponed = new BitSet();
     private int lastExempt = -1;
 
-    Guesses(Tallies tallies, Trust trust) {
+    Guesses(Tallies tallies, Trust trust, JobClock clock) {
+        this.clock = clock;
         this.trust = trust;
         this.tallies = tallies;
         newest = new Guess[tallies.stripes().tasks()];
@@ -85,7 +87,7 @@ final class Guesses {
      * open task, and its agreement shows them which machines are bad.
      */
     boolean admits(int task, GuessBudget budget, boolean isAnswered) {
-        if (budget.allows(isAnswered) || (budget.allowsExemption() && task == tallies.firstUnagreed())) {
+        if (budget.allows(isAnswered) || (task == tallies.firstUnagreed() && budget.exempts(task, clock.millis()))) {
             return true;
         }
         budget.postpone(task);

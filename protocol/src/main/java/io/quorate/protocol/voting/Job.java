@@ -101,7 +101,7 @@ final class Job {
         intake = new VoteIntake(context, job, tallies, log, pendingElsewhere);
         exchange = new Exchange(context, job, clock, tallies, announcer);
         engine = new EngineCommands(open, context.outbox());
-        guesses = new Guesses(tallies, site.trust());
+        guesses = new Guesses(tallies, site.trust(), clock);
         Shared shared = new Shared(clock, log, announcer, engine, claims, quota, guesses, new ProbeReports.Allowance());
         for (BoundJob each : bound) {
             stripes.add(new Stripe(

@@ -16,6 +16,12 @@ final class Pacer {
 
     private static final int ITEMS_PER_MESSAGE = 32;
 
+    /**
+     * So many confirmations for one peer need no credit: their tasks earn a message. If comparisons wait because a {@link GuessBudget}
+     * has too many unanswered, one of the two sites has gathered at least half of those.
+     */
+    private static final int CONFIRMATIONS_PER_MESSAGE = GuessBudget.MAX_UNANSWERED / 2;
+
     /** Keeps messages' own cost under 0.02% of the intermediate data. */
     private static final long INTERMEDIATE_BYTES_PER_MESSAGE = 10 << 20;
 
@@ -33,12 +39,15 @@ final class Pacer {
         this.clock = clock;
     }
 
-    boolean isDue(int waitingItems, boolean urgent, long intermediateBytes) {
+    /** @param confirmations the most that have been gathered for one peer */
+    boolean isDue(int waitingItems, int confirmations, boolean urgent, long intermediateBytes) {
         long credit = FREE_MESSAGES
                 + (items + waitingItems) / ITEMS_PER_MESSAGE
                 + intermediateBytes / INTERMEDIATE_BYTES_PER_MESSAGE
                 - messages;
-        long waitMillis = credit > 0 ? INTERVAL_MILLIS : clock.allowanceMillis() / WAITS_PER_ALLOWANCE;
+        long waitMillis = credit > 0 || confirmations >= CONFIRMATIONS_PER_MESSAGE
+                ? INTERVAL_MILLIS
+                : clock.allowanceMillis() / WAITS_PER_ALLOWANCE;
         if (urgent) {
             waitMillis = credit + URGENT_MESSAGES > 0 ? 0 : UNEARNED_URGENT_MILLIS;
         }

@@ -160,7 +160,8 @@ class SealTest {
 
     private Pledger pledgerAtA() {
         VoteLog log = new VoteLog(context.outbox(), job.id());
-        Announcer announcer = new Announcer(context, job, new JobClock(Timing.DEFAULT, 0, 0), tallies(), log);
+        JobClock clock = new JobClock(Timing.DEFAULT, 0, 0);
+        Announcer announcer = new Announcer(context, job, clock, tallies(), log);
         return new Pledger(
                 context,
                 job,
@@ -168,7 +169,7 @@ class SealTest {
                 new Pledger.Quota(),
                 announcer,
                 log,
-                new Guesses(tallies(), new Trust(context, new Recovered(new TreeMap<>()))),
+                new Guesses(tallies(), new Trust(context, new Recovered(new TreeMap<>())), clock),
                 task -> "a1");
     }
 
