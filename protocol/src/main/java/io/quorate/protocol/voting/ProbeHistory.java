@@ -5,6 +5,8 @@ import com.google.common.collect.Multiset;
 import io.quorate.protocol.wire.Attempt;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * The recent attempts at a stuck task, which show the machines that cannot compute it.
@@ -20,11 +22,23 @@ final class ProbeHistory {
 
     private final List<Attempt> attempts = new ArrayList<>();
 
+    private final Set<String> troubled = new TreeSet<>();
+
     void add(Attempt attempt) {
+        if (attempt.hasTrouble()) {
+            troubled.add(attempt.getMachine());
+        } else {
+            troubled.remove(attempt.getMachine());
+        }
         if (attempts.size() == MAX_ATTEMPTS) {
             attempts.remove(0);
         }
         attempts.add(attempt);
+    }
+
+    /** The machines whose last probe met trouble. Not a copy. */
+    Set<String> troubled() {
+        return troubled;
     }
 
     /** The machines that gave a new result every time, between attempts like this one on its machine. */

@@ -156,12 +156,15 @@ final class TaskState {
                 && attempt.getConsumed().equals(latest.getConsumed());
     }
 
-    /** The machines of the last two tries, which the next should avoid. */
+    /** The machines that the next try should avoid: those of the last two, and after trouble, all on which probes meet trouble. */
     List<String> suspects() {
         List<String> machines = new ArrayList<>();
         trouble().or(this::latest).ifPresent(last -> machines.add(last.getMachine()));
         if (unjudged.size() > 1) {
             machines.add(unjudged.get(unjudged.size() - 2).getMachine());
+        }
+        if (trouble != null && probes != null) {
+            machines.addAll(probes.troubled());
         }
         return machines.stream()
                 .filter(machine -> !machine.isEmpty())

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -73,6 +74,21 @@ class BadMachinesScenarioTest {
         FakeJob job = useUpTheTriesOfSiteA(Defect.REPEATS_ERROR);
 
         assertCommitsWithin(job, 60 * MINUTE_MILLIS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 8})
+    void aMachineInQuarantineGetsAnotherChanceIfAllOthersHaveFullDisks(int machines) {
+        scenario = new Scenario(World.Shape.of(1, machines), 16);
+        leaveTwoSites();
+        machine("b", 0).afflict(Defect.FLIPS_BITS, task -> true, 1);
+        scenario.run(scenario.job("earlier"));
+        assertThat(scenario.quarantined()).contains(machine("b", 0).name);
+
+        scenario.afflictAll("b", Defect.FULL_DISK);
+        machine("b", 0).repair();
+
+        assertCommitsWithin(scenario.submit(scenario.job("night")), 20 * MINUTE_MILLIS);
     }
 
     @Test
