@@ -23,3 +23,8 @@ It refuses to bind a new job that has a built-in job's class name and another ja
 - An edited copy of a built-in job must be renamed, and a former release's jar starts no new job.
 - An earlier release could bind such a copy. If its client now repeats that ID with `--job`, it gets the copy's result, with the warning and that jar's digest.
 - Another client with another build still exits 3, and is told to use `get`. Nothing shows it that two jars compute alike.
+
+## What remains
+
+A tester found on running processes that streaming and Hadoop jobs still exit 3, since their identity holds the adapter's jar. `JobsIT.soDoesAStreamingJob` shows it.
+The same rule could cover them, but a new adapter also changes their parameters and descriptions, which would have to be compared by meaning. That has not been tried.

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a user does with jobs, and what a user gets wrong. The tests run at once, so the jobs do too. */
 @Order(11)
@@ -61,7 +62,34 @@ class JobsIT {
     @Test
     @Execution(CONCURRENT)
     void aBuiltInJobThatIsRepeatedAfterAnUpgradeReturnsItsResult() throws Exception {
-        Path formerJar = Files.copy(Checkout.ROOT.resolve("jobs/target/quorate-jobs.jar"), lab.file("former.jar"));
+        Path formerJar = submitFromAnotherRelease("jobs", "submit upgraded --input words --job sort");
+
+        assertThat(lab.run("submit upgraded --input words --job sort").expect(0).err())
+                .contains("was submitted before", "another build");
+        lab.run("submit upgraded --input words --job wordcount").expect(3);
+        lab.run("submit upgraded --input words --job sort --partitions 7").expect(3);
+        // Otherwise the repeat of a built-in job could return the result of an edited copy.
+        assertThat(lab.run("submit edited --input words --jar %s --class io.quorate.jobs.Sort", formerJar)
+                        .expect(2)
+                        .err())
+                .contains("rename");
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    @ExpectedToFail(value = "the adapter's jar is part of a job's identity", withExceptions = AssertionError.class)
+    void soDoesAStreamingJob() throws Exception {
+        String command = "submit streamed-before --input words --mapper cat";
+        submitFromAnotherRelease("hadoop", command);
+
+        lab.run(command).expect(0);
+    }
+
+    /** Returns the module's jar, as that release has it. */
+    private Path submitFromAnotherRelease(String module, String command) throws Exception {
+        Path formerJar = Files.copy(
+                Checkout.ROOT.resolve(module + "/target/quorate-" + module + ".jar"),
+                lab.file("former-" + module + ".jar"));
         try (FileSystem jar = FileSystems.newFileSystem(formerJar)) {
             Files.writeString(jar.getPath("former"), "release");
         }
@@ -73,20 +101,11 @@ class JobsIT {
                         "io.quorate.cli.Main",
                         "--home=" + lab.home())
                 .redirectErrorStream(true);
-        formerRelease.command().addAll(List.of("submit", "upgraded", "--input", "words", "--job", "sort"));
+        formerRelease.command().addAll(List.of(command.split(" ", -1)));
         Process first = formerRelease.start();
         String said = new String(first.getInputStream().readAllBytes(), UTF_8);
         assertThat(first.waitFor()).as(said).isZero();
-
-        assertThat(lab.run("submit upgraded --input words --job sort").expect(0).err())
-                .contains("was submitted before", "another build");
-        lab.run("submit upgraded --input words --job wordcount").expect(3);
-        lab.run("submit upgraded --input words --job sort --partitions 7").expect(3);
-        // Otherwise the repeat of a built-in job could return the result of an edited copy.
-        assertThat(lab.run("submit edited --input words --jar %s --class io.quorate.jobs.Sort", formerJar)
-                        .expect(2)
-                        .err())
-                .contains("rename");
+        return formerJar;
     }
 
     @Test
