@@ -10,6 +10,7 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -60,6 +61,7 @@ public final class FileTrace {
     private static final int MOST_NAMES = 100_000;
 
     private final NameFilter unshipped;
+    private final Set<String> shipped;
     private final String folder;
     private final String nextOnPath;
 
@@ -68,6 +70,11 @@ public final class FileTrace {
 
     private final Set<String> missed = new TreeSet<>();
     private final Set<String> own = new HashSet<>();
+
+    /** The shipped files that were looked for where the submitter has them, and those that were found in the folder. */
+    private final Set<String> misplaced = new TreeSet<>();
+
+    private final Set<String> found = new HashSet<>();
 
     /** By process, a miss such as {@code ./sort}. It was only a search for that program if the next goes on along the PATH. */
     private final Map<String, String> searches = new HashMap<>();
@@ -79,14 +86,15 @@ public final class FileTrace {
     private boolean ended;
 
     /** @param folder the command's, without any link in its path */
-    FileTrace(NameFilter unshipped, Path folder) {
+    FileTrace(NameFilter unshipped, Collection<String> shipped, Path folder) {
+        this.shipped = Set.copyOf(shipped);
         this.unshipped = unshipped;
         this.hasUnshipped = unshipped.mayContain(ANY_FILE);
         this.listings = new FolderListings();
         this.folder = folder + "/";
-        this.aboveFolder =
-                Pattern.compile(Pattern.quote(folder.getParent() + "/") + "(?:work/(?:\\.\\./)++|(?!work/))([^/]*)");
-        this.nextOnPath = folder.resolveSibling("bin").toString();
+        this.aboveFolder = Pattern.compile("(?:%1$s(?:\\.\\./)++|(?!%1$s)%2$s)([^/]*)"
+                .formatted(Pattern.quote(this.folder), Pattern.quote(folder.getParent() + "/")));
+        this.nextOnPath = folder.resolveSibling(WorkingFolder.COMMANDS).toString();
     }
 
     /** Whether this machine has the tracer, and lets it trace. */
@@ -178,7 +186,9 @@ public final class FileTrace {
                 listings.noteProgram(process, new File(resolved(path)));
             }
             if (!path.isEmpty()) {
-                listings.noteLookup(process, call, resolved(path + "/").equals(folder));
+                boolean followsLinks = !call.startsWith("lstat") && !line.contains("AT_SYMLINK_NOFOLLOW");
+                listings.noteLookup(
+                        process, call, followsLinks, resolved(path + "/").equals(folder));
             }
             Optional.ofNullable(searches.remove(process))
                     .filter(name -> !continuesSearch(path, name))
@@ -187,16 +197,35 @@ public final class FileTrace {
             if (isInOpenFolder && (path.isEmpty() || !(decoded(quoted.group(1)) + "/").startsWith(folder))) {
                 continue;
             }
-            submittersFilesAt(isInOpenFolder ? decoded(quoted.group(1)) + "/" + path : path)
-                    .forEach(name -> {
-                        if (succeeded || DELETES.matcher(call).lookingAt()) {
-                            remember(own, name);
-                        } else if (line.contains(" = -1 ENOENT ") && mayBeSearchForProgram(path, name)) {
-                            searches.put(process, name);
-                        } else if (line.contains(" = -1 ENOENT ")) {
-                            remember(missed, name);
-                        }
-                    });
+            String whole = isInOpenFolder ? decoded(quoted.group(1)) + "/" + path : path;
+            if (succeeded) {
+                listings.noteFound(process, whole);
+            }
+            noteIfShipped(whole, succeeded);
+            submittersFilesAt(whole).forEach(name -> {
+                if (succeeded || DELETES.matcher(call).lookingAt()) {
+                    remember(own, name);
+                } else if (line.contains(" = -1 ENOENT ") && mayBeSearchForProgram(path, name)) {
+                    searches.put(process, name);
+                } else if (line.contains(" = -1 ENOENT ")) {
+                    remember(missed, name);
+                }
+            });
+        }
+    }
+
+    private void noteIfShipped(String given, boolean succeeded) {
+        String name = given.substring(given.lastIndexOf('/') + 1);
+        if (!shipped.contains(name)) {
+            return;
+        }
+        String path = resolved(given);
+        if (path.equals(folder + name)) {
+            found.add(name);
+        } else if (!succeeded
+                && (aboveFolder.matcher(path).matches()
+                        || unshipped.mayContain(path.substring(0, path.length() - name.length())))) {
+            misplaced.add(name);
         }
     }
 
@@ -215,7 +244,7 @@ public final class FileTrace {
         Matcher above = aboveFolder.matcher(path);
         if (above.lookingAt()) {
             String name = above.group(1);
-            return WorkingFolder.BESIDE.contains(name) || name.startsWith(".") || !unshipped.mayContain(name)
+            return name.startsWith(WorkingFolder.PREFIX) || name.startsWith(".") || !unshipped.mayContain(name)
                     ? Stream.empty()
                     : Stream.of("../" + name);
         }
@@ -234,7 +263,7 @@ public final class FileTrace {
         boolean isSetting = given.startsWith("/") && name.startsWith(".");
         return isSetting || !unshipped.mayContain(name)
                 ? Stream.empty()
-                : Stream.of(name, relative).filter(unshipped::mayContain).map(found -> "./" + found);
+                : Stream.of(name, relative).filter(unshipped::mayContain).map(each -> "./" + each);
     }
 
     private String resolved(String given) {
@@ -259,6 +288,11 @@ public final class FileTrace {
     /** A name that the command makes is its own scratch file. */
     synchronized Optional<String> missedFile() {
         return misses().filter(name -> !isPattern(name)).findFirst();
+    }
+
+    /** A shipped file that the command has looked for only where the submitter has it. */
+    synchronized Optional<String> misplacedFile() {
+        return misplaced.stream().filter(name -> !found.contains(name)).findFirst();
     }
 
     /** How the command searched its folder, where files of the submitter's are missing. */

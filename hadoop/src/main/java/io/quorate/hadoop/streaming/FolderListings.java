@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
 /**
  * Finds a program that lists a command's folder, and so may miss a file without naming it. Two kinds of listing are passed
  * over, since most correct commands make them: a shell's, for any unquoted word such as {@code why?}, and that of Python's
- * importer, which asks for the folder's time first. Not thread-safe.
+ * importer, which asks for the folder's time first, and of its {@code pkg_resources}. Not thread-safe.
  */
 final class FolderListings {
     /** Linux names a process after its program or script, cut to this length. */
@@ -27,6 +27,11 @@ final class FolderListings {
 
     private static final Pattern SHELL = Pattern.compile("(#!\\s*\\S*/)?(ba|da|k|z)?sh(\\s.*)?");
     private static final Pattern PYTHON = Pattern.compile("(#!\\s*\\S*/)?(python|pypy).*");
+
+    /** As it is imported, this module looks for installed packages in the script's folder. */
+    private static final String PACKAGE_SEARCH = "/pkg_resources/__init__.py";
+
+    private static final int LISTINGS_OF_PACKAGE_SEARCH = 2;
 
     /** Bounds the memory. A command runs a few dozen. */
     private static final int MOST_PROGRAMS = 10_000;
@@ -44,6 +49,10 @@ final class FolderListings {
     private final Set<String> asked = new HashSet<>();
 
     private final Set<String> openedAfterAsking = new HashSet<>();
+
+    /** By process, how many more listings are those of {@link #PACKAGE_SEARCH}. */
+    private final Map<String, Integer> searchesLeft = new HashMap<>();
+
     private Optional<String> lister = Optional.empty();
 
     /** Call for each program or script that is started. */
@@ -57,20 +66,37 @@ final class FolderListings {
 
     void noteEnd(String process) {
         names.remove(process);
+        searchesLeft.remove(process);
         asked.remove(process);
         openedAfterAsking.remove(process);
     }
 
-    /** Call for each path that a process names. */
-    void noteLookup(String process, String call, boolean isFolder) {
-        if (asked.remove(process) && isFolder && call.startsWith("open")) {
+    /** Call for each file that a process finds. */
+    void noteFound(String process, String path) {
+        if (path.endsWith(PACKAGE_SEARCH)) {
+            searchesLeft.putIfAbsent(process, LISTINGS_OF_PACKAGE_SEARCH);
+        }
+    }
+
+    /**
+     * Call for each path that a process names.
+     *
+     * @param followsLinks whether the call does, as the importer's do and those of {@code realpath} do not
+     */
+    void noteLookup(String process, String call, boolean followsLinks, boolean isFolder) {
+        boolean hasAsked = asked.remove(process);
+        if (isFolder && call.startsWith("open") && (hasAsked || takeSearch(process))) {
             openedAfterAsking.add(process);
         } else {
             openedAfterAsking.remove(process);
         }
-        if (isFolder && (call.contains("stat") || call.contains("access"))) {
+        if (isFolder && followsLinks && (call.contains("stat") || call.contains("access"))) {
             asked.add(process);
         }
+    }
+
+    private boolean takeSearch(String process) {
+        return searchesLeft.getOrDefault(process, 0) > 0 && searchesLeft.merge(process, -1, Integer::sum) >= 0;
     }
 
     void noteListing(String process, String nameInTrace) {

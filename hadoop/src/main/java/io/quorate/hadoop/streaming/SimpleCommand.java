@@ -15,6 +15,10 @@ final class SimpleCommand {
     private static final Pattern ASSIGNMENT = Pattern.compile("(?s)\\w++(\\[.*])?\\+?=.*");
     private static final Pattern BEFORE_NAME = Pattern.compile("(?s)builtin|command|-p|--|[\\d&]*+[<>].*");
 
+    /** A name with an expansion in it, unless a slash makes it a file's. Bash's tests are no names. */
+    private static final Pattern COMPUTED_NAME =
+            Pattern.compile("(?s)(?!\\[\\[|\\(\\()(?:[^/]*[$\\x01\\x02][^/]*|.*\\$\\{.*)");
+
     private final StringBuilder text = new StringBuilder();
 
     /** An empty token ends a word. */
@@ -35,6 +39,15 @@ final class SimpleCommand {
     boolean passesItsStatusOn() {
         return words().stream().allMatch(ASSIGNMENT.asMatchPredicate())
                 && text.indexOf(OF_PIPELINE) == Math.max(text.lastIndexOf(OF_PIPELINE), text.lastIndexOf(OF_OTHER));
+    }
+
+    /** Whether a parenthesis would now start the words of an array. */
+    boolean endsWithEquals() {
+        return !text.isEmpty() && text.charAt(text.length() - 1) == '=';
+    }
+
+    boolean mayCallAnyFunction() {
+        return call().stream().limit(1).anyMatch(COMPUTED_NAME.asMatchPredicate());
     }
 
     /** The name of what it runs, and the arguments. */

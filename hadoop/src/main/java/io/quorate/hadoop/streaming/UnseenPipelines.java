@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Matcher;
+import java.util.stream.Stream;
 
 /**
  * Refuses the pipelines whose failure Bash reports to no trap of {@link Shell}. One is {@code a | b &}. Another has its
@@ -28,6 +29,12 @@ final class UnseenPipelines {
 
     private static final Set<String> CONDITIONS = Set.of("if", "while", "until");
 
+    /** These go on with words, and not with a command. */
+    private static final Set<String> HEADERS = Set.of("for", "select", "case");
+
+    /** Opens the words of an array. */
+    private static final String ARRAY = "=(";
+
     private static final Set<String> GREPS = Set.of("grep", "egrep", "fgrep");
 
     /**
@@ -35,24 +42,33 @@ final class UnseenPipelines {
      *
      * @param hasGroupAfterGrep whether a group or loop reads from a {@code grep}. Bash would name that {@code grep} as the stage
      *     that has failed
+     * @param substitutesGroupAfterGrep whether one may do so in a substitution
      * @param hidesASubstitution whether a substitution ends with a pipeline, and its status is lost where no trap on ERR runs
      * @param sourced the text of the files that the command reads in
      */
-    record Findings(boolean hasGroupAfterGrep, boolean hidesASubstitution, String sourced) {}
+    record Findings(
+            boolean hasGroupAfterGrep, boolean substitutesGroupAfterGrep, boolean hidesASubstitution, String sourced) {}
 
     /**
      * What a command does with the statuses of the pipelines in it: one may be its own status, and others may be lost, in a list
-     * or at the end of a substitution.
+     * or at the end of a substitution. That of a group may be taken for the status of the {@code grep} before it.
      */
-    private record Statuses(boolean passesOne, boolean dropsOne, boolean hidesOne) {
-        static final Statuses NONE = new Statuses(false, false, false);
+    private record Statuses(boolean passesOne, boolean dropsOne, boolean hidesOne, boolean misnamesOne) {
+        static final Statuses NONE = new Statuses(false, false, false, false);
+        static final Statuses DROPPED = new Statuses(false, true, false, false);
+        static final Statuses HIDDEN = new Statuses(false, false, true, false);
+        static final Statuses MISNAMED = new Statuses(false, false, false, true);
 
         Statuses and(Statuses other) {
-            return new Statuses(passesOne || other.passesOne, dropsOne || other.dropsOne, hidesOne || other.hidesOne);
+            return new Statuses(
+                    passesOne || other.passesOne,
+                    dropsOne || other.dropsOne,
+                    hidesOne || other.hidesOne,
+                    misnamesOne || other.misnamesOne);
         }
 
         Statuses passing(boolean one) {
-            return new Statuses(one, dropsOne, hidesOne);
+            return new Statuses(one, dropsOne, hidesOne, misnamesOne);
         }
     }
 
@@ -117,7 +133,9 @@ final class UnseenPipelines {
     private final StringBuilder sourced = new StringBuilder();
     private Level level = new Level("", END_OF_TEXT);
     private boolean hasGroupAfterGrep;
+    private boolean substitutesGroupAfterGrep;
     private boolean hidesASubstitution;
+    private boolean trapsInASubstitution;
 
     private UnseenPipelines(Map<String, Statuses> functions, Function<String, Optional<String>> shipped) {
         this.functions = functions;
@@ -131,7 +149,15 @@ final class UnseenPipelines {
         new UnseenPipelines(functions, shipped).read(command + "\n");
         UnseenPipelines reader = new UnseenPipelines(functions, shipped);
         reader.read(command + "\n");
-        return new Findings(reader.hasGroupAfterGrep, reader.hidesASubstitution, reader.sourced.toString());
+        if (reader.hidesASubstitution && reader.trapsInASubstitution) {
+            throw new IllegalArgumentException("a stage could fail unseen in a substitution that sets a trap."
+                    + " Put the command into a script, and ship that with --file");
+        }
+        return new Findings(
+                reader.hasGroupAfterGrep,
+                reader.substitutesGroupAfterGrep,
+                reader.hidesASubstitution,
+                reader.sourced.toString());
     }
 
     private void read(String text) {
@@ -143,8 +169,8 @@ final class UnseenPipelines {
             } else if (token.equals("\"") || token.equals("`")) {
                 open(token, token);
             } else if (token.equals("$(") || (!quoted && token.matches("[<>]?\\("))) {
-                open(token, ")");
-            } else if (quoted || token.isEmpty()) {
+                open(token.equals("(") && level.simple.endsWithEquals() ? ARRAY : token, ")");
+            } else if (quoted || token.isEmpty() || level.opening.equals(ARRAY)) {
                 level.simple.add(token);
             } else {
                 readInList(token);
@@ -169,9 +195,16 @@ final class UnseenPipelines {
         SimpleCommand simple = level.simple;
         level.simple = new SimpleCommand();
         if (simple.substitutesAPipeline() && !(isTested && simple.passesItsStatusOn())) {
-            level.current = level.current.and(new Statuses(false, false, true));
+            level.current = level.current.and(Statuses.HIDDEN);
+        }
+        if (level.opening.equals(ARRAY)) {
+            return;
+        }
+        if (simple.mayCallAnyFunction()) {
+            level.current = functions.values().stream().reduce(level.current, Statuses::and);
         }
         List<String> call = simple.call();
+        trapsInASubstitution |= call.indexOf("trap") == 0 && isInSubstitution();
         if (call.size() > 1 && call.get(0).equals("eval")) {
             throw new IllegalArgumentException(
                     "a stage could fail unseen in the text that is given to `eval`. Write the"
@@ -180,6 +213,10 @@ final class UnseenPipelines {
         if (call.size() > 1 && call.get(0).matches("source|\\.")) {
             source(call.get(1).replaceFirst("^(\\./)++", ""));
         }
+    }
+
+    private boolean isInSubstitution() {
+        return Stream.concat(Stream.of(level), outer.stream()).anyMatch(each -> each.opening.matches("[$<>]\\(|`"));
     }
 
     private void source(String file) {
@@ -296,7 +333,7 @@ final class UnseenPipelines {
     }
 
     private void forgetCommand() {
-        level.all = level.all.and(new Statuses(false, false, level.current.hidesOne));
+        level.all = level.all.and(new Statuses(false, false, level.current.hidesOne, level.current.misnamesOne));
         level.isNegated = false;
         level.stageMayEndUnseen = false;
         level.startsWithGroups |= level.inPipeline && !level.hasSimpleCommand;
@@ -310,19 +347,22 @@ final class UnseenPipelines {
     /** A loop's status is only that of its last round. */
     private void endBranch() {
         endCommand();
-        level.all = level.all.and(
-                new Statuses(level.followsAPipeline, level.followsAPipeline && level.closing.equals("done"), false));
+        level.all = level.all.and(new Statuses(
+                level.followsAPipeline, level.followsAPipeline && level.closing.equals("done"), false, false));
         level.followsAPipeline = false;
     }
 
     private void dropStatus() {
         refuseIf(level.inCondition);
-        level.all = level.all.and(new Statuses(false, true, false));
+        level.all = level.all.and(Statuses.DROPPED);
     }
 
     private void open(String opening, String closing) {
         if (isGroup(opening)) {
-            hasGroupAfterGrep |= level.atCommandStart && GREPS.contains(level.lastSimpleStage);
+            if (level.atCommandStart && GREPS.contains(level.lastSimpleStage)) {
+                hasGroupAfterGrep = true;
+                level.current = level.current.and(Statuses.MISNAMED);
+            }
         } else if (level.atCommandStart) {
             level.lastSimpleStage = opening;
             level.hasSimpleCommand = true;
@@ -333,6 +373,9 @@ final class UnseenPipelines {
         level = new Level(opening, closing);
         if (opening.equals("\"")) {
             level.simple = around;
+        } else if (HEADERS.contains(opening)) {
+            level.simple.add(opening);
+            level.simple.add("");
         }
     }
 
@@ -363,6 +406,7 @@ final class UnseenPipelines {
             level.current = level.current.and(inner.all.passing(isCommand && inner.all.passesOne));
             if (!isCommand && !inner.opening.equals("\"")) {
                 level.simple.addSubstitution(inner.all.passesOne);
+                substitutesGroupAfterGrep |= inner.all.misnamesOne;
             }
         } else {
             functions.put(level.defining, inner.all);

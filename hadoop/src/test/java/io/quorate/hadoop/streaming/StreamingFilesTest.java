@@ -30,6 +30,8 @@ class StreamingFilesTest {
             ".config",
             "bin",
             "stages",
+            "output",
+            "tmp",
             "tables",
             "tables/euro",
             "/home/submitter/",
@@ -92,6 +94,22 @@ class StreamingFilesTest {
                 .hasMessageContaining("looked for ../euro");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"output", "tmp", "bin"})
+    void whateverTheFolderThereIsCalled(String name) {
+        assertThatThrownBy(() -> run.result("[ -f ../" + name + "/rate ]; cat", "NONE"))
+                .hasMessageContaining("looked for ../" + name);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"../rate", "${PWD%/*}/rate", "/home/submitter/rate"})
+    void soDoesOneThatLooksForAShippedFileOnlyWhereItWas(String path) throws Exception {
+        run.ship("rate", "");
+        assertThatThrownBy(() -> run.result("[ -f " + path + " ]; cat", "NONE"))
+                .hasMessageContaining("by its name alone");
+        assertThat(run.result("[ -f " + path + " ] || cat rate -", "NONE")).isEqualTo("euro\n");
+    }
+
     @Test
     void soDoesOneThatLooksThroughAnOpenFolder() throws IOException {
         assumeTrue(Files.isExecutable(Path.of("/usr/bin/python3")));
@@ -148,7 +166,14 @@ class StreamingFilesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"os.listdir()", "os.listdir(os.getcwd())", "glob.glob('eu*')", "list(os.walk('.'))"})
+    @ValueSource(
+            strings = {
+                "os.listdir()",
+                "os.listdir(os.getcwd())",
+                "glob.glob('eu*')",
+                "list(os.walk('.'))",
+                "os.listdir(os.path.realpath(os.getcwd()))"
+            })
     void norCanAPythonScript(String looking) throws IOException {
         assumeTrue(Files.isExecutable(Path.of("/usr/bin/python3")));
         run.ship("map.py", "import glob, os\n" + looking + "\nprint(input())");
@@ -170,6 +195,27 @@ class StreamingFilesTest {
                 print(input())
                 """);
         assertThat(run.result(command, "NONE")).isEqualTo("euro\n");
+    }
+
+    /** The shipped module lists the folder as the real one does, which not every machine has. */
+    @Test
+    void soMayPythonsSearchForInstalledPackagesButNoListingAfterIt() throws Exception {
+        assumeTrue(Files.isExecutable(Path.of("/usr/bin/python3")));
+        run.ship(
+                "map.py",
+                "#!/usr/bin/python3 -B\nimport os, sys\n"
+                        + "import pkg_resources\nfor again in sys.argv[1:]: os.listdir()\nprint(input())");
+        run.ship("module", "import os\nos.listdir(os.path.realpath(os.getcwd()))\nos.listdir()");
+        String command =
+                "mkdir $TMPDIR/pkg_resources; cp module $TMPDIR/pkg_resources/__init__.py; PYTHONPATH=$TMPDIR map.py";
+        assertThat(run.result(command, "NONE")).isEqualTo("euro\n");
+        assertThatThrownBy(() -> run.result(command + " again", "NONE")).hasMessageContaining("its folder");
+    }
+
+    @Test
+    @ExpectedToFail(value = "Python's importer makes the same calls", withExceptions = AssertionError.class)
+    void aPythonScriptThatAsksAboutItsFolderFirstCannotListItEither() throws IOException {
+        norCanAPythonScript("here = os.getcwd(); os.path.isdir(here) and os.listdir(here)");
     }
 
     @Test

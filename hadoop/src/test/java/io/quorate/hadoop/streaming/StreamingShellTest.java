@@ -301,6 +301,59 @@ class StreamingShellTest {
         assertThatThrownBy(() -> run.result(command, "NONE")).hasMessageContaining(error);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "for source in a b; do :; done; for eval in a; do cat; done",
+                "case source in source) cat;; esac",
+                "columns=(source target); sets+=(a\n eval train); declare -a up=(. ..); cat",
+                "words=(for if); cat"
+            })
+    void aWordThatIsNoCommandMayBeAnything(String command) throws Exception {
+        aCommandThatSucceedsInBashSucceeds(command);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"@", "all() { @; }; all", "(@) | sort"})
+    void aGrepInALoopAfterAnotherMayFindNothing(String form) throws Exception {
+        aCommandThatSucceedsInBashSucceeds(form.replace(
+                "@", "grep -v y | while read -r word; do [ -n \"$(echo $word | grep z)\" ] || echo $word; done"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"echo $(@) && true", "all() { @; }; echo $(all) && true"})
+    void butThatLoopCannotFailInASubstitution(String form) {
+        String command = form.replace("@", "grep x | while read -r word; do echo $word; false; done");
+        assertThatThrownBy(() -> run.result(command, "NONE")).hasMessageContaining("exited with 1");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '#',
+            value = {
+                "copy() { cat | @; echo end; }; for step in copy; do $step || exit; done # `a | b || exit`",
+                "do_1() { cat | @; echo end; }; if X=1 \"do_${step:-1}\"; then true; fi # `a | b || exit`",
+                "must() { \"$@\" || exit; }; copy() { echo $(cat | @); }; must copy # exited with 3",
+                "all=($(cat | @)) && true # exited with 3",
+                "echo $(trap true EXIT; cat | @) && true # sets a trap"
+            })
+    void noComputedCallArrayOrTrapHidesAStage(String command, String error) {
+        assertThatThrownBy(() -> run.result(command.replace("| @", "| awk 'END { exit 3 }'"), "NONE"))
+                .hasMessageContaining(error);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "[[ -n $HOME ]] && (( $$ > 0 )) && x=$HOME && copy",
+                "bin=/bin; $bin/true && copy",
+                "for word in $HOME; do :; done && case $HOME in *) ;; esac && copy",
+                "name=copy; $name"
+            })
+    void noOtherExpansionIsTakenForACall(String command) throws Exception {
+        aCommandThatSucceedsInBashSucceeds("copy() { cat | sort; true; }; " + command);
+    }
+
     @Test
     void aShippedFileMayBeSourced() throws Exception {
         run.ship("steps", "copy() { cat | sort; }\n[ -n \"$again\" ] || { again=1; . ./steps; }");
