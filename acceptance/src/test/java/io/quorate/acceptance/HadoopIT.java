@@ -555,9 +555,36 @@ class HadoopIT {
             by-uri      | absolute file://@/due,file://@/owed owed | 100
             by-relative | absolute due,owed owed                   | 100
             by-stage    | staged due                               | -700
+            by-rule     | ruled due InFolder staged/owed           | -700
+            by-task     | ruled due,owed Qualified                 | 100
+            by-parent   | setting due,owed /by-parent/owed/        | 100
             """)
     void aMapperKnowsItsFileByThePathThatTheJobKnowsItBy(String id, String words, String sum) {
         assertThat(balance("try --hadoop", id, words).expect(0).out()).isEqualTo(sum + "\n");
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    @ExpectedToFail(
+            value = "a task's working folder is its own, as on a cluster",
+            withExceptions = AssertionError.class)
+    void itAlsoDoesIfItMakesARelativePathAbsoluteItself() {
+        aMapperKnowsItsFileByThePathThatTheJobKnowsItBy("by-file", "ruled due,owed Resolved", "100");
+    }
+
+    @ParameterizedTest
+    @Execution(CONCURRENT)
+    @CsvSource({"try --hadoop, tried-nothing", "hadoop --timeout 4m nothing, nothing"})
+    void aJobThatWritesNoPartMayBeTheInputOfAnother(String command, String folder) {
+        assertThat(balance(command, folder, "lazy due between").expect(0).out()).isEqualTo("0\n");
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    @ExpectedToFail(value = "a dataset needs a file", withExceptions = AssertionError.class)
+    void itMayAlsoBecomeADataset() {
+        balance("hadoop --timeout 4m no-parts", "no-parts", "lazy due quorate:/no-parts")
+                .expect(0);
     }
 
     @Test

@@ -6,16 +6,24 @@ import java.nio.file.Files;
 import java.util.List;
 import java.util.UUID;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.io.LongWritable;
 import org.apache.hadoop.io.NullWritable;
 import org.apache.hadoop.io.Text;
 import org.apache.hadoop.mapreduce.Job;
+import org.apache.hadoop.mapreduce.MRJobConfig;
+import org.apache.hadoop.mapreduce.MapContext;
 import org.apache.hadoop.mapreduce.Mapper;
+import org.apache.hadoop.mapreduce.OutputFormat;
+import org.apache.hadoop.mapreduce.TaskCounter;
 import org.apache.hadoop.mapreduce.lib.input.FileInputFormat;
 import org.apache.hadoop.mapreduce.lib.input.FileSplit;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
+import org.apache.hadoop.mapreduce.lib.output.LazyOutputFormat;
+import org.apache.hadoop.mapreduce.lib.output.TextOutputFormat;
 import org.apache.hadoop.mapreduce.lib.reduce.LongSumReducer;
+import org.apache.hadoop.util.ReflectionUtils;
 
 /**
  * {@code Balance CASE INPUTS DEBITS}: prints the sum of the lines, in which a file counts as negative if its path holds
@@ -28,6 +36,55 @@ public final class Balance extends Mapper<LongWritable, Text, NullWritable, Long
         @Override
         protected void map(LongWritable offset, Text line, Context context) throws IOException, InterruptedException {
             context.write(NullWritable.get(), new LongWritable(Long.parseLong(line.toString())));
+        }
+    }
+
+    /** Asks the class that the setting {@code rule} names. */
+    public static final class Ruled extends Mapper<LongWritable, Text, NullWritable, LongWritable> {
+        @Override
+        protected void map(LongWritable offset, Text line, Context context) throws IOException, InterruptedException {
+            Configuration settings = context.getConfiguration();
+            Class<?> type = settings.getClassByNameOrNull(settings.get("rule"));
+            int sign = ((Rule) ReflectionUtils.newInstance(type, settings)).isDebit(context) ? -1 : 1;
+            context.write(NullWritable.get(), new LongWritable(sign * Long.parseLong(line.toString())));
+        }
+    }
+
+    public static final class Silent extends Mapper<LongWritable, Text, NullWritable, LongWritable> {
+        @Override
+        protected void map(LongWritable offset, Text line, Context context) {}
+    }
+
+    public interface Rule {
+        boolean isDebit(MapContext<?, ?, ?, ?> context) throws IOException;
+    }
+
+    public static final class InFolder implements Rule {
+        @Override
+        public boolean isDebit(MapContext<?, ?, ?, ?> context) {
+            return ((FileSplit) context.getInputSplit())
+                    .getPath()
+                    .getParent()
+                    .getName()
+                    .equals("owed");
+        }
+    }
+
+    public static final class Qualified implements Rule {
+        @Override
+        public boolean isDebit(MapContext<?, ?, ?, ?> context) throws IOException {
+            Path debits = FileSystem.get(context.getConfiguration()).makeQualified(new Path("owed"));
+            return ((FileSplit) context.getInputSplit()).getPath().getParent().equals(debits);
+        }
+    }
+
+    public static final class Resolved implements Rule {
+        @Override
+        public boolean isDebit(MapContext<?, ?, ?, ?> context) {
+            return ((FileSplit) context.getInputSplit())
+                    .getPath()
+                    .toString()
+                    .contains(new File("owed").getAbsolutePath());
         }
     }
 
@@ -46,6 +103,22 @@ public final class Balance extends Mapper<LongWritable, Text, NullWritable, Long
             case "setting" -> settings.set("debits", arguments[2]);
             case "absolute" -> settings.set("debits", new File(arguments[2]).getAbsolutePath());
             case "staged" -> inputs = sum(settings, Credits.class, inputs, "staged/owed");
+            case "ruled" -> {
+                mapper = Ruled.class;
+                settings.set("rule", Balance.class.getName() + "$" + arguments[2]);
+                inputs = arguments.length > 3 ? sum(settings, Credits.class, inputs, arguments[3]) : inputs;
+            }
+            case "lazy" -> {
+                // The first two jobs write no part, so the last two have no input.
+                Configuration lazy = new Configuration();
+                lazy.setClass(MRJobConfig.OUTPUT_FORMAT_CLASS_ATTR, LazyOutputFormat.class, OutputFormat.class);
+                lazy.setClass(LazyOutputFormat.OUTPUT_FORMAT, TextOutputFormat.class, OutputFormat.class);
+                inputs = sum(lazy, Silent.class, inputs, arguments[2]);
+                Configuration mapOnly = new Configuration();
+                mapOnly.setInt(MRJobConfig.NUM_REDUCES, 0);
+                inputs = sum(mapOnly, Credits.class, inputs, "mapped");
+                System.out.println(new File(inputs).list((folder, name) -> name.startsWith("part-")).length);
+            }
             case "random" -> {
                 mapper = Credits.class;
                 inputs += "," + sum(settings, mapper, inputs, "between-" + UUID.randomUUID());
@@ -76,6 +149,8 @@ public final class Balance extends Mapper<LongWritable, Text, NullWritable, Long
         FileInputFormat.addInputPaths(job, inputs);
         FileOutputFormat.setOutputPath(job, new Path(output));
         job.waitForCompletion(false);
+        // This throws unless the counters are known.
+        job.getCounters().findCounter(TaskCounter.MAP_INPUT_RECORDS);
         return output;
     }
 }

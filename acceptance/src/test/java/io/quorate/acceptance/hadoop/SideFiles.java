@@ -36,6 +36,8 @@ import java.util.jar.Manifest;
 import java.util.stream.Stream;
 import javax.xml.parsers.DocumentBuilderFactory;
 import javax.xml.parsers.SAXParserFactory;
+import javax.xml.transform.TransformerFactory;
+import javax.xml.transform.stream.StreamSource;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileContext;
 import org.apache.hadoop.fs.FileSystem;
@@ -201,6 +203,17 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
             source.setSystemId("file:" + task.rates());
             return DocumentBuilderFactory.newInstance().newDocumentBuilder().parse(source);
         });
+        unserved(
+                "xml-split",
+                "quorate:/rates",
+                task -> DocumentBuilderFactory.newInstance()
+                        .newDocumentBuilder()
+                        .parse(new InputSource("quorate:/rates")));
+        unserved("xml-source", "./rates", task -> {
+            StreamSource source = new StreamSource();
+            source.setSystemId("rates");
+            return TransformerFactory.newInstance().newTransformer(source);
+        });
         unserved("shared-tmp", "rates", task -> new File(System.getProperty("java.io.tmpdir"), "rates").exists());
         unserved("write-cached", "cannot write to ./link", task -> Files.writeString(Paths.get("link"), "x"));
         unserved(
@@ -322,6 +335,20 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
             try (var files = FileSystems.newFileSystem(zip, Map.of("create", "true"))) {
                 return Files.readString(Files.writeString(files.getPath("rate"), "7"));
             }
+        });
+        SERVED.put("xml-label", task -> {
+            StringBuilder texts = new StringBuilder();
+            for (String label : List.of("urn:feed:1", "quorate:/feed", "http://example.org/feed", "feed.xml")) {
+                InputSource source = new InputSource();
+                source.setSystemId(label);
+                source.setCharacterStream(new StringReader("<rate>7</rate>"));
+                texts.append(DocumentBuilderFactory.newInstance()
+                        .newDocumentBuilder()
+                        .parse(source)
+                        .getDocumentElement()
+                        .getTextContent());
+            }
+            return texts;
         });
         SERVED.put("child-first", task -> lookWith(new ChildFirst(plugIn()), "link"));
         SERVED.put("version", task -> {

@@ -8,6 +8,8 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -135,11 +137,14 @@ final class Connection implements InvocationHandler {
     }
 
     private Counters counters() {
-        if (result.failure().isEmpty() && !result.counters().containsKey(Description.MAPS_COUNTER)) {
+        Map<String, Long> totals = new TreeMap<>(result.counters());
+        boolean areKnown =
+                totals.remove(Description.NO_MAPS_COUNTER) != null || totals.containsKey(Description.MAPS_COUNTER);
+        if (result.failure().isEmpty() && !areKnown) {
             return new UnknownCounters();
         }
         Counters counters = new Counters();
-        result.counters().forEach((name, value) -> {
+        totals.forEach((name, value) -> {
             CounterName parsed = CounterName.parse(name);
             counters.findCounter(parsed.group(), parsed.name()).setValue(value);
         });

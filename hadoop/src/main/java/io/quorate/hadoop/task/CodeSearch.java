@@ -12,13 +12,18 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassVisitor;
+import org.objectweb.asm.Handle;
 import org.objectweb.asm.MethodVisitor;
+import org.objectweb.asm.Type;
 
 /**
  * Finds out what a job's own classes use, without running them. It sees each string constant, and each called method as
  * in {@code java/io/File.exists}. The classes of the JDK and of Hadoop are not searched.
  */
 public final class CodeSearch extends ClassVisitor {
+    private static final Pattern CLASS_NAME =
+            Pattern.compile("\\p{javaJavaIdentifierStart}[\\p{javaJavaIdentifierPart}/]*+");
+
     private final Set<String> used = new HashSet<>();
     private final Deque<String> classes = new ArrayDeque<>();
     private final boolean followCalls;
@@ -26,15 +31,18 @@ public final class CodeSearch extends ClassVisitor {
     /**
      * Searches the named classes and their superclasses. A name that is no class is skipped.
      *
-     * @param followCalls whether to search the classes that these call as well, to any depth
+     * @param followCalls whether to search the classes that these use or name as well, to any depth
      */
     public CodeSearch(ClassLoader loader, Collection<String> names, boolean followCalls) throws IOException {
         super(ASM9);
         this.followCalls = followCalls;
         names.forEach(name -> classes.add(name.replace('.', '/')));
         for (Set<String> seen = new HashSet<>(); !classes.isEmpty(); ) {
-            String file = classes.remove() + ".class";
-            if (seen.add(file) && CodeSearch.class.getClassLoader().getResource(file) == null) {
+            String name = classes.remove();
+            String file = name + ".class";
+            if (seen.add(file)
+                    && CLASS_NAME.matcher(name).matches()
+                    && CodeSearch.class.getClassLoader().getResource(file) == null) {
                 try (InputStream content = loader.getResourceAsStream(file)) {
                     if (content != null) {
                         ClassReader reader = new ClassReader(content);
@@ -51,20 +59,43 @@ public final class CodeSearch extends ClassVisitor {
         return used.stream().anyMatch(Pattern.compile(wanted).asMatchPredicate());
     }
 
+    private void follow(String name) {
+        if (followCalls) {
+            classes.add(name);
+        }
+    }
+
     @Override
     public MethodVisitor visitMethod(int access, String name, String descriptor, String signature, String[] thrown) {
         return new MethodVisitor(ASM9) {
             @Override
             public void visitMethodInsn(int opcode, String owner, String method, String type, boolean onInterface) {
                 used.add(owner + "." + method);
-                if (followCalls) {
-                    classes.add(owner);
+                follow(owner);
+            }
+
+            @Override
+            public void visitFieldInsn(int opcode, String owner, String field, String type) {
+                follow(owner);
+            }
+
+            @Override
+            public void visitInvokeDynamicInsn(String method, String type, Handle bootstrap, Object... arguments) {
+                for (Object argument : arguments) {
+                    if (argument instanceof Handle reference) {
+                        used.add(reference.getOwner() + "." + reference.getName());
+                        follow(reference.getOwner());
+                    }
                 }
             }
 
             @Override
             public void visitLdcInsn(Object constant) {
                 used.add(constant.toString());
+                follow(
+                        constant instanceof Type type
+                                ? type.getInternalName()
+                                : constant.toString().replace('.', '/'));
             }
         };
     }

@@ -67,11 +67,17 @@ final class FileCallRewriter extends ClassVisitor {
             "java/util/(Formatter|zip/ZipFile|jar/JarFile|logging/FileHandler)\\.<init>",
             "javax/xml/parsers/.*\\.parse|javax/xml/transform/stream/.*\\.<init>|org/xml/sax/InputSource\\.<init>",
             "org/xml/sax/(XMLReader|XMLFilter|Parser|helpers/.*)\\.parse|org/w3c/dom/ls/.*\\.(parseURI|writeToURI)",
-            "(org/xml/sax/InputSource|javax/xml/transform/stream/.*|org/w3c/dom/ls/.*)\\.setSystemId",
             "java/nio/file/(FileSystems|spi/FileSystemProvider)\\.newFileSystem",
             "java/lang/(System|Runtime)\\.load"));
 
     private static final Set<String> NAME_TYPES = Set.of("Ljava/lang/String;", "Ljava/net/URI;");
+
+    /** Each holds a stream, or else the name of a file. Only when one is used can a label be told from such a name. */
+    private static final Pattern DOCUMENT_TYPES = Pattern.compile(
+            "\\[?L(org/xml/sax/InputSource|javax/xml/transform/(Source|Result)|org/w3c/dom/ls/LS(In|Out)put);");
+
+    private static final Pattern USES_DOCUMENTS =
+            Pattern.compile("(javax/xml|org/xml/sax|org/w3c/dom)/.*\\.(?!<init>|setInputSource).*");
 
     private static final Pattern STARTS_A_PROCESS = Pattern.compile(
             "java/lang/(ProcessBuilder\\.start.*|Runtime\\.exec)|org/apache/hadoop/util/Shell.*\\.exec(ute|Command)");
@@ -310,9 +316,15 @@ final class FileCallRewriter extends ClassVisitor {
                         ? is(MAKES_ABSOLUTE) || (is(NOT_REWRITTEN) && !is(ONLY_NAMES))
                         : index == firstArgument && NAME_TYPES.contains(type) && is(TAKES_A_NAME)) {
                     found.add(index);
+                } else if (index >= firstArgument && isDocument(operands.get(index)) && is(USES_DOCUMENTS)) {
+                    found.add(index);
                 }
             }
             return found;
+        }
+
+        private static boolean isDocument(Type type) {
+            return DOCUMENT_TYPES.matcher(type.getDescriptor()).matches();
         }
 
         /** Writes the call with its checks. The local variables from {@code freeSlot} on hold the operands meanwhile. */
@@ -344,7 +356,10 @@ final class FileCallRewriter extends ClassVisitor {
                 Type type = operands.get(index);
                 out.visitVarInsn(type.getOpcode(ILOAD), slot);
                 slot += type.getSize();
-                if (files.contains(index)) {
+                if (files.contains(index) && isDocument(type)) {
+                    out.visitInsn(Opcodes.DUP);
+                    out.visitMethodInsn(INVOKESTATIC, HOOKS, "useDocument", "(Ljava/lang/Object;)V", false);
+                } else if (files.contains(index)) {
                     out.visitLdcInsn(operation());
                     out.visitMethodInsn(INVOKESTATIC, HOOKS, hook(), "(" + type + "Ljava/lang/String;)" + type, false);
                 }

@@ -13,6 +13,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileAttribute;
 import java.util.Arrays;
+import javax.xml.transform.Source;
+import javax.xml.transform.sax.SAXSource;
+import javax.xml.transform.stream.StreamResult;
+import javax.xml.transform.stream.StreamSource;
+import org.w3c.dom.ls.LSInput;
+import org.w3c.dom.ls.LSOutput;
+import org.xml.sax.InputSource;
 
 /**
  * What a job's classes call, once {@link FileCallRewriter} has rewritten them, on their way to the JDK's files. Each
@@ -25,10 +32,52 @@ public final class FileCalls {
         // The XML parsers take a URL as well as a path.
         if (name != null
                 && name.matches("\\w+:.*")
-                && operation.matches("parse|.*URI|setSystemId|InputSource|Stream(Source|Result)")) {
-            return use(new URL(name), operation).toString();
+                && operation.matches("parse|.*URI|InputSource|Stream(Source|Result)")) {
+            return useUri(name, operation);
         }
         return name == null ? null : files().check(Path.of(name), operation).toString();
+    }
+
+    private static String useUri(String name, String operation) throws MalformedURLException {
+        URL url;
+        try {
+            url = new URL(name);
+        } catch (MalformedURLException unknownScheme) {
+            // The JDK cannot open it either. But on Hadoop, a split's path is one that it can.
+            if (name.startsWith(ReadOnlyFileSystem.SCHEME + ":") && operation.matches("parse|.*URI")) {
+                throw files().refuseUse(name);
+            }
+            return name;
+        }
+        return use(url, operation).toString();
+    }
+
+    /** For a source or a result of XML that is about to be used. Its system ID names a file unless it has a stream. */
+    public static void useDocument(Object document) throws MalformedURLException {
+        if (document instanceof Source[] sources) {
+            for (Source source : sources) {
+                useDocument(source);
+            }
+        } else if (document instanceof SAXSource source) {
+            useDocument(source.getInputSource());
+        } else if (document instanceof InputSource in
+                && in.getByteStream() == null
+                && in.getCharacterStream() == null) {
+            in.setSystemId(use(in.getSystemId(), "parse"));
+        } else if (document instanceof StreamSource in && in.getInputStream() == null && in.getReader() == null) {
+            in.setSystemId(use(in.getSystemId(), "parse"));
+        } else if (document instanceof LSInput in
+                && in.getByteStream() == null
+                && in.getCharacterStream() == null
+                && in.getStringData() == null) {
+            in.setSystemId(use(in.getSystemId(), "parse"));
+        } else if (document instanceof StreamResult out && out.getOutputStream() == null && out.getWriter() == null) {
+            out.setSystemId(use(out.getSystemId(), "writeToURI"));
+        } else if (document instanceof LSOutput out
+                && out.getByteStream() == null
+                && out.getCharacterStream() == null) {
+            out.setSystemId(use(out.getSystemId(), "writeToURI"));
+        }
     }
 
     /** The URI of a file system. Only a zip file's names a file. */

@@ -150,6 +150,7 @@ public final class ReflectiveCalls {
         } else if (operand instanceof URL[] classPath) {
             return FileCalls.use(classPath, operation);
         }
+        FileCalls.useDocument(operand);
         return operand instanceof String name ? FileCalls.use(name, operation) : operand;
     }
 

@@ -23,6 +23,21 @@ final class TaskFileSystem extends LocalFileSystem {
         return isInput(path) ? path.getFileSystem(getConf()).getFileStatus(path) : super.getFileStatus(path);
     }
 
+    /** A path that leads to input becomes equal to a split's path, or to one of its parents, as on a cluster. */
+    @Override
+    public Path makeQualified(Path path) {
+        HadoopTask task = HadoopTask.current();
+        String folder = task.setup.description.settings().get(Description.DRIVERS_FOLDER);
+        String given = path.toUri().getPath();
+        if (folder != null && !given.isEmpty() && !task.files.hasOwn(java.nio.file.Path.of(given))) {
+            Path input = new Path(new Path(ReadOnlyFileSystem.SCHEME, null, folder), new Path(null, null, given));
+            if (task.setup.placesOfInput().contains(input.toUri().getPath())) {
+                return input;
+            }
+        }
+        return super.makeQualified(path);
+    }
+
     /** Hadoop makes the folder first, and a refusal should name the file. */
     @Override
     public FSDataOutputStream create(
