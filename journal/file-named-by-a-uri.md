@@ -11,15 +11,18 @@ Files, paths and URLs are checked by their type. A string or a URI is checked on
 
 ## The fix
 
-`FileCallRewriter` now also lists `newFileSystem`, the readers of SAX and DOM, and `setSystemId`. A URI is checked where a string would be.
+`FileCallRewriter` now also lists `newFileSystem`, and the readers of SAX and DOM. A URI is checked where a string would be.
+
+The first fix also checked `setSystemId`. A tester showed with `try` that a mere label such as `urn:feed:1` then threw an exception, and that a mapper which skips bad records wrote nothing.
+So a source or result of XML is now checked when it is used, and only if it has no stream. A URI that the JDK cannot open is left to it. A split's path is refused as a document's name, since Hadoop could open that.
 
 ## The test
 
-The cases `zip-by-uri`, `xml-reader` and `system-id` of `HadoopIT.aTrialFindsEveryFileThatTasksDoNotHaveWhateverTheyCatch`. Each went on before. `own-zip` shows that a task can still use a zip file of its own.
+The cases `zip-by-uri`, `xml-reader`, `system-id`, `xml-split` and `xml-source` of `HadoopIT.aTrialFindsEveryFileThatTasksDoNotHaveWhateverTheyCatch`. Each went on before. `own-zip` shows that a task can still use a zip file of its own, and `xml-label` any label.
 
 ## What it costs
 
-A system ID that only labels a stream must now name a file that the task may use, as it already had to in a constructor.
+Nothing that was measured. A system ID that is given to a constructor is still taken for a file, even if a stream follows.
 
 ## What remains
 

@@ -14,12 +14,15 @@ A receipt lists one part for each partition, and the client made a file for each
 Such a job has the parameter `quorate.omit.empty.parts`, which its receipt proves. `get`, `verify`, `from-job` and `try` then know no file for a part of length 0. The sites vote on all parts as before.
 A SequenceFile gets its header with its first record, so that one without records is empty too.
 
+A tester then found that a job after one that wrote nothing was refused, since it had no input file. It now runs as on Hadoop, with reducers and no mapper.
+Its dataset holds one empty file that no mapper is given.
+
 ## The test
 
-`HadoopIT.aLazyOutputHasNoEmptyParts` and `onlyTheLazyPartsWithRecordsAreFiles`, and `GetTest.aJobThatOmitsEmptyPartsHasFilesForTheOthersAlone`.
+`HadoopIT.aLazyOutputHasNoEmptyParts`, `aJobThatWritesNoPartMayBeTheInputOfAnother` and `onlyTheLazyPartsWithRecordsAreFiles`, and `GetTest.aJobThatOmitsEmptyPartsHasFilesForTheOthersAlone`.
 
 ## What it costs
 
-An older client misses those files when it verifies the folder. A job that writes nothing cannot become a dataset, nor be a next job's only input; both are refused.
+An older client misses those files when it verifies the folder. A job that writes nothing cannot become a dataset, which needs a file. That is refused, and is a known issue.
 `from-job` sends the parts after a gap itself, since a site copies a part only to the file with its number.
 A lazy text part whose records all have neither key nor value fails the job: Hadoop makes an empty file for it, and the receipt cannot say so.

@@ -19,8 +19,14 @@ so did `pyenv`, in starting Python. Those two kinds are passed over. They are kn
 A tester got three more misses certified, on running processes. A script from `bin/` looked for `../euro`; one asked through an open folder (`dir_fd`); and one imported from a package without `__init__.py`.
 The trace now knows the first two, and the client the third.
 
+A second tester found more with `try`. A script still missed `../euro` once that was shipped; now a shipped file may not be sought only outside the folder. One missed `../output/euro`, since the task had such a folder too;
+its folders now have names that no script means. `realpath` passed for the importer's question; the importer follows links, and it does not.
+And `import pkg_resources` failed correct jobs, since it lists the folder twice. Those two listings are now passed over.
+
 ## What remains
 
+- Python's `os.listdir` right after `isdir` or `exists` of the same folder. These are the very calls of `importlib.metadata`, and of the importer once the folder has changed.
+  An audit hook inside Python could tell them apart. That has not been tried.
 - A computed pattern of the shell whose lack of a match is never opened, as under `nullglob`; and Python's `importlib` or `pathlib` with a computed name. The listing is that of a correct command,
   and the comparison happens in the process's memory, where no trace reaches. Patterns that stand in the job's text are refused at submit.
 - A computed path in a folder that is not the job's. Interpreters miss many files outside the task's folder at every start, in places that differ by site. Only a list of all the submitter's files
@@ -28,8 +34,8 @@ The trace now knows the first two, and the client the third.
 
 ## The test
 
-`StreamingFilesTest.aCommandThatOnlyListsItsFolderCannotGoOnWithoutAFile` and `norCanAPythonScript`; `soDoesOneThatLooksAboveItsFolder`, `soDoesOneThatLooksThroughAnOpenFolder` and `UnshippedFilesTest`. Two more are expected to fail, for what remains.
+`StreamingFilesTest.aCommandThatOnlyListsItsFolderCannotGoOnWithoutAFile` and `norCanAPythonScript`; `soDoesOneThatLooksAboveItsFolder`, `soDoesOneThatLooksThroughAnOpenFolder` and `UnshippedFilesTest`. `whateverTheFolderThereIsCalled`, `soDoesOneThatLooksForAShippedFileOnlyWhereItWas` and `soMayPythonsSearchForInstalledPackagesButNoListingAfterIt`. Three more are expected to fail, for what remains.
 
 ## What it costs
 
-A correct command that lists its own scratch files in its folder fails, until it uses `$TMPDIR` or the submitter overrules the check. Sites need `strace` 5.15, which names each process.
+A correct command that lists its own scratch files in its folder fails, until it uses `$TMPDIR` or the submitter overrules the check. So does one that imports `pkg_resources` with its folder twice on the search path. Sites need `strace` 5.15, which names each process.

@@ -14,8 +14,12 @@ Tasks were shown a path without the working directory, without the name of a fol
 A part of the path is now hidden only from a job that cannot know it.
 
 - If a setting holds the working directory, paths are absolute. So they are if an argument names them so, now also in a pattern, a URI or an option's value.
-- If the tasks' code asks for its split's path, a folder between two jobs keeps its name.
+- If the tasks' code may ask for its split's path, that is the absolute path, whatever the settings say. The search of the code includes the classes that settings and constants name.
+- In such a job, `FileSystem.makeQualified` resolves an input's path as the driver would, and gives it the split's scheme.
 - A setting that holds an input's path with the scheme `file:` is refused, before anything is bound.
+
+The first fix guessed from settings and arguments alone. A second tester got four more wrong sums with `try`: a path that the task qualified, the name of the working directory,
+a list of paths in a cached file, and a class that only a setting named. The rule about the tasks' code came from those.
 
 ## The test
 
@@ -23,13 +27,14 @@ A part of the path is now hidden only from a job that cannot know it.
 
 ## What it costs
 
-A driver whose mapper asks for its path, and reads a randomly named folder, cannot be repeated: the repeat exits with 3. A harmless setting with such a URI is refused too.
+A driver whose mapper asks for its path, and reads a randomly named folder, cannot be repeated: the repeat exits with 3. Nor can it be repeated from another folder, if its inputs are relative. A harmless setting with such a URI is refused too.
 
 ## What remains
 
-A mapper that tests for the scheme itself, or for a working directory that only its code names, still sees another path than on Hadoop. On a cluster the scheme would differ too.
+A mapper that tests for the scheme itself, or resolves a relative path without `FileSystem.makeQualified`, still finds no match. On a cluster the scheme and the task's folder would differ too.
+A class whose name is computed, or that a `ServiceLoader` finds, is not searched. If only that class asks for the path, it sees the path as it was typed.
 
-The same tester found two drivers whose repeat exits with 3. Neither gets a second result.
+The first tester found two drivers whose repeat exits with 3. Neither gets a second result.
 
 - A job reads a randomly named folder and something else. Hiding that name would be wrong for a mapper that the search of its code does not find.
 - Jobs come from several threads, and are numbered as they arrive. A repeat cannot tell a job that comes early from one that has changed.
