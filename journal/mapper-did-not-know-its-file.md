@@ -17,13 +17,14 @@ A part of the path is now hidden only from a job that cannot know it.
 - If the tasks' code may ask for its split's path, that is the absolute path, whatever the settings say. The search of the code includes the classes that settings and constants name.
 - In such a job, `FileSystem.makeQualified` resolves an input's path as the driver would, and gives it the split's scheme.
 - A setting that holds an input's path with the scheme `file:` is refused, before anything is bound.
+- So is one in which the driver has made a dataset's name absolute, as if it were a folder. The second tester got 1,300 certified that way, on running processes.
 
 The first fix guessed from settings and arguments alone. A second tester got four more wrong sums with `try`: a path that the task qualified, the name of the working directory,
 a list of paths in a cached file, and a class that only a setting named. The rule about the tasks' code came from those.
 
 ## The test
 
-`HadoopIT.aMapperKnowsItsFileByThePathThatTheJobKnowsItBy` and `anInputsPathWithHadoopsSchemeIsRefusedInASetting`. Each case gave a wrong sum before.
+`HadoopIT.aMapperKnowsItsFileByThePathThatTheJobKnowsItBy` with `anInputsPathWithHadoopsSchemeIsRefusedInASetting` and `anInputsPathIsAlsoRefusedThereIfADatasetWasTakenForAFolder`. Each case gave a wrong sum before.
 
 ## What it costs
 

@@ -581,6 +581,18 @@ class HadoopIT {
 
     @Test
     @Execution(CONCURRENT)
+    void anInputsPathIsAlsoRefusedThereIfADatasetWasTakenForAFolder() {
+        lab.run("dataset put books %s", lab.write("books", Map.of("due/a", "700\n", "owed/a", "600\n")))
+                .expect(0);
+        String command = "hadoop --timeout 4m by-dataset";
+        assertThat(balance(command, "by-dataset", "absolute books/due,books/owed books/owed")
+                        .expect(2)
+                        .err())
+                .contains("the setting debits", "quorate:/books");
+    }
+
+    @Test
+    @Execution(CONCURRENT)
     void aDriverWhoseSitesCannotBeChosenBindsNothing() {
         balance("hadoop --prefer a,z mistyped", "mistyped", "plain due").expect(2);
         lab.run("dataset show mistyped.input").expect(2);
