@@ -150,11 +150,13 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A correction could not be refilled after every disk was replaced](base-manifest-was-not-restored.md)
 - [Cancelling a streaming job left its background processes alive](cancel-left-processes.md)
 - [A restarted coordinator took a task's JVM for its engine](child-adopted-as-the-engine.md)
+- [A job could report an attempt of another job](child-spoke-for-another-job.md)
 - [A jar's `classes/` was ignored](classes-folder-was-ignored.md)
 - [A class that a Hadoop task loaded itself went on without a file](code-loaded-by-a-task.md)
 - [Netting sets that were chosen to collide](colliding-netting-sets.md)
 - [A combiner's lines were cut at the mapper's separator](combiner-cut-at-the-wrong-separator.md)
 - [A compressed file without a suffix left map numbers unused](compressed-file-without-a-suffix.md)
+- [Each window of confirmations waited for credit](confirmations-waited-for-credit.md)
 - [A copy of removed output could not be refilled](copy-of-removed-output-not-refilled.md)
 - [A driver's counters and settings were not Hadoop's](counters-and-settings-of-a-driver.md)
 - [Counters from before the upgrade](counters-from-before-the-upgrade.md)
@@ -205,6 +207,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A command listed its folder, and went on without a file](listing-that-missed-a-file.md)
 - [A long list was cut off](long-list-was-cut-off.md)
 - [A site whose HDFS had lost its blocks could not be refilled](lost-blocks-could-not-be-refilled.md)
+- [A repair that was lost still filled its gap](lost-repair-filled-a-gap.md)
 - [A mapper took every file for the other side of a join](mapper-did-not-know-its-file.md)
 - [A correct mapper that ended in a loop failed](mapper-that-ended-in-a-loop.md)
 - [A maze of links hung every listing](maze-of-links.md)
@@ -213,6 +216,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [Maps were not numbered as in Hadoop](numbers-of-maps.md)
 - [One dispute at a time kept every standby from starting](one-dispute-at-a-time.md)
 - [A site with one sound machine could not vote by itself](only-steady-machine.md)
+- [On HDFS a file that its writer had not closed passed for lost](open-file-passed-for-lost.md)
 - [A repeat took the parts from under a running driver](overlapping-drivers.md)
 - [A site that was handed its own statement never sent it](own-statement-handed-back.md)
 - [Bash replaced a parameter](parameter-that-bash-replaced.md)
@@ -225,6 +229,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [Probes were announced in the other stripes](probes-were-announced-in-other-stripes.md)
 - [A late purge deleted a dataset that had just been put](purge-of-a-reused-upload.md)
 - [A purge took the repairs of a dataset that stayed](purge-took-another-datasets-repairs.md)
+- [A quarantine outlasted the site's other machines](quarantine-outlasted-full-disks.md)
 - [A site that was rolled back was ready without its input](ready-after-a-rollback.md)
 - [An engine whose scheduler started nothing stayed ready](ready-but-starting-nothing.md)
 - [A site called itself ready because time had passed](ready-by-the-clock.md)
@@ -256,6 +261,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A slow link was taken for stalled sites](slow-link-taken-for-stalled-sites.md)
 - [A slow outcome was taken for a running job](slow-outcome-taken-for-a-running-job.md)
 - [A small correction was lost at every site, while each said `ready`](small-gap-counted-as-a-copy.md)
+- [A machine that was sound again stayed unheard](spent-guesses-stalled-a-job.md)
 - [A last stage failed unseen in an argument of a tested command, or in `eval` and `source`](stage-in-a-tested-argument.md)
 - [A stage failed unseen in the background, or in a subshell](stage-that-failed-unseen.md)
 - [A stale federation file looked like faulty sites](stale-federation-file.md)
