@@ -1,7 +1,5 @@
 package io.quorate.protocol.voting;
 
-import static java.util.concurrent.TimeUnit.MINUTES;
-
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.OptionalInt;
@@ -87,7 +85,7 @@ final class GuessBudget {
         }
         if (!hasExemption()
                 && reservesTaken < RESERVE_WAITS_MINUTES.size()
-                && nowMillis - stalledSinceMillis >= MINUTES.toMillis(RESERVE_WAITS_MINUTES.get(reservesTaken))) {
+                && nowMillis - stalledSinceMillis >= 60_000L * RESERVE_WAITS_MINUTES.get(reservesTaken)) {
             reservesTaken++;
         }
         return hasExemption();
