@@ -280,6 +280,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [Three loops beside a stalled job](three-loops-beside-a-stall.md)
 - [A job with too many counters killed every coordinator](too-many-counters.md)
 - [Two sites restored an old job's counters for ever](too-many-old-counters.md)
+- [A command that made many files crawled](trace-was-read-in-quadratic-time.md)
 - [Transfers ignored the timeout](transfers-ignored-the-timeout.md)
 - [A task went on without a file that was not shipped](unshipped-files.md)
 - [Valid lines were taken for tar](valid-lines-taken-for-a-format.md)

@@ -45,7 +45,7 @@ public final class FileTrace {
             Pattern.compile("(?<process>\\d+)(?:<(?<program>[^>]*)>)? +(?<call>\\w+)\\((?:\\d+<(?<path>[^>]*)>)?");
 
     /** Group 1 is the open folder to which the path is relative, if there is one. */
-    private static final Pattern PATH = Pattern.compile("(?:[( ]\\d+<?([^>,]*)[^,]*, )?\"([^\"]*)\"");
+    static final Pattern PATH = Pattern.compile("(?:[( ]\\d++<?+([^>,]*+)[^,]*+, )?\"([^\"]*)\"");
 
     private static final Pattern REFUSED_WRITE = Pattern.compile(" = -1 (ENOSPC|EDQUOT|EFBIG) ");
 

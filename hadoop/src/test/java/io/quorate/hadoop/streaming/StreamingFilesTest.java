@@ -55,6 +55,16 @@ class StreamingFilesTest {
                 .with(StreamingJob.UNSHIPPED, NameFilter.of(AT_SUBMITTER).encode());
     }
 
+    /** Every open that succeeds ends in such a result. A pattern that backtracks over it takes minutes for this one. */
+    @Test
+    @Timeout(value = 20, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void theTimeToReadALineOfTheTraceGrowsOnlyWithItsLength() {
+        assertThat(FileTrace.PATH
+                        .matcher(" = 3<" + "\\x61".repeat(100_000) + ">")
+                        .find())
+                .isFalse();
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {
