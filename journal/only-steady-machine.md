@@ -28,6 +28,8 @@ Two tests that were expected to fail pass: `StalePledgeScenarioTest.itAlsoCommit
 A site whose machines are all bad, one with a lasting error and the others in other ways, now votes for that error, and a liar can second it. Those are two faulty sites.
 That was already so when the others were dead, in quarantine, or had failed the engine's own check.
 
+A machine that erred three times and is mended just then is taken for bad too, since its first right result is also new.
+
 It takes nine probes at a site of two machines, so up to five minutes.
 
 ## What remains

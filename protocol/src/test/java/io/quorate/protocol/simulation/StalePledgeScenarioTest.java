@@ -6,6 +6,8 @@ import io.quorate.protocol.simulation.Machine.Defect;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Within f: b is wrong, d has no input, and a and c each have one machine of two that spoils a map. Site c is late. */
 class StalePledgeScenarioTest {
@@ -13,15 +15,16 @@ class StalePledgeScenarioTest {
 
     @Test
     void theJobCommits() {
-        assertCommits(false);
+        assertCommits(false, 32_709);
     }
 
-    @Test
-    void itAlsoCommitsIfASiteIsRestarted() {
-        assertCommits(true);
+    @ParameterizedTest
+    @ValueSource(longs = {26_000, 32_709, 50_000, 70_000})
+    void itAlsoCommitsIfASiteIsRestarted(long atMillis) {
+        assertCommits(true, atMillis);
     }
 
-    private void assertCommits(boolean restarts) {
+    private void assertCommits(boolean restarts, long atMillis) {
         FakeDataset day = FakeDataset.of("day", "payments2", 1);
         scenario.world.client().adopt(day, List.of("a", "b", "c"));
         scenario.pass(10_000);
@@ -32,7 +35,7 @@ class StalePledgeScenarioTest {
         scenario.engine("c").taskMillis = (open, task) -> scenario.attempts("c").isEmpty() ? 144_000 : 3_000;
         FakeJob job = scenario.submit(
                 new FakeJob("j", "j", day, List.of(1)).taking(3_000).preferring(List.of("a", "b", "c", "d")));
-        scenario.pass(32_709);
+        scenario.pass(atMillis);
         if (restarts) {
             scenario.site("a").crash();
             scenario.site("a").start();

@@ -74,13 +74,13 @@ class TaskStateTest {
         assertThat(isReproducedBeside("a2", "", "", "", "", "", "")).isFalse();
     }
 
-    /** The trouble may have been the whole site's, as when its input was damaged. */
+    /** The fault may have been the whole site's, and may have passed. */
     @Test
-    void troubleFromBeforeTheResultSaysNothingOfAMachine() {
+    void errorsFromBeforeTheResultSayNothingOfAMachine() {
         trust.machinesAlive(List.of("a1", "a2"));
         state.beginProbing();
         for (int probe = 0; probe < 8; probe++) {
-            state.record(trouble("a2").build());
+            state.record(attempt("a2", "error " + probe).build());
         }
 
         assertThat(isReproducedBeside("a2", "y")).isFalse();
