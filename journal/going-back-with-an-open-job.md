@@ -11,7 +11,8 @@ With no job open, the older coordinators crashed on the newer outcomes.
 
 ## The fix
 
-The format is 2, and the older release refuses that. A site raises it only once nothing stands against its start, so an upgrade that is refused can still be taken back.
+The format is 2, and the older release refuses that. A site raises it only when it runs and first writes, so an upgrade that is refused can still be taken back.
+The first version raised it before the ports were taken; a tester found that.
 
 ## The test
 

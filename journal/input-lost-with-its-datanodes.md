@@ -14,7 +14,7 @@ A listing already brings each block's locations. A file is now listed as ending 
 
 ## The test
 
-`LostDisksIT.repeatingAPutRefillsASiteWhoseDataNodesHaveLostTheirDisks`, which now first waits for the site to report the loss.
+`LostDisksIT.repeatingAPutRefillsASiteWhoseDataNodesHaveLostTheirDisks`, which now loses the disks a second time, and waits for the site to report that.
 
 ## What it costs
 

@@ -7,8 +7,9 @@ A tester found both of these on running processes.
 A client with the file from before another client's admission exited 5 on that client's jobs, and said that more than f sites were faulty. The receipt holds the
 submitter's signature, or the canceller's, and the file had no key for it. Every rejection of a decided outcome was put down to the sites.
 
-The client now looks for the name first. It exits 2, and says to get the current file. It still returns no result whose receipt it cannot check.
+The client now looks for the name first. It exits 4, and says to get the current file. The first version exited 2, and a tester showed that a `cancel` had then taken effect. It still returns no result whose receipt it cannot check.
 The test is `BeliefTest.aClientThatWasAdmittedLaterIsNoSignOfFaultySites`. It costs nothing.
+A file from before a site's key was replaced also gives exit 4, but its message still blames the sites for a false proof.
 
 ## A repeated `replace-key`
 

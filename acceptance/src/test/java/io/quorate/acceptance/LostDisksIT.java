@@ -19,25 +19,30 @@ class LostDisksIT {
     void repeatingAPutRefillsASiteWhoseDataNodesHaveLostTheirDisks() throws IOException {
         Lab lab = Lab.fresh("--cores 2 --heap 768M --site d:workers=2,store=hdfs");
         lab.put("night", Map.of("one", "a b\n", "two", "b c\n", "three", "c d\n"));
-        for (String machine : List.of("d1", "d2")) {
-            lab.run("lab kill %s", machine).expect(0);
-            MoreFiles.deleteRecursively(lab.home().resolve("sites/d/store/" + machine), ALLOW_INSECURE);
-        }
-        lab.run("lab restart d1").expect(0);
-        lab.run("lab restart d2 --wait").expect(0);
-
-        // A site lists its files at its start, and otherwise once an hour.
-        lab.run("lab kill d:coordinator").expect(0);
-        lab.run("lab restart d:coordinator --wait").expect(0);
-        Lab.awaitUntil(
-                "site d says that it has lost the dataset",
-                () -> lab.run("sites").out().contains("does not hold dataset night"));
+        loseDisks(lab);
 
         // A put waits only so long for the last site, and this one's HDFS has just come back.
         Lab.awaitUntil(
                 "site d holds the dataset again", () -> holdersAfterPut(lab).contains("d"));
         lab.commit("count", "--input night --job wordcount --partitions 1 --prefer c,d");
         assertThat(lab.result("count").lines()).containsExactlyInAnyOrder("a\t1", "b\t2", "c\t2", "d\t1");
+
+        loseDisks(lab);
+        // A site lists its files at its start, and otherwise once an hour.
+        lab.run("lab kill d:coordinator").expect(0);
+        lab.run("lab restart d:coordinator --wait").expect(0);
+        Lab.awaitUntil(
+                "site d says that it has lost the dataset",
+                () -> lab.run("sites").out().contains("does not hold dataset night"));
+    }
+
+    private static void loseDisks(Lab lab) throws IOException {
+        for (String machine : List.of("d1", "d2")) {
+            lab.run("lab kill %s", machine).expect(0);
+            MoreFiles.deleteRecursively(lab.home().resolve("sites/d/store/" + machine), ALLOW_INSECURE);
+        }
+        lab.run("lab restart d1").expect(0);
+        lab.run("lab restart d2 --wait").expect(0);
     }
 
     private static List<String> holdersAfterPut(Lab lab) {

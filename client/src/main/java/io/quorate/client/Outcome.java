@@ -49,10 +49,10 @@ public final class Outcome {
         return new Outcome((Receipts.Proven) finding);
     }
 
-    /** A quorum has accepted the request, so it is this client's file that is behind. */
+    /** A quorum has accepted the request, so it is this client's file that is behind. No refusal: the call may have taken effect. */
     private static void requireListed(Notary notary, Signed request) {
         if (!notary.federation().clientKeys().containsKey(request.getSigner())) {
-            throw QuorateException.refused("this job was submitted or cancelled by client "
+            throw QuorateException.noAnswer("this job was submitted or cancelled by client "
                     + Untrusted.line(request.getSigner())
                     + ", whom your federation's file does not list, so its receipt cannot be checked. Get the current"
                     + " file from an operator, and repeat this");

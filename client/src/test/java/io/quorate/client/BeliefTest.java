@@ -112,7 +112,7 @@ class BeliefTest extends WithFakeSites {
                             .build());
         }
         assertFails(
-                REFUSED,
+                NO_ANSWER,
                 "client newcomer, whom your federation's file does not list",
                 () -> federation.client().await("job", AMPLE));
     }

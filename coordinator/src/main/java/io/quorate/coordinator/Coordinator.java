@@ -64,6 +64,7 @@ final class Coordinator implements Shell {
     private final EngineSupervisor engine;
     private final StoreWorker store;
     private final Server server;
+    private boolean hasSaved;
 
     Coordinator(SiteConfiguration site, Journal journal) throws IOException {
         this.site = site;
@@ -147,6 +148,10 @@ final class Coordinator implements Shell {
             hook.beforeJournalWrite();
         }
         List<Effects.JournalChange> dated = chronicle.withDates(UPGRADE.withVersions(changes));
+        if (!hasSaved) {
+            journal.upgrade();
+            hasSaved = true;
+        }
         journal.commit(dated);
         chronicle.saved(dated);
     }
@@ -192,7 +197,6 @@ final class Coordinator implements Shell {
             throw new ConfigurationException(objection.get());
         }
         recovered = carryOverKeys(context, recovered);
-        journal.upgrade();
         SiteCore core = new Site(context, site.queue(), Custody.RECENT_JOBS, recovered, CoreLoop.nowMillis());
         for (CoordinatorHook hook : hooks) {
             LOG.warn("fault injection is on the classpath: {}", hook.getClass().getName());

@@ -78,7 +78,11 @@ class UpgradeTest {
         Path file = folder.resolve("journal");
         pragma(file, "user_version = 1");
         try (Journal disk = Journal.open(file, site.journalOwner())) {
-            new Coordinator(site, disk).save(List.of(decision("job/own")));
+            Coordinator coordinator = new Coordinator(site, disk);
+            assertThat(pragma(file, "user_version"))
+                    .as("its start may still fail")
+                    .isEqualTo(1);
+            coordinator.save(List.of(decision("job/own")));
             assertThat(pragma(file, "user_version"))
                     .as("the first release reads only format 1")
                     .isEqualTo(2);
