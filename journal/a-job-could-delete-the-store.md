@@ -49,6 +49,9 @@ The fix has added a way to a wrong result, which a tester showed. A mapper that 
 The fix stays, since one job could delete all output before. A cure that is still to be tried: a child's network namespace counts its failed connections in `/proc/PID/net/snmp`,
 so the executor could fail a task that has raised them. Libraries that look a name up in passing must not fail a correct job.
 
+A write that the sandbox refuses is the same: `sort -T /other/disk f | uniq -c` in a shipped script gave one line for 300,001. The trace shows that error, but Python meets it
+harmlessly whenever it tries to cache a module, so the rule needs exceptions. It has not been tried either.
+
 A host without bubblewrap or namespaces runs children as before, and `doctor` names it. An unprivileged process has no other means that Java 17 can call.
 Refusing such a host would refuse Hadoop and streaming jobs in most containers.
 

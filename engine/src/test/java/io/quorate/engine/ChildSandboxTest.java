@@ -156,7 +156,17 @@ class ChildSandboxTest {
     @Test
     @ExpectedToFail(value = "a refused connection is not noticed", withExceptions = AssertionError.class)
     void aTaskThatGoesOnWithoutTheNetworkHasNoOutput() throws Exception {
-        TestJob job = open(rig, "(: > /dev/tcp/127.0.0.1/9) && echo 7 || echo 1");
+        assertFails("(: > /dev/tcp/127.0.0.1/9) && echo 7 || echo 1");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a write that the sandbox refuses is not noticed", withExceptions = AssertionError.class)
+    void norHasOneThatGoesOnWithoutAFolderOfTheSite() throws Exception {
+        assertFails("(: > " + rig.folder + "/spill) && echo 7 || echo 1");
+    }
+
+    private static void assertFails(String command) throws IOException {
+        TestJob job = open(rig, command);
         try {
             assertThat(job.run(0, false).getResult().getFailureValue()).isNotZero();
         } finally {
