@@ -148,6 +148,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [`adopt` shared a survey that had listed other files](adopt-shared-another-listing.md)
 - [A bank's file with a hidden name was left out](bank-file-with-a-hidden-name.md)
 - [A correction could not be refilled after every disk was replaced](base-manifest-was-not-restored.md)
+- [A test of a broken folder failed now and then](broken-folder-struck-nothing.md)
 - [Cancelling a streaming job left its background processes alive](cancel-left-processes.md)
 - [A restarted coordinator took a task's JVM for its engine](child-adopted-as-the-engine.md)
 - [A job could report an attempt of another job](child-spoke-for-another-job.md)

@@ -19,12 +19,19 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults that strike Spark's own scheduler and shuffle, on a real standalone cluster with one core a machine. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ClusterFaultsTest {
+    /** After a pause Spark may end the executors at any time, and with them a fault that another test has just set. */
+    private static final int LAST = Order.DEFAULT + 1;
+
     /** Longer than Spark waits for an executor's heartbeat. */
     private static final Duration LONG_PAUSE = Duration.ofSeconds(11);
 
@@ -152,11 +159,13 @@ class ClusterFaultsTest {
     /** Spark makes lost outputs again in their old stage, which was meant for the machine that has since broken. */
     @Test
     void remakesOutputsElsewhereWhenSparksFolderBreaksAndReportsTheMachine() throws Exception {
+        // An executor that an earlier test has ended may have left its folder, and breaking that would strike nothing.
+        List<Path> earlier = rig.files(".data");
         TestJob job = new TestJob(rig, "broken", 4, TestJob.ordinaryFiles(8));
         job.ask(job.round(0), false, "a2");
         job.await(job.round(0));
         Path folder = rig.files(".data").stream()
-                .filter(file -> file.toString().contains("a1-scratch"))
+                .filter(file -> file.toString().contains("a1-scratch") && !earlier.contains(file))
                 .findFirst()
                 .orElseThrow()
                 .getParent();
@@ -212,6 +221,7 @@ class ClusterFaultsTest {
     }
 
     @Test
+    @Order(LAST)
     void finishesAJobAfterTheDriverWasPaused() throws Exception {
         TestJob job = new TestJob(rig, "driver", 4, TestJob.ordinaryFiles(4));
         job.arm(4, "HOLD");
@@ -233,6 +243,7 @@ class ClusterFaultsTest {
     @ExpectedToFail(
             value = "Spark counts the time of its driver's pause as the executors' silence",
             withExceptions = AssertionError.class)
+    @Order(LAST)
     void keepsItsExecutorsWhenTheWholeSiteWasPaused() throws Exception {
         TestJob job = new TestJob(rig, "site", 4, TestJob.ordinaryFiles(4));
         job.run(job.round(0));
