@@ -6,8 +6,8 @@
 
 ## The cause
 
-It is inferred, since the engine's log was gone and the failure did not recur. An idle executor's folder is probed every 10 s, so the broken one cannot have stayed a live executor's.
-The test had run straight after one that pauses the driver, whereupon Spark replaces the executors. It took the first shuffle folder that it found, which can be that of an executor that has ended or is about to.
+It is inferred, since the engine's log was gone and the failure did not recur. An idle executor's folder is probed every 10 s, so the broken one most likely did not stay a live executor's.
+The test had run straight after one that pauses the driver, whereupon Spark may replace the executors. It took the first shuffle folder that it found, which can be that of an executor that has ended or is about to.
 
 ## The fix
 
