@@ -72,8 +72,9 @@ class KeptMapsClusterTest {
         old.prepare();
         Night.Run reading =
                 old.open(opening -> {}).ask(IntStream.range(0, 8).boxed().toList(), false);
-        Night large = new Night(rig, "large").deliver("b", lines("b", 65_000));
-        large.prepare();
+        // Nineteen of its maps stay under the limit and twenty pass it, so the limit stops none, whatever their order.
+        Night large = new Night(rig, "large").deliver("b", lines("b", 64_000));
+        assertThat(large.prepare().getNewMaps()).isEqualTo(20);
         large.deliver("a", lines("a", 3_000));
         List<Path> files = rig.files(".data");
 
