@@ -194,8 +194,9 @@ final class HadoopVolume implements Volume {
                 limit.addFile(name.length());
                 OptionalLong loss = isDelivery ? OptionalLong.empty() : HdfsReplicas.firstLostByte(status);
                 // The site's own files are open only while it writes them, and then nobody asks for their length.
-                long lengthBytes =
-                        loss.isPresent() ? loss.getAsLong() : isInput ? readableBytes(status) : status.getLen();
+                long lengthBytes = loss.isPresent()
+                        ? loss.getAsLong()
+                        : isInput ? readableBytes(status, isDelivery) : status.getLen();
                 found.add(new StoredFile(
                         name,
                         lengthBytes,
@@ -210,12 +211,17 @@ final class HadoopVolume implements Volume {
     }
 
     /** Until its writer closes a file, the NameNode lists a length that may be up to a block short, at every site alike. */
-    private long readableBytes(FileStatus status) throws IOException {
+    private long readableBytes(FileStatus status, boolean isDelivery) throws IOException {
         if (status instanceof HdfsLocatedFileStatus file
                 && file.getLocatedBlocks() != null
                 && file.getLocatedBlocks().isUnderConstruction()) {
             try (FSDataInputStream in = fileSystem.open(status.getPath())) {
                 return in instanceof HdfsDataInputStream hdfs ? hdfs.getVisibleLength() : status.getLen();
+            } catch (IOException unreadable) {
+                // To a check of a bound dataset this file is at worst short, and it may be no part of the dataset.
+                if (isDelivery) {
+                    throw unreadable;
+                }
             }
         }
         return status.getLen();

@@ -1,0 +1,80 @@
+package io.quorate.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.tuple;
+
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import org.apache.hadoop.fs.FSDataInputStream;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.LocatedFileStatus;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.RemoteIterator;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
+import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
+import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
+import org.apache.hadoop.util.functional.RemoteIterators;
+import org.junit.jupiter.api.Test;
+
+class OpenHdfsFileTest {
+    @Test
+    void anOpenFileThatCannotBeReadHidesNoOtherFile() throws IOException {
+        try (Volume volume = volume()) {
+            assertThat(volume.list("night"))
+                    .extracting(StoredFile::path, StoredFile::lengthBytes)
+                    .containsExactly(tuple("renamed", 0L), tuple("abandoned", 0L), tuple("whole", 0L));
+        }
+    }
+
+    /** The NameNode's length may be short, and must never be bound. */
+    @Test
+    void aDeliveryWithSuchAFileIsRefused() throws IOException {
+        try (Volume volume = volume()) {
+            assertThatIOException()
+                    .isThrownBy(() -> volume.listWithoutGaps("late", new FileListLimit("late", Long.MAX_VALUE)));
+        }
+    }
+
+    private static Volume volume() throws IOException {
+        return new HadoopVolume(
+                URI.create("hdfs://127.0.0.1:1/store"), Map.of("fs.hdfs.impl", UnfinishedUploads.class.getName()));
+    }
+
+    /** One writer renames its file during the listing. Another has died, and its DataNode was restarted since. */
+    public static final class UnfinishedUploads extends DistributedFileSystem {
+        @Override
+        public FileStatus getFileStatus(Path path) {
+            return new FileStatus(0, true, 1, 0, 0, path);
+        }
+
+        @Override
+        public RemoteIterator<LocatedFileStatus> listLocatedStatus(Path folder) {
+            return RemoteIterators.remoteIteratorFromIterable(
+                    folder.getName().equals("late")
+                            ? List.of(file(folder, "abandoned"))
+                            : List.of(file(folder, "renamed"), file(folder, "abandoned"), file(folder, "whole")));
+        }
+
+        private LocatedFileStatus file(Path folder, String name) {
+            boolean isOpen = !name.equals("whole");
+            HdfsFileStatus status = new HdfsFileStatus.Builder()
+                    .path(name.getBytes(UTF_8))
+                    .locations(new LocatedBlocks(0, isOpen, List.of(), null, !isOpen, null, null))
+                    .build();
+            return ((HdfsLocatedFileStatus) status).makeQualifiedLocated(getUri(), folder);
+        }
+
+        @Override
+        public FSDataInputStream open(Path path, int bufferBytes) throws IOException {
+            throw path.getName().equals("renamed")
+                    ? new FileNotFoundException(path.toString())
+                    : new IOException("Cannot obtain block length");
+        }
+    }
+}
