@@ -1,13 +1,18 @@
 package io.quorate.engine.task;
 
+import com.google.common.base.Predicates;
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.quorate.engine.model.AttemptOutcome;
+import io.quorate.engine.model.MapBasis;
 import io.quorate.engine.task.ChildPipe.Signal;
 import io.quorate.engine.task.LocalJobs.LocalJob;
 import io.quorate.kernel.Piece;
 import io.quorate.kernel.PieceSource;
 import io.quorate.protocol.wire.Attempt;
+import io.quorate.store.ChunksRead;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -24,6 +29,7 @@ final class ChildServer {
     private final TaskStore store;
     private final Progress progress;
     private byte[] buffer = new byte[0];
+    private ChunksRead chunksRead = new ChunksRead();
 
     ChildServer(ChildPipe pipe, TaskSpec spec, LocalJob job, TaskStore store, Progress progress) {
         this.pipe = pipe;
@@ -39,8 +45,7 @@ final class ChildServer {
             Object message = pipe.receive();
             progress.waitForSite();
             if (message instanceof AttemptOutcome outcome) {
-                requireOwn(outcome);
-                return outcome;
+                return checked(outcome);
             } else if (message instanceof Piece piece && spec.isInLastRound()) {
                 store.writePart(piece.bytes(), piece.offset(), piece.length());
             } else if (message instanceof Piece piece) {
@@ -57,21 +62,48 @@ final class ChildServer {
         }
     }
 
-    /** The job's code can write to the pipe, and must not speak for another job or machine. */
-    private void requireOwn(AttemptOutcome outcome) throws IOException {
-        List<Attempt> attempts = List.of();
+    /** The job's code can write to the pipe. It may make up its own task's result, and nothing else. */
+    private AttemptOutcome checked(AttemptOutcome outcome) throws IOException {
         if (outcome instanceof AttemptOutcome.Computed computed) {
-            attempts = computed.attempts();
-        } else if (outcome instanceof AttemptOutcome.Failed failed) {
-            attempts = List.of(failed.attempt());
-        } else if (outcome instanceof AttemptOutcome.Killed killed) {
-            attempts = List.of(killed.attempt());
+            MapBasis basis = computed.basis();
+            require(areOwn(computed.attempts(), spec.stripes().size())
+                    && basis != null
+                    && basis.stripeStarts() != null
+                    && Iterables.all(basis.stripeStarts(), Predicates.instanceOf(ByteString.class)));
+            return new AttemptOutcome.Computed(
+                    computed.attempts(),
+                    computed.segments(),
+                    basis.reusable() ? new MapBasis(true, basis.stripeStarts(), chunksRead) : MapBasis.NONE);
         }
-        for (Attempt attempt : attempts) {
-            if (!attempt.getJobId().equals(spec.job().id())
-                    || !attempt.getMachine().equals(spec.machine())) {
-                throw new IOException("a child JVM has reported an attempt of another job or machine");
-            }
+        if (outcome instanceof AttemptOutcome.Failed failed) {
+            require(isOwnFailure(failed.attempt()));
+        } else if (outcome instanceof AttemptOutcome.Killed killed) {
+            require(isOwnFailure(killed.attempt()));
+        } else if (outcome instanceof AttemptOutcome.DamagedSegment) {
+            require(spec.round() > 0);
+        }
+        return outcome;
+    }
+
+    private boolean isOwnFailure(Attempt attempt) {
+        return areOwn(Collections.singletonList(attempt), 1)
+                && (attempt.hasTrouble() || attempt.getResult().getFailureValue() != 0);
+    }
+
+    private boolean areOwn(List<?> attempts, int count) {
+        return attempts != null
+                && attempts.size() == count
+                && attempts.stream()
+                        .allMatch(each -> each instanceof Attempt attempt
+                                && attempt.getJobId().equals(spec.job().id())
+                                && attempt.getTask() == spec.task()
+                                && attempt.getMachine().equals(spec.machine()));
+    }
+
+    private static void require(boolean fits) throws IOException {
+        if (!fits) {
+            throw new IOException("a child JVM has reported an outcome that does not fit its task, such as one of"
+                    + " another job. The job's code must not write to its JVM's pipe");
         }
     }
 
@@ -81,7 +113,10 @@ final class ChildServer {
             case MORE_INPUT -> sendInput(input);
             case MANIFEST -> pipe.send(job.input().manifest());
             case SHOULD_COMPRESS -> pipe.send(store.shouldCompress());
-            case FINISH_MAP -> pipe.send(store.finishMap(spec));
+            case FINISH_MAP -> {
+                chunksRead = store.finishMap(spec);
+                pipe.send(chunksRead);
+            }
             case START_MAP -> {
                 store.startMap(spec);
                 pipe.send(Signal.DONE);
