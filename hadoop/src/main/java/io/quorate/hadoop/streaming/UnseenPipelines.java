@@ -91,6 +91,9 @@ final class UnseenPipelines {
         boolean inPipeline;
         boolean inCondition;
 
+        /** In a pattern of {@code case}, where a bar only separates the choices. */
+        boolean inPattern;
+
         /** The last simple command of the pipeline that is being read, or empty. Bash passes over groups in the same way. */
         String lastSimpleStage = "";
 
@@ -123,6 +126,7 @@ final class UnseenPipelines {
             this.opening = opening;
             this.closing = closing;
             this.inCondition = CONDITIONS.contains(opening);
+            this.inPattern = opening.equals("case");
         }
     }
 
@@ -235,11 +239,13 @@ final class UnseenPipelines {
         switch (token) {
             case "|", "|&" -> {
                 endSimpleCommand(false);
-                refuseUnseenStageIf(true);
-                level.inPipeline = true;
-                level.hasPipeline = true;
-                level.commandHasPipeline = true;
-                level.current = level.current.passing(true);
+                if (!level.inPattern) {
+                    refuseUnseenStageIf(true);
+                    level.inPipeline = true;
+                    level.hasPipeline = true;
+                    level.commandHasPipeline = true;
+                    level.current = level.current.passing(true);
+                }
                 level.atCommandStart = true;
             }
             case "&&", "||" -> {
@@ -259,9 +265,13 @@ final class UnseenPipelines {
                 endCommand();
             }
             case ";", "\n" -> endCommand();
-            case ";;", ";&", ";;&" -> endBranch();
+            case ";;", ";&", ";;&" -> {
+                endBranch();
+                level.inPattern = level.opening.equals("case");
+            }
             // A parenthesis that closes nothing ends a pattern of `case`.
             case ")" -> {
+                level.inPattern = false;
                 endSimpleCommand(false);
                 forgetCommand();
             }
@@ -358,6 +368,8 @@ final class UnseenPipelines {
     }
 
     private void open(String opening, String closing) {
+        // A pattern that starts with a parenthesis is read as a group, whose end is the pattern's.
+        level.inPattern &= !isGroup(opening);
         if (isGroup(opening)) {
             if (level.atCommandStart && GREPS.contains(level.lastSimpleStage)) {
                 hasGroupAfterGrep = true;

@@ -109,6 +109,8 @@ class StreamingShellTest {
                 "cat | { sort; echo \"end;\"; } & wait",
                 "cat | (sort; true) & wait",
                 "cat | case x in x) sort;; esac & wait",
+                "case x in y|z) ;; w|x) cat | sort & wait;; esac",
+                "case x in (x) cat | sort & wait;; esac",
                 "cat | echo \"$(sort; echo ')')\" `true; true` & wait",
                 "function copy { cat | sort & }; copy; wait",
                 "copy() { cat | sort & }; copy; wait",
@@ -136,6 +138,7 @@ class StreamingShellTest {
                 "cat | cat || exit; for round in 1; do (true | true); done & wait",
                 "(cat) | (cat); (for round in 1; do (true) | (true); done) | cat; ( (true) | true)",
                 "cat; case y in x|y) true & wait;; esac",
+                "case y in x|z) true;; w | y) cat;; esac | sort",
                 "cat; : $(true | true) >| copy & wait",
                 "cat; true | cat << END > /dev/null\na | b &\nEND"
             })
