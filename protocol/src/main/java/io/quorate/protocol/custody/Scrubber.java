@@ -95,6 +95,12 @@ final class Scrubber {
             enqueue(urgent, false);
         }
 
+        /** Parts are missing. A mount that was away comes back without a word, so the sweeps start over. */
+        void sweepAgain() {
+            sweeps = 0;
+            sweepLater();
+        }
+
         /**
          * Young output is looked at more often, at doubling intervals: an attempt that was still running
          * when the job ended leaves its part later, and these are the hours in which the output is wanted.

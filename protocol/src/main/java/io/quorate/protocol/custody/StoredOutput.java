@@ -284,6 +284,7 @@ final class StoredOutput implements Scrubber.Subject {
         lost.andNot(intact);
         if (!lost.isEmpty()) {
             hasNews = true;
+            scrubs.sweepAgain();
             site.incident(job, "found %s of the output damaged or missing in its store".formatted(describe(lost)));
         }
         copies.set(site.self(), intact, false);

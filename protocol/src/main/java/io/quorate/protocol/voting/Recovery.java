@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.function.IntPredicate;
 
 /**
  * Decides which tasks this site's engine runs. One rule: redo any task whose result, or whose
@@ -57,6 +58,8 @@ final class Recovery {
     private final BitSet awaitingTieBreak = new BitSet();
     private final BitSet paused = new BitSet();
     private final BitSet stuck = new BitSet();
+    /** The tasks that a successful probe has released, until they are tried again. */
+    private final BitSet released = new BitSet();
     /** The stuck tasks whose last probe, or the one before, gave a new result, which no peer had voted for yet. */
     private final BitSet changedByProbe = new BitSet();
 
@@ -183,6 +186,7 @@ final class Recovery {
     void answered(Attempt attempt, boolean endsTrouble) {
         int task = attempt.getTask();
         engine.answered(task);
+        released.clear(task);
         redone.set(task, redone.get(task) && disputed.get(task));
         metFullScratch.set(task, attempt.getTrouble().getScratchFull());
         failed.set(task, attempt.hasTrouble() || Tally.isFailure(attempt.getResult()));
@@ -200,7 +204,24 @@ final class Recovery {
     }
 
     void releaseStuck() {
-        stuck.stream().forEach(task -> results.state(task).resetRedos());
+        released.or(stuck);
+        reviewStuck(task -> true);
+    }
+
+    /** The coordinator can read the input. Whether the machines can, a probe has to show, so their failures still count. */
+    void inputRepaired() {
+        reviewStuck(task -> !hasMetDamagedInput(task));
+    }
+
+    private boolean hasMetDamagedInput(int task) {
+        return results.state(task)
+                .trouble()
+                .filter(attempt -> attempt.getTrouble().hasDamagedInput())
+                .isPresent();
+    }
+
+    private void reviewStuck(IntPredicate getsRedosBack) {
+        stuck.stream().filter(getsRedosBack).forEach(task -> results.state(task).resetRedos());
         toReview.or(stuck);
         stuck.clear();
         probes.reset();
@@ -240,8 +261,8 @@ final class Recovery {
         TaskState state = results.state(task);
         Optional<Attempt> latest = state.latest();
         if (state.trouble().isPresent()) {
-            // Damaged input stays damaged until it is repaired, which releases the stuck tasks.
-            redo(task, !state.trouble().get().getTrouble().hasDamagedInput());
+            // Damaged input stays damaged until it is repaired, which a probe shows.
+            redo(task, !hasMetDamagedInput(task) || released.get(task));
         } else if (latest.isEmpty()) {
             engine.ask(task, false, List.of());
         } else if (!results.readAgreedInput(latest.get())) {

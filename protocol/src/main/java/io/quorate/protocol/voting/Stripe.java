@@ -194,7 +194,7 @@ final class Stripe {
     }
 
     void inputRepaired() {
-        recovery.releaseStuck();
+        recovery.inputRepaired();
     }
 
     /** The engine may have lost what came before the part too, so the whole stripe is wanted. */

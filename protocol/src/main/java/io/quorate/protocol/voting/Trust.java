@@ -118,9 +118,7 @@ public final class Trust {
      * be the only one that can still do a task, and goes back into quarantine if it errs again.
      */
     boolean releaseAllIfLeftWith(List<String> machines) {
-        boolean released = aliveMachines.stream()
-                        .allMatch(alive ->
-                                machines.contains(alive) || quarantineOf(alive).isPresent())
+        boolean released = !hasMachineBeside(machines)
                 && quarantines.removeIf(quarantine -> aliveMachines.contains(quarantine.getSubject()));
         if (released) {
             quarantinesChanged();

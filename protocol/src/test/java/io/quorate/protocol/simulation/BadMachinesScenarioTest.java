@@ -3,6 +3,8 @@ package io.quorate.protocol.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.protocol.simulation.Machine.Defect;
+import io.quorate.protocol.wire.EngineEvent;
+import io.quorate.protocol.wire.MachineProblems;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -79,16 +81,44 @@ class BadMachinesScenarioTest {
     @ParameterizedTest
     @ValueSource(ints = {3, 8})
     void aMachineInQuarantineGetsAnotherChanceIfAllOthersHaveFullDisks(int machines) {
-        scenario = new Scenario(World.Shape.of(1, machines), 16);
-        leaveTwoSites();
-        machine("b", 0).afflict(Defect.FLIPS_BITS, task -> true, 1);
-        scenario.run(scenario.job("earlier"));
-        assertThat(scenario.quarantined()).contains(machine("b", 0).name);
+        quarantineTheFirstMachineOfB(machines);
 
         scenario.afflictAll("b", Defect.FULL_DISK);
         machine("b", 0).repair();
 
         assertCommitsWithin(scenario.submit(scenario.job("night")), 20 * MINUTE_MILLIS);
+    }
+
+    @Test
+    void itAlsoDoesIfTheOtherCannotReadTheInput() {
+        quarantineTheFirstMachineOfB(2);
+
+        machine("b", 1).afflict(Defect.CANNOT_READ_INPUT);
+
+        assertCommitsWithin(scenario.submit(scenario.job("night")), 20 * MINUTE_MILLIS);
+    }
+
+    @Test
+    void itAlsoDoesIfOneOtherErrsAndOneGetsNoTasks() {
+        quarantineTheFirstMachineOfB(3);
+
+        machine("b", 1).afflict(Defect.FLIPS_BITS);
+        Machine full = machine("b", 2);
+        full.alive = false;
+        scenario.site("b")
+                .fromEngine(EngineEvent.newBuilder()
+                        .setMachineProblems(MachineProblems.newBuilder().putByName(full.name, "its disks are full"))
+                        .build());
+
+        assertCommitsWithin(scenario.submit(scenario.job("night")), 20 * MINUTE_MILLIS);
+    }
+
+    private void quarantineTheFirstMachineOfB(int machines) {
+        scenario = new Scenario(World.Shape.of(1, machines), 16);
+        leaveTwoSites();
+        machine("b", 0).afflict(Defect.FLIPS_BITS, task -> true, 1);
+        scenario.run(scenario.job("earlier"));
+        assertThat(scenario.quarantined()).contains(machine("b", 0).name);
     }
 
     @Test

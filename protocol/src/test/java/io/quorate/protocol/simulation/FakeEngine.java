@@ -463,11 +463,11 @@ final class FakeEngine {
         OptionalLong chunk = job.roundOf(task) == 0
                 ? store.input().damagedChunk(job.specification().getManifestDigest(), job.indexOf(task))
                 : OptionalLong.empty();
-        if (chunk.isPresent()) {
+        if (chunk.isPresent() || (defect == Defect.CANNOT_READ_INPUT && job.roundOf(task) == 0)) {
             return Trouble.newBuilder()
                     .setDescription("the input does not match the manifest")
                     .setDamagedInput(
-                            DamagedInput.newBuilder().setFile(job.indexOf(task)).setChunk(chunk.getAsLong()))
+                            DamagedInput.newBuilder().setFile(job.indexOf(task)).setChunk(chunk.orElse(0)))
                     .build();
         }
         if (defect == Defect.FULL_DISK || (job.isLast(task) ? store.full : isScratchFull())) {

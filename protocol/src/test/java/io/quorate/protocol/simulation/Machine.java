@@ -19,6 +19,8 @@ final class Machine {
         FRAMES_THE_JOB,
         LACKS_MEMORY,
         FULL_DISK,
+        /** The input is sound, and this machine's reads of it fail. */
+        CANNOT_READ_INPUT,
         DAMAGES_SPILLS,
         NEVER_FINISHES
     }
