@@ -9,7 +9,7 @@ submitter's signature, or the canceller's, and the file had no key for it. Every
 
 The client now looks for the name first. It exits 4, and says to get the current file. The first version exited 2, and a tester showed that a `cancel` had then taken effect. It still returns no result whose receipt it cannot check.
 The test is `BeliefTest.aClientThatWasAdmittedLaterIsNoSignOfFaultySites`. It costs nothing.
-A file from before a site's key was replaced also gives exit 4, but its message still blames the sites for a false proof.
+A file from before a site's key was replaced was [mended later](file-from-before-a-new-key.md).
 
 ## A repeated `replace-key`
 

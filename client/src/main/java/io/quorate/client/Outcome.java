@@ -1,6 +1,7 @@
 package io.quorate.client;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import io.quorate.protocol.evidence.JobOutput;
 import io.quorate.protocol.evidence.Receipts;
 import io.quorate.protocol.model.Digests;
@@ -12,6 +13,7 @@ import io.quorate.protocol.wire.FailureStatement;
 import io.quorate.protocol.wire.JobView;
 import io.quorate.protocol.wire.Part;
 import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.ResultStatement;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.SubmitJob;
 import java.util.ArrayList;
@@ -41,6 +43,7 @@ public final class Outcome {
         }
         Receipts.Finding finding = Receipts.verify(notary, Receipts.of(binding.decision(), outcome.decision()));
         if (finding instanceof Receipts.Rejected rejected) {
+            requireKnownKeys(notary.forValue(Digests.sha256(outcome.decision().getProposal())), outcome.value());
             throw new QuorateException(
                     QuorateException.Kind.UNVERIFIED,
                     "the sites decided " + outcome.value().getName() + " without evidence: " + rejected.reason()
@@ -56,6 +59,24 @@ public final class Outcome {
                     + Untrusted.line(request.getSigner())
                     + ", whom your federation's file does not list, so its receipt cannot be checked. Get the current"
                     + " file from an operator, and repeat this");
+        }
+    }
+
+    /** The same for the sites' keys: the precommits may hold without a new one, and the statements not. */
+    private static void requireKnownKeys(Notary notary, Proposal outcome) {
+        Message type =
+                outcome.hasCommitted() ? ResultStatement.getDefaultInstance() : FailureStatement.getDefaultInstance();
+        List<Signed> statements = outcome.hasCommitted()
+                ? outcome.getCommitted().getStatementsList()
+                : outcome.getFailed().getStatementsList();
+        for (Signed statement : statements) {
+            if (notary.openFromSite(statement, type).isEmpty()) {
+                throw QuorateException.noAnswer("your federation's file cannot verify the statement of site "
+                        + Untrusted.line(statement.getSigner()) + " in "
+                        + outcome.getName().replace('/', ' ')
+                        + ", as after that site's key was replaced. Get the current file from an operator, and repeat"
+                        + " this. If yours is current, more than f sites are faulty");
+            }
         }
     }
 

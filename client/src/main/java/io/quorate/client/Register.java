@@ -83,12 +83,21 @@ final class Register {
         });
     }
 
-    /** Empty if the name is not seen to be bound by the deadline. */
+    /** Empty if the name is not seen to be bound by the deadline. Fails if it is bound by keys that the client lacks. */
     Optional<Proof> await(String name, Deadline deadline) {
         return recall(name).or(() -> {
             try (Canvass<Proof> canvass = sites.canvass(site -> decided(request(site, name, POLL), name))) {
-                return canvass.await(so -> !so.answers().isEmpty(), deadline).answers().values().stream()
-                        .findAny();
+                Predicate<Replies<Proof>> proven = so -> !so.answers().isEmpty();
+                Predicate<Replies<Proof>> stale =
+                        so -> so.countUnverifiable() >= sites.federation().witnesses();
+                canvass.await(proven.or(stale), deadline);
+                // Sites hold different signatures, so another's proof may do without the new key.
+                Replies<Proof> replies = canvass.await(proven, canvass.grace().minimum(deadline));
+                if (!proven.test(replies) && stale.test(replies)) {
+                    throw replies.shortfall(
+                            name.replace('/', ' '), sites.federation().quorum(), sites.federation());
+                }
+                return replies.answers().values().stream().findAny();
             }
         });
     }
@@ -231,19 +240,22 @@ final class Register {
         while (stream.hasNext()) {
             Decision decision = stream.next();
             // A value is parsed only once it is proven, since a false one can take forty times its size.
-            Optional<Proposal> value = Optional.ofNullable(byBytes.get(decision.getProposal()))
+            Proposal value = Optional.ofNullable(byBytes.get(decision.getProposal()))
                     .or(() -> Decisions.open(sites.notary(), decision))
-                    .filter(opened -> opened.getName().startsWith(prefix) && shown.add(opened.getName()));
-            if (value.isEmpty()) {
-                throw Status.INVALID_ARGUMENT
-                        .withDescription("sent a false list")
-                        .asRuntimeException();
+                    .orElseThrow(() -> endOfList(Replies.UNVERIFIABLE));
+            if (!value.getName().startsWith(prefix) || !shown.add(value.getName())) {
+                throw endOfList("sent a false list");
             }
-            byBytes.putIfAbsent(decision.getProposal(), value.get());
-            proven.putIfAbsent(value.get().getName(), new Proof(decision, value.get()));
+            byBytes.putIfAbsent(decision.getProposal(), value);
+            proven.putIfAbsent(value.getName(), new Proof(decision, value));
             mostShown.merge(site.name(), shown.size(), Math::max);
         }
         return shown.size();
+    }
+
+    /** The site is not asked again. */
+    private static RuntimeException endOfList(String words) {
+        return Status.INVALID_ARGUMENT.withDescription(words).asRuntimeException();
     }
 
     private Optional<Proof> poll(String name, Duration wait, Deadline deadline) {
@@ -286,8 +298,10 @@ final class Register {
             return Optional.empty();
         }
         Proposal value = Decisions.open(sites.notary(), reply.getDecision())
-                .filter(opened -> opened.getName().equals(name))
-                .orElseThrow(() -> Site.trouble("sent a false proof"));
+                .orElseThrow(() -> Site.trouble(Replies.UNVERIFIABLE));
+        if (!value.getName().equals(name)) {
+            throw Site.trouble("sent a false proof");
+        }
         Proof proof = new Proof(reply.getDecision(), value);
         remember(proof);
         return Optional.of(proof);

@@ -1,6 +1,7 @@
 package io.quorate.client;
 
 import io.quorate.protocol.model.Federation;
+import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -18,6 +19,11 @@ record Replies<T>(
         SortedMap<String, String> troubles) {
 
     static final String SILENT = "does not answer";
+
+    /** No accusation: a correct site's proof may bear a key that is newer than the file. */
+    static final String UNVERIFIABLE = "sent a proof that your federation's file cannot verify";
+
+    private static final String OTHER_KEY = "certificate is not that of";
 
     static <T> Replies<T> awaitedFrom(List<String> asked) {
         return new Replies<>(asked, new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
@@ -60,6 +66,11 @@ record Replies<T>(
         return missing;
     }
 
+    /** With f+1, a correct site has sent a proof that this client's file cannot verify. */
+    long countUnverifiable() {
+        return missing().values().stream().filter(UNVERIFIABLE::equals).count();
+    }
+
     /** Why too few sites answered. It is a refusal only if f+1 sites refuse, since then a correct one does. */
     QuorateException shortfall(String subject, int needed, Federation federation) {
         return shortfall(subject, needed, federation, missing());
@@ -67,17 +78,27 @@ record Replies<T>(
 
     /** The same, for a caller that knows more of what is wrong with each site. */
     QuorateException shortfall(String subject, int needed, Federation federation, SortedMap<String, String> reasons) {
-        if (refusals.size() >= federation.witnesses()) {
+        if (refusals.size() - Collections.frequency(refusals.values(), UNVERIFIABLE) >= federation.witnesses()) {
             return QuorateException.refused(
                     subject + " is refused: " + Claims.inWords(refusals, federation.witnesses()));
         }
-        // TLS does not say why it ends a handshake.
-        String remedy = troubles.values().stream().anyMatch(trouble -> trouble.contains("_ALERT_"))
-                ? "A site ends the handshake if its federation's file does not list this client; `quorate doctor` tells more"
-                : "Mend that, or wait; it is safe to repeat this";
         return QuorateException.noAnswer("no proven answer on " + subject + ": it takes " + needed + " of the "
                 + federation.size() + " sites (" + Claims.attributed(reasons)
-                + "). " + remedy);
+                + "). " + remedy(federation));
+    }
+
+    private String remedy(Federation federation) {
+        long otherKeys = troubles.values().stream()
+                .filter(trouble -> trouble.contains(OTHER_KEY))
+                .count();
+        if (countUnverifiable() + otherKeys >= federation.witnesses()) {
+            return "Your federation's file seems to be stale, as after a site's key was replaced. Get the current file"
+                    + " from an operator, and repeat this; `quorate doctor` compares the files";
+        }
+        // TLS does not say why it ends a handshake.
+        return troubles.values().stream().anyMatch(trouble -> trouble.contains("_ALERT_"))
+                ? "A site ends the handshake if its federation's file does not list this client; `quorate doctor` tells more"
+                : "Mend that, or wait; it is safe to repeat this";
     }
 
     private static <V> SortedMap<String, V> with(SortedMap<String, V> map, String site, V value) {
