@@ -22,13 +22,11 @@ import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.custody.Custody;
 import io.quorate.protocol.model.Notary;
 import io.quorate.protocol.model.Signer;
-import io.quorate.protocol.register.KeyChange;
 import io.quorate.protocol.site.Event;
 import io.quorate.protocol.site.Site;
 import io.quorate.protocol.site.SiteCore;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.store.Store;
-import io.quorate.transport.ConfigurationException;
 import io.quorate.transport.Servers;
 import io.quorate.transport.Versions;
 import java.io.IOException;
@@ -36,7 +34,6 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
-import java.util.Optional;
 import java.util.ServiceLoader;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -174,29 +171,16 @@ final class Coordinator implements Shell {
         return engine.send(command);
     }
 
-    private Recovered carryOverKeys(Context context, Recovered recovered) throws IOException {
-        KeyChange.Finding finding = KeyChange.examine(context.notary(), context.signer(), recovered, context.archive());
-        if (finding instanceof KeyChange.Unfit unfit) {
-            throw new ConfigurationException(unfit.reason());
-        }
-        List<Effects.JournalChange> changes = ((KeyChange.Fit) finding).changes();
-        if (changes.isEmpty()) {
-            return recovered;
-        }
-        journal.commit(changes);
-        return journal.recover();
-    }
-
     private SiteCore recoverCore(Context context, Recovered recovered) throws IOException {
         if (recovered.entries().isEmpty()) {
             LOG.warn("the journal is empty, so this site catches up as one that lost its disk."
                     + " (The sites of a new federation are prepared with `quorate site init`.)");
         }
-        Optional<String> objection = UPGRADE.objectionTo(journal.reader());
-        if (objection.isPresent()) {
-            throw new ConfigurationException(objection.get());
+        List<Effects.JournalChange> changes = StateCheck.changesForStart(site, journal, recovered);
+        if (!changes.isEmpty()) {
+            journal.commit(changes);
+            recovered = journal.recover();
         }
-        recovered = carryOverKeys(context, recovered);
         SiteCore core = new Site(context, site.queue(), Custody.RECENT_JOBS, recovered, CoreLoop.nowMillis());
         for (CoordinatorHook hook : hooks) {
             LOG.warn("fault injection is on the classpath: {}", hook.getClass().getName());

@@ -6,8 +6,6 @@ import io.quorate.coordinator.engine.Sandbox;
 import io.quorate.protocol.core.Effects;
 import io.quorate.protocol.register.Register;
 import io.quorate.transport.ConfigurationException;
-import io.quorate.transport.FederationFile;
-import io.quorate.transport.Succession;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -28,7 +26,7 @@ public final class Main {
             Usage: quorate site COMMAND SITE.toml
             Runs one provider's site. docs/operating.md has the steps.
               init   Writes the first journal. Only when the federation is founded, and never again.
-              check  Tries the file, the keys, the sandbox, the store, the Spark master and the peers' ports.
+              check  Tries the file, the keys, the journal, the sandbox, the store, the Spark master and the peers' ports.
               run    Runs the coordinator and its engine, until SIGTERM or Ctrl-C.
               stop   Sends it SIGTERM, and waits until both are gone.
 
@@ -95,7 +93,7 @@ public final class Main {
     private static void run(SiteConfiguration site) throws IOException, InterruptedException {
         try (StateFolder state = StateFolder.lock(site.state())) {
             state.moveIn();
-            requireSuccessor(site, state.federation());
+            StateCheck.requireSuccessor(site);
             requireSandbox(site.engine().sandbox());
             try (Journal journal = Journal.open(state.journal(), site.journalOwner())) {
                 Coordinator coordinator = new Coordinator(site, journal);
@@ -107,19 +105,6 @@ public final class Main {
                 // Holds the lock until the engine is gone, lest a successor adopt one that is being stopped.
                 stopper.join();
             }
-        }
-    }
-
-    private static void requireSuccessor(SiteConfiguration site, Path formerFile) {
-        if (!Files.exists(formerFile)) {
-            return;
-        }
-        Optional<String> objection = Succession.objectionTo(
-                site.federation().federation(), FederationFile.read(formerFile).federation());
-        if (objection.isPresent()) {
-            throw new ConfigurationException("the federation's file cannot follow from " + formerFile
-                    + ", which this site last ran with: " + objection.get()
-                    + ". Take that for an attack and tell the other operators; see docs/security.md");
         }
     }
 

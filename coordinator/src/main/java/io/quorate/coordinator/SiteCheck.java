@@ -8,16 +8,19 @@ import io.quorate.coordinator.console.ConsoleSettings;
 import io.quorate.coordinator.engine.Sandbox;
 import io.quorate.store.Store;
 import io.quorate.store.StoreWriters;
+import io.quorate.transport.ConfigurationException;
 import io.quorate.transport.Identity;
 import io.quorate.transport.Settings;
 import io.quorate.transport.SiteEntry;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintStream;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.net.URLConnection;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -53,6 +56,7 @@ final class SiteCheck {
         fine("the site's file is valid, and the federation lists the keys of " + site.name());
         fine("the federation's fingerprint is " + site.federation().fingerprint());
         checkKeys();
+        checkState();
         checkSandbox();
         checkStore();
         checkEngine();
@@ -65,6 +69,17 @@ final class SiteCheck {
             problem(
                     "other users may read the private keys",
                     "chmod 600 " + site.identityFolder().resolve(Identity.FILE));
+        }
+    }
+
+    private void checkState() {
+        try {
+            StateCheck.run(site);
+            fine("nothing in the state folder " + site.state() + " stands in the way of a start");
+        } catch (ConfigurationException | IOException | UncheckedIOException e) {
+            passed = false;
+            // A refusal has its own remedy. The JDK's messages are often just a path.
+            out.println("PROBLEM  " + (e instanceof FileSystemException ? e.toString() : e.getMessage()));
         }
     }
 

@@ -14,6 +14,8 @@ import java.nio.file.Path;
 
 /** A site's state folder, locked: two coordinators on one journal would sign contradicting votes. */
 final class StateFolder implements AutoCloseable {
+    static final String SQLITE_FOLDER = "org.sqlite.tmpdir";
+
     private final Path folder;
     private final FileChannel lock;
 
@@ -53,12 +55,20 @@ final class StateFolder implements AutoCloseable {
     }
 
     /** A copy of the federation's file that the site last ran with. */
-    Path federation() {
+    static Path federationIn(Path folder) {
         return folder.resolve("last-federation.toml");
     }
 
-    Path journal() {
+    static Path journalIn(Path folder) {
         return folder.resolve("journal.db");
+    }
+
+    Path federation() {
+        return federationIn(folder);
+    }
+
+    Path journal() {
+        return journalIn(folder);
     }
 
     /** Marks the folder as this process's, and gives SQLite a place for its library that a kill cannot litter. */
@@ -67,7 +77,7 @@ final class StateFolder implements AutoCloseable {
                 folder.resolve("coordinator.pid"), ProcessHandle.current().pid() + "\n");
         Path libraries = Files.createDirectories(folder.resolve("native"));
         MoreFiles.deleteDirectoryContents(libraries, RecursiveDeleteOption.ALLOW_INSECURE);
-        System.getProperties().putIfAbsent("org.sqlite.tmpdir", libraries.toString());
+        System.getProperties().putIfAbsent(SQLITE_FOLDER, libraries.toString());
     }
 
     @Override

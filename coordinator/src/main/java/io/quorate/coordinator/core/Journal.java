@@ -18,6 +18,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.zip.CRC32C;
@@ -63,6 +64,31 @@ public final class Journal implements AutoCloseable {
                 connection.close();
                 throw e;
             }
+        } catch (SQLException e) {
+            throw unreadable(file, e.getMessage());
+        }
+    }
+
+    /** Refuses what {@link #open} does, but cannot write. Empty if the file has never been written. */
+    public static Optional<Journal> openToRead(Path file, String owner) throws IOException {
+        SQLiteConfig config = new SQLiteConfig();
+        config.setReadOnly(true);
+        try {
+            Connection connection = config.createConnection("jdbc:sqlite:" + file.toUri());
+            Optional<Journal> journal = Optional.empty();
+            try (Statement statement = connection.createStatement()) {
+                // One transaction, so all reads see the same moment of a running site.
+                connection.setAutoCommit(false);
+                if (readFormat(statement, file) != 0) {
+                    requireOwner(statement, file, owner);
+                    journal = Optional.of(new Journal(file, connection));
+                }
+            } finally {
+                if (journal.isEmpty()) {
+                    connection.close();
+                }
+            }
+            return journal;
         } catch (SQLException e) {
             throw unreadable(file, e.getMessage());
         }
@@ -175,7 +201,11 @@ public final class Journal implements AutoCloseable {
 
     private static void claim(Connection connection, Path file, String owner) throws SQLException, IOException {
         try (Statement statement = connection.createStatement()) {
-            requireFormat(statement, file);
+            int format = readFormat(statement, file);
+            // Written at every start, so that SQLite syncs its log. A coordinator that was killed between writing a
+            // commit and syncing it leaves one that this process can read, and would act on, yet that a power cut would
+            // undo.
+            statement.execute("PRAGMA user_version = " + (format == 0 ? FORMAT : format));
             statement.execute("CREATE TABLE IF NOT EXISTS entries"
                     + " (key BLOB PRIMARY KEY, value BLOB NOT NULL, checksum INTEGER NOT NULL)");
             statement.execute("CREATE TABLE IF NOT EXISTS owner (name TEXT NOT NULL)");
@@ -184,19 +214,23 @@ public final class Journal implements AutoCloseable {
                 insert.setString(1, owner);
                 insert.executeUpdate();
             }
-            try (ResultSet row = statement.executeQuery("SELECT name FROM owner")) {
-                String found = row.next() ? row.getString(1) : "nobody";
-                if (!found.equals(owner)) {
-                    throw new IOException(file + " belongs to " + found + ", not to " + owner
-                            + "; give each site its own state folder");
-                }
-            }
+            requireOwner(statement, file, owner);
         }
         connection.commit();
     }
 
+    private static void requireOwner(Statement statement, Path file, String owner) throws SQLException, IOException {
+        try (ResultSet row = statement.executeQuery("SELECT name FROM owner")) {
+            String found = row.next() ? row.getString(1) : "nobody";
+            if (!found.equals(owner)) {
+                throw new IOException(
+                        file + " belongs to " + found + ", not to " + owner + "; give each site its own state folder");
+            }
+        }
+    }
+
     /** A new file has the number 0. */
-    private static void requireFormat(Statement statement, Path file) throws SQLException, IOException {
+    private static int readFormat(Statement statement, Path file) throws SQLException, IOException {
         int format;
         try (ResultSet row = statement.executeQuery("PRAGMA user_version")) {
             format = row.next() ? row.getInt(1) : 0;
@@ -205,9 +239,7 @@ public final class Journal implements AutoCloseable {
             throw new IOException(file + " has format " + format + ", and release " + Versions.release()
                     + " reads up to " + FORMAT + "; start the site with the release that wrote it");
         }
-        // Written at every start, so that SQLite syncs its log. A coordinator that was killed between writing a commit
-        // and syncing it leaves one that this process can read, and would act on, yet that a power cut would undo.
-        statement.execute("PRAGMA user_version = " + (format == 0 ? FORMAT : format));
+        return format;
     }
 
     static IOException unreadable(Path file, String reason) {

@@ -1,0 +1,77 @@
+package io.quorate.coordinator;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.quorate.coordinator.core.Journal;
+import io.quorate.protocol.core.Archive;
+import io.quorate.protocol.core.Effects;
+import io.quorate.protocol.core.Outbox;
+import io.quorate.protocol.core.Recovered;
+import io.quorate.protocol.model.Notary;
+import io.quorate.protocol.register.KeyChange;
+import io.quorate.transport.ConfigurationException;
+import io.quorate.transport.FederationFile;
+import io.quorate.transport.Succession;
+import io.quorate.transport.Versions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+
+/** What a site's state folder must be like for a start. {@code site run} and {@code site check} both ask here. */
+final class StateCheck {
+    private StateCheck() {}
+
+    /** Throws what a start would. It takes no lock and changes no entry, so a coordinator may be running. */
+    static void run(SiteConfiguration site) throws IOException {
+        requireSuccessor(site);
+        Path file = StateFolder.journalIn(site.state());
+        if (Files.notExists(file)) {
+            return;
+        }
+        // SQLite would leave its library in /tmp, where it may not be allowed to run either.
+        Path libraries = Files.createTempDirectory(site.state(), "check");
+        System.getProperties().putIfAbsent(StateFolder.SQLITE_FOLDER, libraries.toString());
+        try {
+            Optional<Journal> found = Journal.openToRead(file, site.journalOwner());
+            if (found.isPresent()) {
+                try (Journal journal = found.get()) {
+                    var unused = changesForStart(site, journal, journal.recover());
+                }
+            }
+        } finally {
+            System.getProperties().remove(StateFolder.SQLITE_FOLDER, libraries.toString());
+            MoreFiles.deleteRecursively(libraries, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+    }
+
+    static void requireSuccessor(SiteConfiguration site) {
+        Path formerFile = StateFolder.federationIn(site.state());
+        if (!Files.exists(formerFile)) {
+            return;
+        }
+        Optional<String> objection = Succession.objectionTo(
+                site.federation().federation(), FederationFile.read(formerFile).federation());
+        if (objection.isPresent()) {
+            throw new ConfigurationException("the federation's file cannot follow from " + formerFile
+                    + ", which this site last ran with: " + objection.get()
+                    + ". Take that for an attack and tell the other operators; see docs/security.md");
+        }
+    }
+
+    /** What carries the journal over to the present keys. Throws if the site must not start on it. */
+    static List<Effects.JournalChange> changesForStart(SiteConfiguration site, Journal journal, Recovered recovered) {
+        Optional<String> objection = new Upgrade(Versions.PROTOCOL).objectionTo(journal.reader());
+        if (objection.isPresent()) {
+            throw new ConfigurationException(objection.get());
+        }
+        Notary notary = site.federation().notary();
+        KeyChange.Finding finding = KeyChange.examine(
+                notary, site.identity().signer(notary), recovered, new Archive(journal.reader(), new Outbox()));
+        if (finding instanceof KeyChange.Unfit unfit) {
+            throw new ConfigurationException(unfit.reason());
+        }
+        return ((KeyChange.Fit) finding).changes();
+    }
+}
