@@ -144,7 +144,7 @@ final class Preparation {
         }
         List<ManifestFile> files = commonFiles(samples.values(), federation.correctMajority());
         if (files.isEmpty()) {
-            warnings.add("nothing is mapped yet, because too few sites have the same file under " + root);
+            warnings.add("nothing is mapped yet, because too few sites have the same files under " + root);
             return Optional.empty();
         }
         Optional<List<ByteString>> starts = cut(CutStripes.newBuilder()
@@ -162,12 +162,17 @@ final class Preparation {
     /** A file that has only begun to arrive has too few keys to give each stripe one. The cuts would last all night. */
     static boolean isPremature(List<ByteString> starts, List<ManifestFile> sample) {
         return starts.stream().filter(start -> !start.isEmpty()).distinct().count() < starts.size()
-                && sample.stream().mapToLong(ManifestFile::getLengthBytes).sum() < AMPLE_SAMPLE_BYTES;
+                && bytesOf(sample) < AMPLE_SAMPLE_BYTES;
+    }
+
+    private static long bytesOf(List<ManifestFile> files) {
+        return files.stream().map(ManifestFile::getLengthBytes).reduce(0L, LongMath::saturatedAdd);
     }
 
     /**
      * The files that the best supplied sites all have. Among 2f+1 such sites, f+1 correct ones can sample them, and a liar
      * that reports few files is left out. A file that is still growing counts as far as all of them have it.
+     * None if that is little though f+1 sites have plenty: while one site is behind, a liar is among the best supplied.
      */
     static List<ManifestFile> commonFiles(Collection<FileSample> samples, int holders) {
         int needed = Math.min(holders, samples.size());
@@ -183,12 +188,14 @@ final class Preparation {
                         Comparator.comparingLong((Map<String, Long> copy) -> usual.keySet().stream()
                                 .mapToLong(path -> Math.max(0, Math.min(usual.get(path), copy.getOrDefault(path, 0L))))
                                 .sum())));
-        return reachedBy(best, needed).entrySet().stream()
+        List<ManifestFile> common = reachedBy(best, needed).entrySet().stream()
                 .map(file -> ManifestFile.newBuilder()
                         .setPath(file.getKey())
                         .setLengthBytes(file.getValue())
                         .build())
                 .toList();
+        long plenty = Claims.reachedBy(samples.stream().map(sample -> bytesOf(sample.getFilesList())), holders / 2 + 1);
+        return bytesOf(common) < AMPLE_SAMPLE_BYTES && plenty >= AMPLE_SAMPLE_BYTES ? List.of() : common;
     }
 
     /** How far so many of the copies have each file. */

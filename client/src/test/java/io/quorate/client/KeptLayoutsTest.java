@@ -108,6 +108,24 @@ class KeptLayoutsTest extends WithFakeSites {
     }
 
     @Test
+    void aLiarCannotShrinkTheSampleToAFewLinesWhileAnotherSiteHasNothing() {
+        FileSample full = sample(Map.of("early", 1L << 30));
+        FileSample fewLines = sample(Map.of("early", 300L));
+
+        assertThat(Preparation.commonFiles(List.of(fewLines, full, sample(Map.of()), full), 3))
+                .isEmpty();
+        assertThat(Preparation.commonFiles(List.of(fewLines, full, full), 3)).isEmpty();
+    }
+
+    @Test
+    void norCanItHoldUpASmallNightByBoasting() {
+        FileSample small = sample(Map.of("early", 300L));
+
+        assertThat(Preparation.commonFiles(List.of(sample(Map.of("early", 1L << 30)), small, small, small), 3))
+                .isEqualTo(small.getFilesList());
+    }
+
+    @Test
     void theFirstFewBytesOfANightDoNotFixItsStripes() {
         List<ManifestFile> begun = sample(Map.of("early", 10L)).getFilesList();
         List<ManifestFile> ample = sample(Map.of("early", 1L << 20)).getFilesList();
