@@ -59,5 +59,5 @@ Settlement on 4 GiB, three machines of one core a site, one machine paused durin
 
 - A driver that is paused for over 8 s takes all its executors for dead, and the site's intermediate data is computed again. In a lab they were back after 4 s.
 - The shuffle files of replaced outputs stay until the job closes. A job that is stalled for days adds a small shuffle with each retry.
-- By Spark's code, a reduce fetches from all its shuffles at once, with 16 MiB in flight for each. Many large shuffles in one round were not tried.
-- Spark gives a silent executor up only after asking the master to end it. A master that is silent at the same time was not tried.
+- By Spark's code, a reduce fetches from all its shuffles at once, with 16 MiB in flight for each. Many large shuffles in one round were [tried later](doubts-that-were-tried.md).
+- Spark gives a silent executor up only after asking the master to end it. A master that is silent at the same time was [tried later](doubts-that-were-tried.md).

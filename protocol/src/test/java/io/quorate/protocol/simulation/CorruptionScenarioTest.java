@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.simulation.Machine.Defect;
 import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.PeerMessage;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -161,6 +162,28 @@ class CorruptionScenarioTest {
         assertThat(scenario.site("a").store().input().isWhole(scenario.dataset)).isTrue();
         assertThat(scenario.tasksRerunAt("a")).containsExactly(3);
         assertNoStandbyRan();
+    }
+
+    @Test
+    void aLiarThatSpendsTheBudgetForRepairsCostsASiteWithAChangedChunkOnlyATakeover() {
+        scenario.site("a").store().input().change(scenario.dataset, Scenario.MAPS - 1, 7);
+        Node liar = scenario.site("d");
+        liar.turnByzantine().withheld.add(Liar.Withheld.CUSTODY);
+        FakeJob job = scenario.submit(scenario.job("night"));
+        for (int request = 0; request < 6_000 && !scenario.hasEnded(job); request++) {
+            PeerMessage.Builder fetch = PeerMessage.newBuilder();
+            fetch.getCustodyBuilder()
+                    .getFetchBuilder()
+                    .setTransfer(request)
+                    .setJobId(job.id())
+                    .getChunkBuilder();
+            List.of("b", "c").forEach(site -> scenario.world.network().send(liar, site, fetch.build()));
+            scenario.pass(10);
+        }
+        scenario.awaitCommit(job);
+
+        assertThat(scenario.site("a").store().input().isWhole(scenario.dataset)).isFalse();
+        assertThat(scenario.tasksRunAt("c")).isEqualTo(ALL_TASKS);
     }
 
     @Test
