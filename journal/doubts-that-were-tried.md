@@ -23,3 +23,12 @@ One doubt could not be tried. The run on separate machines in which [HDFS refuse
 ## Bugs that stay
 
 Each has a test that is expected to fail. The cures below were judged by reading, and none was built.
+
+### The limits together exceed the heap
+
+Tasks may take two thirds of the heap, names a quarter, specifications a sixteenth and clients' calls a quarter. A liar adds 500 MiB. Each limit fits, and their sum is 1.7 times the default heap.
+This is arithmetic; no coordinator was seen to end so. A larger heap does not help, since all but the liar's share grow with it. Smaller shares would refuse the target's job of six stripes in the default heap,
+and deriving them from half of a doubled heap would halve the limits of every site that has set its own.
+Test: `HeapScenarioTest.allLimitsTogetherLeaveRoomForALiar`.
+
+Names cannot simply move to disk either. They are in memory so that [a failed read cannot free one](ended-jobs-on-disk.md).

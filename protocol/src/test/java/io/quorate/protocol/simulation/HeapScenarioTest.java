@@ -121,6 +121,18 @@ class HeapScenarioTest {
                 .isLessThan(QueueLimits.DEFAULT.heapBytes());
     }
 
+    /** Arithmetic only, by the figures of docs/security.md. It leaves out the quarter that clients' calls may take. */
+    @Test
+    @ExpectedToFail(value = "each limit is a share of the whole heap", withExceptions = AssertionError.class)
+    void allLimitsTogetherLeaveRoomForALiar() {
+        QueueLimits limits = QueueLimits.DEFAULT;
+        long liarBytes = 500L << 20;
+        long taskBytes = limits.tasksOfOneJob() << 10;
+
+        assertThat(taskBytes + limits.specificationBytes() + limits.permanentBytes() + liarBytes)
+                .isLessThan(limits.heapBytes());
+    }
+
     /** Only a few hundred open tasks keep a peer's older results, so on the others the newest must do. */
     @Test
     void aSiteThatWasWrongOnAThousandTasksIsHeardOnceItIsMended() {
