@@ -32,3 +32,9 @@ and deriving them from half of a doubled heap would halve the limits of every si
 Test: `HeapScenarioTest.allLimitsTogetherLeaveRoomForALiar`.
 
 Names cannot simply move to disk either. They are in memory so that [a failed read cannot free one](ended-jobs-on-disk.md).
+
+### No probe starts a child JVM
+
+A machine on which no child JVM starts passes its probes, so its site stays ready. Streaming and Hadoop tasks cannot run there, and have to go to another machine or site.
+Nor does a probe pass through a shuffle service. A probe in a child would start a JVM on every idle machine every 10 s, and would take a machine that can still run built-in jobs away from those too.
+Test: `UnprobedChildTest`.
