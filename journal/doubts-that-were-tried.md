@@ -38,3 +38,9 @@ Names cannot simply move to disk either. They are in memory so that [a failed re
 A machine on which no child JVM starts passes its probes, so its site stays ready. Streaming and Hadoop tasks cannot run there, and have to go to another machine or site.
 Nor does a probe pass through a shuffle service. A probe in a child would start a JVM on every idle machine every 10 s, and would take a machine that can still run built-in jobs away from those too.
 Test: `UnprobedChildTest`.
+
+### A disputed reduce is run again and again during a takeover
+
+[On separate machines](reading-ahead.md#what-is-still-slow) the correct site ran it about 13 times, and the simulation gives 12 in a takeover of four minutes. These runs are the probes of a stuck task, after 2, 4, 8, 16 and then every 30 s.
+Why a disk then idled for up to 30 s is still unknown. To stop probing while a standby works would let a lying standby keep a mended site from being heard, and both sites of a dispute take themselves for correct.
+Test: `SlowTakeoverScenarioTest.theCorrectSiteStopsRepeatingTheDisputedReduce`.
