@@ -44,3 +44,9 @@ Test: `UnprobedChildTest`.
 [On separate machines](reading-ahead.md#what-is-still-slow) the correct site ran it about 13 times, and the simulation gives 12 in a takeover of four minutes. These runs are the probes of a stuck task, after 2, 4, 8, 16 and then every 30 s.
 Why a disk then idled for up to 30 s is still unknown. To stop probing while a standby works would let a lying standby keep a mended site from being heard, and both sites of a dispute take themselves for correct.
 Test: `SlowTakeoverScenarioTest.theCorrectSiteStopsRepeatingTheDisputedReduce`.
+
+### Jobs that share a JVM can lock the same object
+
+If two jobs lock a class of the JDK or a constant string, one that hangs makes the other wait for the task limit. The scan sees that a job locks, but not what.
+Sending every job with `synchronized` to child JVMs would slow all those whose libraries lock only their own objects.
+Test: `CodeScanTest.soDoesCodeThatLocksAnObjectWhichAllJobsShare`, which shows only that such a job may share the JVM.

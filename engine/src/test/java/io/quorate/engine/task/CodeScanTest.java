@@ -16,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which code may run in a JVM that other jobs use. Each case is the body of a method, compiled into a jar. */
 class CodeScanTest {
@@ -127,6 +128,13 @@ class CodeScanTest {
             """)
     void codeThatCouldAffectOrNoticeAnotherJobRunsApart(String body, String reason) throws Exception {
         assertThat(scan(body).objection().orElse("none")).contains(reason);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the scan does not know which object a job locks", withExceptions = AssertionError.class)
+    void soDoesCodeThatLocksAnObjectWhichAllJobsShare() throws Exception {
+        assertThat(scan("synchronized (String.class) { line.hash(); }").objection())
+                .isPresent();
     }
 
     @Test
