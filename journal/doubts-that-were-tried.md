@@ -50,3 +50,8 @@ Test: `SlowTakeoverScenarioTest.theCorrectSiteStopsRepeatingTheDisputedReduce`.
 If two jobs lock a class of the JDK or a constant string, one that hangs makes the other wait for the task limit. The scan sees that a job locks, but not what.
 Sending every job with `synchronized` to child JVMs would slow all those whose libraries lock only their own objects.
 Test: `CodeScanTest.soDoesCodeThatLocksAnObjectWhichAllJobsShare`, which shows only that such a job may share the JVM.
+
+### A revoked client's open request keeps its upload
+
+A site that is away may hold a polka for the request, so the others keep its value, and with it the code or upload. To let go, all sites would have to agree that none has one. That is a new kind of decision, and so another protocol.
+Test: `RevocationTest.aRequestThatNoSiteCanDecideIsLetGo`.

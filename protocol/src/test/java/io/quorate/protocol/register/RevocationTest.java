@@ -10,10 +10,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client is revoked while its request is being decided. Sites tidy only while they are deciding nothing. */
 class RevocationTest {
     private static final String REVOKED = "revoked";
+    private static final long HOUR_MILLIS = 3_600_000;
 
     private final Network network = Network.caughtUp(4, 1);
     private final String name = network.nameProposedBy("a");
@@ -41,6 +43,40 @@ class RevocationTest {
         network.run(300_000);
         assertThat(network.nodes)
                 .allSatisfy(node -> assertThat(node.label(name)).contains("another client's"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aNameThatStaysOpenFallsQuiet(int sites) {
+        leaveOpenAt(sites);
+        long[] bytes = {0};
+        network.tap = packet ->
+                bytes[0] += packet.message().hasStanding() ? packet.message().getSerializedSize() : 0;
+        network.run(HOUR_MILLIS);
+        assertThat(bytes[0]).isBetween(1L, 120_000L);
+
+        bytes[0] = 0;
+        network.run(HOUR_MILLIS);
+        assertThat(bytes[0]).isLessThan(30_000);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "no vote says that a name has no polka anywhere, so its value is kept",
+            withExceptions = AssertionError.class)
+    void aRequestThatNoSiteCanDecideIsLetGo() {
+        leaveOpenAt(2);
+        network.run(600_000);
+
+        assertThat(network.nodes)
+                .allMatch(node -> node.register().undecidedValues().isEmpty());
+    }
+
+    private void leaveOpenAt(int sites) {
+        network.nodes.subList(sites, 4).forEach(Node::crash);
+        network.nodes.subList(0, sites).forEach(node -> node.offer(name, REVOKED));
+        network.run(5_000);
+        revokeAndRestart();
     }
 
     @Test
