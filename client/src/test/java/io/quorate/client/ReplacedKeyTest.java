@@ -24,8 +24,7 @@ class ReplacedKeyTest extends WithFakeSites {
     @Test
     void getSaysThatTheFileIsStale() throws IOException {
         showOutcomeWithNewKey("a", "b", "c", "d");
-        assertFails(
-                NO_ANSWER, ADVICE, () -> federation.client(FakeFederation.HASTY).get("job", folder.resolve("out")));
+        assertFails(NO_ANSWER, ADVICE, () -> federation.client().get("job", folder.resolve("out")));
         assertThat(folder.resolve("out")).doesNotExist();
     }
 
