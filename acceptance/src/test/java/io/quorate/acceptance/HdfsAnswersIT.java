@@ -89,6 +89,8 @@ class HdfsAnswersIT extends RightAnswers {
             lab().commit("unclosed", "--input unclosed --job wordcount --partitions 1");
         }
         assertThat(lab().result("unclosed")).isEqualTo("first\t1\nsecond\t1\n");
+        lab().commit("closed-since", "--input unclosed --job wordcount --partitions 1");
+        assertThat(lab().result("closed-since")).isEqualTo("first\t1\nsecond\t1\n");
     }
 
     @Test

@@ -74,6 +74,7 @@ class StreamingFilesTest {
                 "[ -r $name/rate ]",
                 "for file in $name/*; do :; done",
                 "awk -v file=$name 'BEGIN { getline rate < file }'",
+                "ls -l; awk -v file=$name 'BEGIN { getline rate < file }'",
                 "env -i setsid sh -c \"test -e $name\" &\n wait",
                 "command -v $name"
             })
@@ -234,6 +235,8 @@ class StreamingFilesTest {
                 StreamingJob.UNSHIPPED,
                 NameFilter.of(List.of("/home/submitter/")).encode());
         assertThat(run.result("ls; [ -f x* ] || cat", "NONE")).isEqualTo("euro\n");
+        aCommandThatMissesNoneOfThoseIsUnchanged(
+                "cat; ls -lA | grep -v -e total -e empty || true; find . -mindepth 1 ! -name empty; cat *");
     }
 
     @Test
