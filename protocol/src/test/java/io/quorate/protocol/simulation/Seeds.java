@@ -43,7 +43,7 @@ public final class Seeds {
     }
 
     /** With a queue, a removal of output, and on every other seed an input large enough for a head start. */
-    private static SeededRun fullRun(long seed) {
+    static SeededRun fullRun(long seed) {
         SeededRun run = new SeededRun(seed).withHousekeeping();
         return seed % 2 == 0 ? run : run.withLargeInput();
     }

@@ -116,6 +116,15 @@ class TrafficScenarioTest {
         scenario.pass(180_000);
     }
 
+    /** In this seed a third or more of the register's messages are lost, and the outcome takes six rounds. */
+    @Test
+    @ExpectedToFail(
+            value = "a site repeats its polka whenever it tells a peer where it stands",
+            withExceptions = AssertionError.class)
+    void aSmallJobKeepsToTheFloorWhileManyMessagesAreLost() {
+        Seeds.fullRun(901_110).run();
+    }
+
     /** The oracle objects as soon as the bound is passed. */
     @Test
     @ExpectedToFail(
