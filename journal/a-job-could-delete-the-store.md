@@ -38,7 +38,7 @@ The coordinator opens `control` in a way that a pipe cannot hold up, and reads 4
 
 ## What it costs
 
-A task in a child has no network, and cannot write outside its folders. A job that did either must change; if it hides the error, it goes on without, as behind a provider's firewall.
+A task in a child has no network, and cannot write outside its folders. A job that did either must change.
 On a site that runs as root, a task can no longer change a file's owner, so `tar x` needs `--no-same-owner`.
 Its input and its part pass through a pipe, and each child starts two more small processes. That time was not measured. The built-in jobs do not run in children.
 The lab finds processes by their session, so it neither lists nor pauses a sandboxed child. The child stops when its paused executor does not answer, and dies with a killed one.
@@ -46,8 +46,7 @@ The lab finds processes by their session, so it neither lists nor pauses a sandb
 ## What remains
 
 The fix has added a way to a wrong result, which a tester showed. A mapper that fetched a rate, and fell back on 1 if it could not, gave 100 for 700 at every site.
-The fix stays, since one job could delete all output before. A cure that is still to be tried: a child's network namespace counts its failed connections in `/proc/PID/net/snmp`,
-so the executor could fail a task that has raised them. Libraries that look a name up in passing must not fail a correct job.
+The fix stays, since one job could delete all output before. Such a task [now fails](a-task-went-on-without-the-network.md).
 
 A write that the sandbox refuses is the same: `sort -T /other/disk f | uniq -c` in a shipped script gave one line for 300,001. The trace shows that error, but Python meets it
 harmlessly whenever it tries to cache a module, so the rule needs exceptions. It has not been tried either.

@@ -14,8 +14,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.ObjectOutputStream;
 import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -145,16 +146,18 @@ class ChildSandboxTest {
     /** The port stands for a NameNode's, an object store's or the Spark driver's. */
     @Test
     void aJobReachesNoServiceOfTheSite() throws Exception {
-        try (ServerSocket service = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            String command = "(: > /dev/tcp/127.0.0.1/" + service.getLocalPort() + ") && echo reached || echo refused";
+        try (ServerSocketChannel service = ServerSocketChannel.open()) {
+            service.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+            service.configureBlocking(false);
 
-            assertThat(answersOf(open(rig, command))).containsExactly("refused");
+            assertFails(
+                    "(: > /dev/tcp/127.0.0.1/" + service.socket().getLocalPort() + ") && echo reached || echo refused");
+            assertThat(service.accept()).isNull();
         }
     }
 
     /** Every site refuses the connection alike, so no vote would notice what the task went on without. */
     @Test
-    @ExpectedToFail(value = "a refused connection is not noticed", withExceptions = AssertionError.class)
     void aTaskThatGoesOnWithoutTheNetworkHasNoOutput() throws Exception {
         assertFails("(: > /dev/tcp/127.0.0.1/9) && echo 7 || echo 1");
     }

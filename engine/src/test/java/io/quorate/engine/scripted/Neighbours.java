@@ -11,6 +11,11 @@ import io.quorate.api.Values;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.lang.management.ManagementFactory;
+import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -225,6 +230,36 @@ public final class Neighbours {
             String answer = shell.inputReader().readLine();
             shell.waitFor();
             return String.valueOf(answer);
+        }
+    }
+
+    /** Looks up the host that its line names, and goes on without it. Java remembers a failed lookup. */
+    public static final class LooksUpAHost extends Answering {
+        @Override
+        String answer(String line) {
+            try {
+                return InetAddress.getAllByName(line)[0].isLoopbackAddress() ? "here" : "elsewhere";
+            } catch (UnknownHostException e) {
+                return "unknown";
+            }
+        }
+    }
+
+    /** Looks up its own names, tries the port that its line names, and then reaches a server of its own on port 9000. */
+    public static final class ServesItself extends Answering {
+        @Override
+        String answer(String line) throws Exception {
+            InetAddress own = InetAddress.getLocalHost();
+            InetAddress.getAllByName("::1")[0].getCanonicalHostName();
+            try (Socket unused = new Socket(own, Integer.parseInt(line))) {
+                return "another server";
+            } catch (ConnectException tooEarly) {
+                try (ServerSocket server = new ServerSocket(9000);
+                        Socket unused = new Socket(InetAddress.getAllByName("localhost")[0], 9000)) {
+                    server.accept().close();
+                    return own.getCanonicalHostName();
+                }
+            }
         }
     }
 

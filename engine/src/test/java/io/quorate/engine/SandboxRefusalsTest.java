@@ -1,0 +1,132 @@
+package io.quorate.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.quorate.api.Job;
+import io.quorate.engine.scripted.Neighbours;
+import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.FailureKind;
+import io.quorate.protocol.wire.Specification;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A sandbox refuses the same things at every site, so no vote would notice a task that went on without them. */
+class SandboxRefusalsTest {
+    private static Rig rig;
+
+    @BeforeAll
+    static void start(@TempDir Path folder) throws Exception {
+        String trial = "bwrap --unshare-all --ro-bind / / --proc /proc true";
+        boolean works = new ProcessBuilder("sh", "-c", trial).start().waitFor() == 0;
+        if (!works) {
+            System.err.println("SKIPPED: the tests of what a sandbox refuses, since this fails: " + trial);
+        }
+        assumeTrue(works);
+        rig = new Rig(folder, List.of("-Xmx512m"), "cores=1").start();
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        if (rig != null) {
+            rig.close();
+        }
+    }
+
+    /** Runs a map for each line, one after another. */
+    private static List<Attempt> run(Rig where, Class<? extends Job> code, String... lines) throws IOException {
+        TestJob job = new TestJob(
+                where,
+                "job-" + UUID.randomUUID(),
+                1,
+                List.of(lines),
+                Specification.newBuilder().setClassName(code.getName()));
+        try {
+            List<Attempt> attempts = new ArrayList<>();
+            for (int task = 0; task < lines.length; task++) {
+                attempts.add(job.run(task, false));
+            }
+            return attempts;
+        } finally {
+            job.close();
+        }
+    }
+
+    private static void assertFailed(Attempt attempt, String reason) {
+        assertThat(attempt.getResult().getFailure()).as("%s", attempt).isEqualTo(FailureKind.FAILURE_KIND_EXCEPTION);
+        assertThat(attempt.getDetail()).contains(reason);
+    }
+
+    private static void assertComputed(Attempt attempt) {
+        assertThat(attempt.hasResult()).as("%s", attempt).isTrue();
+        assertThat(attempt.getResult().getFailure()).as("%s", attempt).isEqualTo(FailureKind.FAILURE_KIND_NONE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"tcp/192.0.2.1/80", "tcp/rates.example/80", "tcp/localhost/80", "udp/127.0.0.1/53"})
+    void aTaskThatHidesARefusedConnectionFails(String address) throws Exception {
+        String command = "(echo > /dev/" + address + ") 2> /dev/null; echo 1";
+
+        assertFailed(run(rig, Neighbours.RunsItsLine.class, command).get(0), "Tasks have no network");
+    }
+
+    @Test
+    void eachTaskIsJudgedByItsOwnLookups() throws Exception {
+        List<Attempt> attempts =
+                run(rig, Neighbours.LooksUpAHost.class, "localhost", "rates.example", "rates.example", "localhost");
+
+        assertComputed(attempts.get(0));
+        assertFailed(attempts.get(1), "Tasks have no network");
+        assertFailed(attempts.get(2), "Tasks have no network");
+        assertComputed(attempts.get(3));
+    }
+
+    @Test
+    void aTaskMayLookUpItsMachineAndTalkToItself() throws Exception {
+        String machine = Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
+
+        assertComputed(run(rig, Neighbours.LooksUpAHost.class, machine).get(0));
+        assertComputed(run(rig, Neighbours.ServesItself.class, "9000").get(0));
+    }
+
+    @Test
+    @ExpectedToFail(value = "the counters of a network name no port", withExceptions = AssertionError.class)
+    void aServerOfItsOwnDoesNotHideARefusedConnection() throws Exception {
+        assertFailed(run(rig, Neighbours.ServesItself.class, "5432").get(0), "Tasks have no network");
+    }
+
+    /** The host's bubblewrap tries the network before it starts the JVM, as a lookup of the user by NIS would. */
+    @Test
+    void aMachineWhoseOwnSoftwareTriesTheNetworkBlamesNoTask(@TempDir Path folder) throws Exception {
+        Path program = Files.createDirectories(folder.resolve("bin")).resolve("bwrap");
+        Files.writeString(program, """
+                #!/bin/bash
+                for word; do
+                  shift
+                  [ "$word" != /bin/sh ] || set -- "$@" bash -c '(: > /dev/tcp/192.0.2.1/111) 2> /dev/null; exec "$@"' -
+                  set -- "$@" "$word"
+                done
+                PATH=${PATH#*:} exec bwrap "$@"
+                """);
+        Files.setPosixFilePermissions(program, PosixFilePermissions.fromString("rwx------"));
+        try (Rig odd = new Rig(folder, List.of("-Xmx512m"), "cores=1")) {
+            odd.environment.put("PATH", program.getParent() + ":" + System.getenv("PATH"));
+            List<Attempt> attempts = run(odd.start(), Neighbours.LooksUpAHost.class, "localhost", "users.example");
+
+            assertComputed(attempts.get(0));
+            assertThat(attempts.get(1).getTrouble().getDescription()).contains("this machine's own software");
+        }
+    }
+}
