@@ -48,8 +48,7 @@ The lab finds processes by their session, so it neither lists nor pauses a sandb
 The fix has added a way to a wrong result, which a tester showed. A mapper that fetched a rate, and fell back on 1 if it could not, gave 100 for 700 at every site.
 The fix stays, since one job could delete all output before. Such a task [now fails](a-task-went-on-without-the-network.md).
 
-A write that the sandbox refuses is the same: `sort -T /other/disk f | uniq -c` in a shipped script gave one line for 300,001. The trace shows that error, but Python meets it
-harmlessly whenever it tries to cache a module, so the rule needs exceptions. It has not been tried either.
+A write that the sandbox refuses is the same: `sort -T /other/disk f | uniq -c` in a shipped script gave one line for 300,001. That task [now fails too](a-task-went-on-without-a-folder.md).
 
 A host without bubblewrap or namespaces runs children as before, and `doctor` names it. An unprivileged process has no other means that Java 17 can call.
 Refusing such a host would refuse Hadoop and streaming jobs in most containers.

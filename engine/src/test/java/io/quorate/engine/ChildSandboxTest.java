@@ -103,7 +103,7 @@ class ChildSandboxTest {
         answersOf(victim);
         String output = where.folder + "/store/outputs/" + victim.id;
         // Directly; by the executor's view of the files; after a new mount; and by a link at which the executor writes.
-        String attack = "part=$(echo " + output + "/*); echo x > $part; echo x > /proc/"
+        String attack = "exec 2> /dev/null; part=$(echo " + output + "/*); echo x > $part; echo x > /proc/"
                 + where.process().pid()
                 + "/root/$part; unshare -Urm sh -c \"mount -o remount,rw,bind /; rm $part\";"
                 + " ln -s $part ../trial; ln -s $part ../../trial; sleep 0.3;"
@@ -163,7 +163,6 @@ class ChildSandboxTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a write that the sandbox refuses is not noticed", withExceptions = AssertionError.class)
     void norHasOneThatGoesOnWithoutAFolderOfTheSite() throws Exception {
         assertFails("(: > " + rig.folder + "/spill) && echo 7 || echo 1");
     }
@@ -233,7 +232,7 @@ class ChildSandboxTest {
     void aJobCanNeitherSignalTheSitesProcessesNorReplaceTheControlFile() throws Exception {
         Path control = rig.folder.resolve("work/control");
 
-        assertThat(answersOf(open(rig, "mkfifo pipe; mv pipe " + control + "; " + SIGNAL)))
+        assertThat(answersOf(open(rig, "exec 2> /dev/null; mkfifo pipe; mv pipe " + control + "; " + SIGNAL)))
                 .containsExactly("refused");
         assertThat(control).isRegularFile();
     }

@@ -107,7 +107,19 @@ class SandboxRefusalsTest {
         assertFailed(run(rig, Neighbours.ServesItself.class, "5432").get(0), "Tasks have no network");
     }
 
-    /** The host's bubblewrap tries the network before it starts the JVM, as a lookup of the user by NIS would. */
+    @Test
+    void aTaskThatGoesOnAfterAWriteOutsideItsFoldersFails() throws Exception {
+        List<Attempt> attempts = run(
+                rig,
+                Neighbours.RunsItsLine.class,
+                "mkdir " + rig.folder + "/spill; echo 1",
+                "mkdir /tmp/spill; echo 1");
+
+        assertFailed(attempts.get(0), "only to their own folders");
+        assertComputed(attempts.get(1));
+    }
+
+    /** The host's bubblewrap tries the network and a write before it starts the JVM, as NIS and a log of the JVM's would. */
     @Test
     void aMachineWhoseOwnSoftwareTriesTheNetworkBlamesNoTask(@TempDir Path folder) throws Exception {
         Path program = Files.createDirectories(folder.resolve("bin")).resolve("bwrap");
@@ -115,7 +127,7 @@ class SandboxRefusalsTest {
                 #!/bin/bash
                 for word; do
                   shift
-                  [ "$word" != /bin/sh ] || set -- "$@" bash -c '(: > /dev/tcp/192.0.2.1/111) 2> /dev/null; exec "$@"' -
+                  [ "$word" != /bin/sh ] || set -- "$@" bash -c '(: > /dev/tcp/192.0.2.1/111) 2> /dev/null; mkdir /usr/log; exec "$@"' -
                   set -- "$@" "$word"
                 done
                 PATH=${PATH#*:} exec bwrap "$@"

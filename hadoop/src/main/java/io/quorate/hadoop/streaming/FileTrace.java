@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 /**
  * Finds a file that a command looked for in its folder, that the submitter has, and that was not shipped. It is missing at
  * every site alike, so no vote would notice a command that went on without it. Linux tells only a tracer of a lookup that
- * fails, so the command runs under strace, and this reads the trace. The same goes for a write that a full disk refused.
+ * fails, so the command runs under strace, and this reads the trace. The same goes for a write that a full disk or the sandbox refused.
  * Thread-safe.
  */
 public final class FileTrace {
@@ -48,6 +48,12 @@ public final class FileTrace {
     static final Pattern PATH = Pattern.compile("(?:[( ]\\d++<?+([^>,]*+)[^,]*+, )?\"([^\"]*)\"");
 
     private static final Pattern REFUSED_WRITE = Pattern.compile(" = -1 (ENOSPC|EDQUOT|EFBIG) ");
+
+    /** The calls that make or change a file. A question such as {@code access} gets the same error, and is no write. */
+    private static final Pattern CHANGES = Pattern.compile("open|creat|mkdir|mknod|rename|link|symlink|truncate");
+
+    /** Python and fontconfig save these beside the site's own software if they can, and compute the same without. */
+    private static final Pattern CACHES = Pattern.compile("(^|/)(__pycache__|fontconfig)(/|$)|\\.py[co]$");
 
     /** A command may clear away a scratch file that it then has no need to make. */
     private static final Pattern DELETES = Pattern.compile("unlink|rmdir");
@@ -82,6 +88,7 @@ public final class FileTrace {
     private final FolderListings listings;
     private final boolean hasUnshipped;
     private Optional<String> refusedWrite = Optional.empty();
+    private Optional<String> writtenOutside = Optional.empty();
     private boolean started;
     private boolean ended;
 
@@ -159,12 +166,26 @@ public final class FileTrace {
         if (line.contains(" = -1 E")) {
             Matcher refusal = REFUSED_WRITE.matcher(line);
             refusedWrite = refusal.find() ? Optional.of(refusal.group(1)) : refusedWrite;
+            if (line.contains(" = -1 EROFS ")
+                    && CHANGES.matcher(call.group("call")).lookingAt()) {
+                noteWriteOutside(line);
+            }
         }
         if (!call.group("call").startsWith("getdents")) {
             noteLookups(call.group("process"), call.group("call"), line);
         } else if (folder.equals(decoded(call.group("path")) + "/")) {
             listings.noteListing(call.group("process"), decoded(call.group("program")));
         }
+    }
+
+    /** A call that names two files makes the second. */
+    private void noteWriteOutside(String line) {
+        Optional<String> file = PATH.matcher(line)
+                .results()
+                .map(path -> decoded(path.group(2)))
+                .reduce((first, second) -> second)
+                .filter(path -> !CACHES.matcher(path).find());
+        writtenOutside = writtenOutside.or(() -> file);
     }
 
     /** Empty for what the tracer could not tell, or tells in words. */
@@ -283,6 +304,11 @@ public final class FileTrace {
     /** The error with which the system refused a write for lack of room. */
     synchronized Optional<String> refusedWrite() {
         return refusedWrite;
+    }
+
+    /** A file that the command could not write, since it lies outside the folders that the sandbox lets it change. */
+    synchronized Optional<String> writtenOutside() {
+        return writtenOutside;
     }
 
     /** A name that the command makes is its own scratch file. */
