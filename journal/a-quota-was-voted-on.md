@@ -21,7 +21,7 @@ What remains is a refusal that no later write meets again: one on another device
 or one that leaves a task over half the free space while another user writes to the disk.
 `IsolationTest.aTaskThatHidesARefusedWriteHasNoOutcomeToVoteOn` shows the first with `/dev/full`, and is still expected to fail. Linux counts no failed writes, so nothing outside the task's
 processes differs afterwards. Only tracing their system calls can tell. That was tried: `strace -f --seccomp-bpf` finds the refusal,
-but it costs 30 µs a write, made a shell loop six times slower, and needs a right to trace that containers often lack. It is [in use for streaming commands](refused-write-of-a-command.md), which are traced in any case, and not for tasks in Java.
+but it costs 30 µs a write, made a shell loop six times slower, and needs a right to trace that containers often lack. It is [in use for streaming commands](refused-write-of-a-command.md), which are traced in any case, and not for tasks in Java. Their own code is [watched in another way](java-code-hid-a-refused-write.md).
 
 ## The test
 

@@ -16,7 +16,7 @@ A task that has met `EROFS`, "Read-only file system", has failed. The error is f
 |---|---|
 | A streaming command | In its trace, for a call that makes or changes a file. A question such as `test -w` does not count. Nor do the caches of Python and fontconfig, which differ between sites and change no result |
 | One with `quorate.allow.unshipped.files`, which has no trace | In its stderr |
-| A task in Java | In what its JVM and its processes print |
+| A task in Java | In what its JVM and its processes print. The JVM [prints it even if the task catches it](java-code-hid-a-refused-write.md) |
 
 A scratch disk that has turned read-only gives the same error. It also refuses the executor's trial write, which is judged first, so that machine casts no vote.
 
@@ -30,4 +30,4 @@ A correct command fails if it tries to save another cache outside its folders. T
 
 ## What remains
 
-An untraced process whose stderr is discarded can hide this error, [as it can that of a full disk](a-quota-was-voted-on.md).
+An untraced process whose stderr is discarded can hide this error, [as it can that of a full disk](java-code-hid-a-refused-write.md#what-remains).

@@ -17,7 +17,7 @@ The trace includes the calls that write. After `ENOSPC`, `EDQUOT` or `EFBIG` in 
 
 ## What remains
 
-That case on NFS; commands with `quorate.allow.unshipped.files`, which are not traced; and tasks in Java, whose JVM would have to be traced with all of its spills.
+That case on NFS; commands with `quorate.allow.unshipped.files`, which are not traced; and [the processes that a task in Java starts](java-code-hid-a-refused-write.md#what-remains).
 
 ## The test
 

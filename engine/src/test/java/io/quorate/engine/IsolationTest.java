@@ -228,9 +228,18 @@ class IsolationTest {
         assertThat(attempt.getTrouble().getScratchFull()).isTrue();
     }
 
+    /** A {@code PrintWriter} meets the error only when it is closed, and keeps it to itself. */
+    @Test
+    void aRefusedWriteThatJavaCodeHidesIsTrouble() throws Exception {
+        Attempt attempt = open("full-catches", Neighbours.CatchesARefusedWrite.class, "printer /dev/full")
+                .run(0, false);
+
+        assertThat(attempt.getTrouble().getDescription()).contains("No space left on device");
+    }
+
     @Test
     @ExpectedToFail(
-            value = "a refused write that a task hides, and that no trial write meets again, leaves no trace",
+            value = "a refused write that a task's process hides, and that no trial write meets again, leaves no trace",
             withExceptions = AssertionError.class)
     void aTaskThatHidesARefusedWriteHasNoOutcomeToVoteOn() throws Exception {
         assertThat(open("full-hides", Neighbours.MeetsAFullDisk.class, "hides")

@@ -119,6 +119,21 @@ class SandboxRefusalsTest {
         assertComputed(attempts.get(1));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"channel ", "printer "})
+    void soDoesOneThatCatchesTheErrorInJava(String way) throws Exception {
+        assertFailed(
+                run(rig, Neighbours.CatchesARefusedWrite.class, way + rig.folder + "/spill")
+                        .get(0),
+                "only to their own folders");
+    }
+
+    @Test
+    void aTaskMayAskWhetherItCanWriteAndMayQuoteThatError() throws Exception {
+        run(rig, Neighbours.CatchesARefusedWrite.class, "ask " + rig.folder, "bad line: Read-only file system")
+                .forEach(SandboxRefusalsTest::assertComputed);
+    }
+
     /** The host's bubblewrap tries the network and a write before it starts the JVM, as NIS and a log of the JVM's would. */
     @Test
     void aMachineWhoseOwnSoftwareTriesTheNetworkBlamesNoTask(@TempDir Path folder) throws Exception {

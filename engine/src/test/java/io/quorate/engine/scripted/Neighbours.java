@@ -10,12 +10,15 @@ import io.quorate.api.Round;
 import io.quorate.api.Values;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.PrintWriter;
 import java.lang.management.ManagementFactory;
 import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.UnknownHostException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -284,6 +287,30 @@ public final class Neighbours {
                     .start()
                     .waitFor();
             return "what was left";
+        }
+    }
+
+    /** Its line names a way to write and a file. It hides any error. */
+    public static final class CatchesARefusedWrite extends Answering {
+        @Override
+        String answer(String line) {
+            Path file = Path.of(line.substring(line.indexOf(' ') + 1));
+            try {
+                if (line.startsWith("channel ")) {
+                    Files.writeString(file, line);
+                } else if (line.startsWith("printer ")) {
+                    try (PrintWriter printer = new PrintWriter(file.toFile(), StandardCharsets.UTF_8)) {
+                        printer.println(line);
+                    }
+                } else if (line.startsWith("ask ")) {
+                    return "writable: " + Files.isWritable(file);
+                } else {
+                    throw new IOException(line);
+                }
+                return "written";
+            } catch (IOException hidden) {
+                return "what was left";
+            }
         }
     }
 
