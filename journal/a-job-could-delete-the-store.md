@@ -52,7 +52,4 @@ so the executor could fail a task that has raised them. Libraries that look a na
 A write that the sandbox refuses is the same: `sort -T /other/disk f | uniq -c` in a shipped script gave one line for 300,001. The trace shows that error, but Python meets it
 harmlessly whenever it tries to cache a module, so the rule needs exceptions. It has not been tried either.
 
-A host without bubblewrap or namespaces runs children as before, and `doctor` names it. An unprivileged process has no other means that Java 17 can call.
-Refusing such a host would refuse Hadoop and streaming jobs in most containers.
-
-A host may also refuse only the PID namespace, as the engine's sandbox does for root. The store is safe there, but signals and daemons are as before.
+A host that allows no sandbox, or only a part of one, has [an entry of its own](a-host-without-a-sandbox.md).

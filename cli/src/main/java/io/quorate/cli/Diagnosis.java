@@ -79,7 +79,7 @@ final class Diagnosis {
                                                 new Problem(
                                                         "store",
                                                         "at site " + site + ", " + finding,
-                                                        "there, install bubblewrap, let the executors' user make namespaces, and restart them; their logs say what failed"))));
+                                                        "there, install bubblewrap, and let the executors' user make namespaces; their logs say what failed"))));
         return warnings;
     }
 

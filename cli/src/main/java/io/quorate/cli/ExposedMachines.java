@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 
-/** Names the machines that get tasks although a job could harm the site from there. */
+/** Names the machines that get tasks although they lack a protection against jobs. */
 final class ExposedMachines {
     /** As many as fit on a line. */
     private static final int MOST_NAMES = 8;
@@ -21,7 +21,9 @@ final class ExposedMachines {
 
     static Optional<String> exposingStore(SiteView view) {
         return namesOf(view, MachineView::getExposesStore)
-                .map(names -> "a job's code can delete the store from " + names + ", where tasks have no sandbox");
+                .map(
+                        names -> "tasks have no sandbox on " + names
+                                + ": Hadoop and streaming jobs cannot run there, or, if engine.task_sandbox is \"optional\", can delete the store");
     }
 
     private static Optional<String> namesOf(SiteView view, Predicate<MachineView> which) {

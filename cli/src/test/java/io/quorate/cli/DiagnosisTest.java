@@ -124,7 +124,8 @@ class DiagnosisTest {
 
         assertThat(Diagnosis.warnings(new Upkeep.Checkups(new TreeMap<>(Map.of("a", a)), new TreeMap<>())))
                 .map(Diagnosis.Problem::finding)
-                .containsExactly("at site a, a job's code can delete the store from two, where tasks have no sandbox");
+                .containsExactly(
+                        "at site a, tasks have no sandbox on two: Hadoop and streaming jobs cannot run there, or, if engine.task_sandbox is \"optional\", can delete the store");
     }
 
     private List<Diagnosis.Problem> diagnose() {

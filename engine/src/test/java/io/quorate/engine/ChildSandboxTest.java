@@ -3,6 +3,7 @@ package io.quorate.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.collect.ObjectArrays;
 import com.google.common.io.MoreFiles;
 import io.quorate.engine.model.AttemptOutcome;
 import io.quorate.engine.scripted.Neighbours;
@@ -36,39 +37,41 @@ class ChildSandboxTest {
     private static final String SIGNAL =
             "kill -0 " + ProcessHandle.current().pid() + " && echo signalled || echo refused";
 
+    private static final String REAL_BUBBLEWRAP = "PATH=${PATH#*:} exec bwrap \"$@\"";
+
     private static Rig rig;
     /** On a host whose bubblewrap makes no PID namespace. */
     private static Rig partial;
     /** On a host whose bubblewrap makes no sandbox. */
     private static Rig bare;
+    /** The same, at a site whose operator has made the sandbox optional. */
+    private static Rig permissive;
 
     @BeforeAll
     static void start(@TempDir Path folder) throws Exception {
-        String trial = "bwrap --unshare-all --ro-bind / / --proc /proc true";
-        boolean works = new ProcessBuilder("sh", "-c", trial).start().waitFor() == 0;
-        if (!works) {
-            System.err.println("SKIPPED: the tests of a child's sandbox, since this fails: " + trial);
+        if (!Rig.HAS_SANDBOX) {
+            System.err.println("SKIPPED: the tests of a child's sandbox, since this fails: " + Rig.SANDBOX_TRIAL);
         }
-        assumeTrue(works);
+        assumeTrue(Rig.HAS_SANDBOX);
         rig = new Rig(folder.resolve("usual"), List.of("-Xmx512m"), "cores=2").start();
         bare = startWithBubblewrap(folder.resolve("bare"), "exit 1");
+        permissive = startWithBubblewrap(folder.resolve("permissive"), "exit 1", "task.sandbox=optional");
         partial = startWithBubblewrap(
-                folder.resolve("partial"),
-                "case \"$*\" in *--unshare-pid*) exit 1;; esac; PATH=${PATH#*:} exec bwrap \"$@\"");
+                folder.resolve("partial"), "case \"$*\" in *--unshare-pid*) exit 1;; esac; " + REAL_BUBBLEWRAP);
     }
 
-    private static Rig startWithBubblewrap(Path folder, String script) throws Exception {
+    private static Rig startWithBubblewrap(Path folder, String script, String... properties) throws Exception {
         Path program = Files.createDirectories(folder.resolve("bin")).resolve("bwrap");
         Files.writeString(program, "#!/bin/sh\n" + script + "\n");
         Files.setPosixFilePermissions(program, PosixFilePermissions.fromString("rwx------"));
-        Rig started = new Rig(folder, List.of("-Xmx512m"), "cores=1");
+        Rig started = new Rig(folder, List.of("-Xmx512m"), ObjectArrays.concat("cores=1", properties));
         started.environment.put("PATH", program.getParent() + ":" + System.getenv("PATH"));
         return started.start();
     }
 
     @AfterAll
     static void stop() throws IOException {
-        for (Rig each : new Rig[] {rig, partial, bare}) {
+        for (Rig each : new Rig[] {rig, partial, bare, permissive}) {
             if (each != null) {
                 each.close();
             }
@@ -76,12 +79,16 @@ class ChildSandboxTest {
     }
 
     private static TestJob open(Rig where, String... commands) throws IOException {
+        return open(where, Neighbours.RunsItsLine.class, commands);
+    }
+
+    private static TestJob open(Rig where, Class<?> code, String... lines) throws IOException {
         return new TestJob(
                 where,
                 "job-" + UUID.randomUUID(),
                 1,
-                List.of(commands),
-                Specification.newBuilder().setClassName(Neighbours.RunsItsLine.class.getName()));
+                List.of(lines),
+                Specification.newBuilder().setClassName(code.getName()));
     }
 
     /** Runs the tasks one after another, and returns the distinct answers. */
@@ -120,11 +127,53 @@ class ChildSandboxTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "without namespaces a job has all the rights of its executor",
-            withExceptions = AssertionError.class)
     void norCanItOnAHostThatMakesNoSandbox() throws Exception {
-        assertStoreSurvives(bare);
+        TestJob victim = open(bare, Neighbours.Remembers.class, "kept");
+        answersOf(victim);
+
+        Attempt attack = firstAttemptOf(open(bare, "rm -r " + bare.folder + "/store/outputs/* " + victim.input(0)));
+
+        assertThat(bare.store.outputs().list(victim.id)).hasSize(1);
+        assertThat(victim.input(0)).exists();
+        assertThat(attack.hasResult()).as("a result to vote on").isFalse();
+        assertThat(attack.getTrouble().getDescription()).contains("install bubblewrap", "engine.task_sandbox");
+    }
+
+    private static Attempt firstAttemptOf(TestJob job) throws IOException {
+        try {
+            return job.run(0, false);
+        } finally {
+            job.close();
+        }
+    }
+
+    /** Without the network namespace a job could reach a remote store, or have Spark run its code. */
+    @Test
+    void norDoesItRunOnAHostThatMakesNoNetworkNamespace(@TempDir Path folder) throws Exception {
+        try (Rig host =
+                startWithBubblewrap(folder, "case \"$*\" in *--unshare-net*) exit 1;; esac; " + REAL_BUBBLEWRAP)) {
+            assertThat(firstAttemptOf(open(host, "echo ran")).getTrouble().getDescription())
+                    .contains("no sandbox");
+        }
+    }
+
+    /** A built-in job needs a child to confirm a failure, and after its executor has died. */
+    @Test
+    void codeThatCannotWriteFilesStillGetsAChildOnAHostThatMakesNoSandbox() throws Exception {
+        Attempt attempt = firstAttemptOf(open(bare, Neighbours.FailsOnItsSecondLine.class, "first\nsecond\n"));
+
+        assertThat(attempt.getResult().getFailure()).isEqualTo(FailureKind.FAILURE_KIND_EXCEPTION);
+    }
+
+    @Test
+    void aHostWhoseSandboxFailedAtFirstUsesItOnceItWorks(@TempDir Path folder) throws Exception {
+        Path mended = folder.resolve("mended");
+        try (Rig host = startWithBubblewrap(folder, "[ -e " + mended + " ] || exit 1; " + REAL_BUBBLEWRAP)) {
+            assertThat(exposingStore(host)).hasSize(1);
+            Files.createFile(mended);
+
+            assertStoreSurvives(host);
+        }
     }
 
     @Test
@@ -202,9 +251,9 @@ class ChildSandboxTest {
 
     @Test
     void aProcessThatATaskLeavesBehindEndsWithItsJobOnAHostThatMakesNoSandbox() throws Exception {
-        String name = bare.folder.resolve("left-behind").toString();
-        TestJob job =
-                open(bare, "head -1 < <(exec -a " + name + " bash -c 'echo started; sleep 600; :' 2>/dev/null &)");
+        String name = permissive.folder.resolve("left-behind").toString();
+        TestJob job = open(
+                permissive, "head -1 < <(exec -a " + name + " bash -c 'echo started; sleep 600; :' 2>/dev/null &)");
         try {
             assertThat(answersOf(job)).containsExactly("started");
             Rig.eventually(() -> Rig.processesNamed(name).isEmpty());

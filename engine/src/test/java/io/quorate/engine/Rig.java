@@ -37,6 +37,9 @@ final class Rig implements Closeable {
     // Only ever reached by a test that fails.
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 
+    static final String SANDBOX_TRIAL = "bwrap --unshare-all --ro-bind / / --proc /proc true";
+    static final boolean HAS_SANDBOX = succeeds(SANDBOX_TRIAL);
+
     final Path folder;
     final Store store;
     /** All that the engine has said since {@link #forgetEvents}. */
@@ -60,7 +63,20 @@ final class Rig implements Closeable {
                 folder.resolve("engine.properties"),
                 "store=" + folder.resolve("store") + "\nstore.key=" + key.toHex() + "\nwork=" + folder.resolve("work")
                         + "\nrehearsal.scenes=0\nexecutor.java.options=" + faultsOption() + "\n"
-                        + String.join("\n", properties));
+                        + (HAS_SANDBOX ? "" : "task.sandbox=optional\n") + String.join("\n", properties));
+    }
+
+    private static boolean succeeds(String command) {
+        try {
+            return new ProcessBuilder("sh", "-c", command)
+                            .start()
+                            .onExit()
+                            .join()
+                            .exitValue()
+                    == 0;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private String faultsOption() {

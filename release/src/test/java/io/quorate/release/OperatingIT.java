@@ -58,14 +58,17 @@ class OperatingIT {
         }
         sandboxed = "required".equals(System.getProperty("quorate.tools"))
                 || DESKS.get("office")
-                                .run("bwrap --unshare-user --ro-bind / / true")
+                                .run("bwrap --unshare-user --unshare-net --ro-bind / / true")
                                 .exitCode()
                         == 0;
         for (Guide.Step step : Guide.steps(Path.of("../docs/operating.md"))) {
             partiesOf(step.who()).parallelStream()
                     .forEach(party -> DESKS.get(party).expect(0, step.commands()));
             if (!sandboxed) {
-                DESKS.get("office").expect(0, "sed -i '/^sandbox =/d' $QUORATE/conf/site.toml");
+                DESKS.get("office")
+                        .expect(
+                                0,
+                                "sed -i 's/^sandbox =.*/task_sandbox = \"optional\"/; /^#task_sandbox/d' $QUORATE/conf/site.toml");
             }
         }
     }

@@ -10,7 +10,15 @@ public sealed interface AttemptOutcome extends Serializable {
     record Computed(List<Attempt> attempts, SegmentTable segments, MapBasis basis) implements AttemptOutcome {}
 
     /** A failure or trouble: an answer for the coordinator, but no output. */
-    record Failed(Attempt attempt) implements AttemptOutcome {}
+    record Failed(Attempt attempt) implements AttemptOutcome {
+        /** Bubblewrap's own words are left out: for a namespace that it may not make, they can be those of a full disk. */
+        public static final String NO_SANDBOX = "the machine makes no sandbox for this job's code; install bubblewrap"
+                + " there and allow namespaces (its log says what failed), or see engine.task_sandbox";
+
+        public boolean lacksSandbox() {
+            return attempt.getTrouble().getDescription().equals(NO_SANDBOX);
+        }
+    }
 
     /** A reduce found that the segment which this task had written for it fails its checksum. */
     record DamagedSegment(int upstreamTask, String description) implements AttemptOutcome {}

@@ -7,7 +7,7 @@ import java.io.Serializable;
  *
  * @param description what is wrong with the machine; empty if nothing is
  * @param readsKeys whether its executor can read the site's private keys
- * @param exposesStore whether its host has no sandbox for child JVMs, so that a job's code can change the store
+ * @param exposesStore whether its host has no sandbox for child JVMs, so that any code that it does run there can change the store
  */
 public record ProbeResult(Finding finding, String description, boolean readsKeys, boolean exposesStore)
         implements Serializable {

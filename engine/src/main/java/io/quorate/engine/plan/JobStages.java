@@ -320,6 +320,10 @@ public final class JobStages {
 
     private void endedWithoutOutput(RunState run, int task, AttemptOutcome outcome) {
         if (outcome instanceof AttemptOutcome.Failed failure) {
+            if (failure.lacksSandbox()) {
+                // The machine refuses a task at once, and so would draw most of this job's.
+                placement.avoid(run.machine.name());
+            }
             failed(run.stage, failure.attempt());
         } else if (outcome instanceof AttemptOutcome.Killed killed && isolatedRetries.isKilledAgain(task)) {
             failed(run.stage, killed.attempt());

@@ -207,7 +207,7 @@ public final class MachineHealth {
         return machinesWith(each -> each.readsKeys);
     }
 
-    /** The machines on which a job's code can change the store. */
+    /** The machines that have no sandbox to keep a job's code from the store. */
     List<String> exposingStore() {
         return machinesWith(each -> each.exposesStore);
     }

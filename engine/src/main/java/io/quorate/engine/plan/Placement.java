@@ -9,7 +9,8 @@ import java.util.Map;
  * The machines that one job's stages may use, and whether a submitted stage still names the right ones.
  *
  * <p>Spark retries a failed batch on the first free core, which is usually the core that failed it, and gives the whole
- * stage up at the fourth failure. So a machine that fails one batch twice is avoided, as is one whose disk fails a task.
+ * stage up at the fourth failure. So a machine that fails one batch twice is avoided, as is one whose disk fails a task
+ * or that has no sandbox for it.
  */
 final class Placement {
     /** A minute. */

@@ -33,6 +33,7 @@ final class ChildPool {
 
     private final LocalJobs jobs;
     private final Path scratch;
+    private final boolean requiresSandbox;
     private final Set<ChildTaskExecutor> busy = new HashSet<>();
     private final Deque<ChildTaskExecutor> idle = new ArrayDeque<>();
     /** Served in order, so that small children cannot keep a large one waiting for ever. */
@@ -40,9 +41,10 @@ final class ChildPool {
 
     private long created;
 
-    ChildPool(LocalJobs jobs, Path scratch) {
+    ChildPool(LocalJobs jobs, Path scratch, boolean requiresSandbox) {
         this.jobs = jobs;
         this.scratch = scratch;
+        this.requiresSandbox = requiresSandbox;
     }
 
     static long usualHeapBytes(int cores) {
@@ -94,8 +96,8 @@ final class ChildPool {
                 .filter(each -> !fresh && each.serial() == serial && each.heapBytes() == heapBytes && each.isAlive())
                 .reduce((older, newer) -> newer);
         reused.ifPresent(idle::remove);
-        ChildTaskExecutor child = reused.orElseGet(
-                () -> new ChildTaskExecutor(jobs, scratch.resolve("child-" + ++created), serial, heapBytes));
+        ChildTaskExecutor child = reused.orElseGet(() ->
+                new ChildTaskExecutor(jobs, scratch.resolve("child-" + ++created), serial, heapBytes, requiresSandbox));
         busy.add(child);
         while (!idle.isEmpty()
                 && busyBytes()

@@ -192,6 +192,7 @@ final class LocalJobs {
         private final SoftReference<Object> canary = new SoftReference<>(new Object());
 
         private volatile boolean runsApart;
+        private volatile Optional<Boolean> passesScan = Optional.empty();
         /** Null until it is needed. A loader that has been closed is replaced before the next task. */
         private volatile JobClassLoader loader;
         /** Whether the loader is among those that outlive their jobs. */
@@ -226,6 +227,18 @@ final class LocalJobs {
                 scanIfNeeded();
             }
             return !runsApart;
+        }
+
+        /** Whether the job's code can use neither the network nor files, but to read, in whichever JVM it runs. */
+        boolean passesScan() throws IOException {
+            if (passesScan.isEmpty()) {
+                try (JobClassLoader fresh = newLoader()) {
+                    passesScan = Optional.of(CodeScan.of(fresh, specification.getClassName())
+                            .objection()
+                            .isEmpty());
+                }
+            }
+            return passesScan.orElseThrow();
         }
 
         private synchronized void scanIfNeeded() throws IOException {

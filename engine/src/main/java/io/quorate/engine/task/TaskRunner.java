@@ -71,7 +71,7 @@ public final class TaskRunner {
         this.store = settings.openStore();
         this.settings = settings;
         this.jobs = new LocalJobs(store, scratch);
-        this.children = new ChildPool(jobs, scratch);
+        this.children = new ChildPool(jobs, scratch, settings.requiresSandbox());
         this.hasher = new DatasetHasher(store);
         this.warmUp = new JitWarmUp(scratch.resolve("warm-up"));
         this.prober = new Prober(store, scratch.resolve("probe"));

@@ -200,6 +200,26 @@ class ContractTest {
         assertThat(spark.started).extracting(TaskBatch::isolated).containsExactly(false, true);
     }
 
+    @Test
+    void avoidsAMachineThatHasNoSandboxForTheJob() {
+        spark.join("a1", 1);
+        spark.join("a2", 1);
+        spark.open(8, 1);
+        spark.ask(false, 0, 1, 2, 3, 4, 5, 6, 7);
+        FakeSpark.SparkTask run = spark.startNext();
+        run.end(new AttemptOutcome.Failed(AttemptReporter.trouble(
+                run.attempt().getJobId(),
+                run.attempt().getTask(),
+                run.machine.name(),
+                AttemptOutcome.Failed.NO_SANDBOX)));
+        spark.finishAll();
+
+        assertThat(spark.attempts())
+                .filteredOn(Attempt::hasResult)
+                .hasSize(7)
+                .noneMatch(attempt -> attempt.getMachine().equals(run.machine.name()));
+    }
+
     /** Map 0 is late on a site that may speculate on three tasks. Returns its first run. */
     private FakeSpark.SparkTask letAMapBeLateOnALargeSite() {
         IntStream.range(0, 3 * Planner.MACHINES_PER_SPECULATION).forEach(index -> spark.join("a" + index, 1));
