@@ -39,7 +39,7 @@ The coordinator opens `control` in a way that a pipe cannot hold up, and reads 4
 ## What it costs
 
 A task in a child has no network, and cannot write outside its folders. A job that did either must change; if it hides the error, it goes on without, as behind a provider's firewall.
-On a site that runs as root, a task can no longer change a file's owner, so `tar x` needs `--no-same-owner`.
+On a site that runs as root, a task can no longer change a file's owner ([which once failed `tar`](tar-failed-for-root.md)).
 Its input and its part pass through a pipe, and each child starts two more small processes. That time was not measured. The built-in jobs do not run in children.
 The lab finds processes by their session, so it neither lists nor pauses a sandboxed child. The child stops when its paused executor does not answer, and dies with a killed one.
 

@@ -223,6 +223,15 @@ class ChildSandboxTest {
         }
     }
 
+    /** Root's tar gives each file its owner, which the sandbox refuses. */
+    @Test
+    void aTaskUnpacksAnArchiveWhoeverRunsTheSite() throws Exception {
+        String unpack = "echo 7 > rate; tar c --owner=1000 --group=1000 -f rates.tar rate; rm rate;"
+                + " tar xf rates.tar && cat rate || echo 1";
+
+        assertThat(answersOf(open(rig, unpack, "id -u"))).containsExactlyInAnyOrder("7", "65534");
+    }
+
     @Test
     void aJobCannotReportAnAttemptOfAnother() throws Exception {
         Attempt forged = Attempt.newBuilder()
