@@ -111,8 +111,15 @@ final class Diagnosis {
             String remedy = host.inputRemedy(job.id())
                     .map(words -> " (" + words + "; `quorate cancel " + job.id() + "` ends this job)")
                     .orElse("");
+            String absences = lineup.describeAbsences(job.order());
+            if (absences.contains(Recovery.HANGS_THERE)) {
+                return Optional.of(
+                        ("a task hangs, and is still being tried. The job fails once %d sites have confirmed the hang, and goes"
+                                        + " on if the task ends. Meanwhile fewer than %d sites can compute%s: %s")
+                                .formatted(federation.correctMajority(), federation.witnesses(), remedy, absences));
+            }
             return Optional.of("fewer than %d sites can compute%s: %s. The job goes on by itself when enough are mended"
-                    .formatted(federation.witnesses(), remedy, lineup.describeAbsences(job.order())));
+                    .formatted(federation.witnesses(), remedy, absences));
         }
         if (nondeterministicTask().isPresent()) {
             return Optional.of(

@@ -21,6 +21,9 @@ import java.util.PriorityQueue;
  * When a probe succeeds, all the stuck tasks get their redos back.
  */
 final class Recovery {
+    /** Follows a task's name in a reason to step aside. */
+    static final String HANGS_THERE = " hangs there";
+
     private static final int REDOS_BEFORE_STUCK = LocalResults.FAILURES_BEFORE_VOTE - 1;
     private static final int REDOS_BEFORE_IGNORING_QUARANTINE = REDOS_BEFORE_STUCK + 3;
     private static final long FIRST_PROBE_MILLIS = 2_000;
@@ -356,7 +359,7 @@ final class Recovery {
         }
         return hung.stream()
                 .filter(this::hasHungTwice)
-                .mapToObj(task -> job.describe(task) + " hangs there")
+                .mapToObj(task -> job.describe(task) + HANGS_THERE)
                 .findFirst();
     }
 
