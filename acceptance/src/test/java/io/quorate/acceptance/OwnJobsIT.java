@@ -121,7 +121,8 @@ class OwnJobsIT {
 
     @Test
     @Execution(CONCURRENT)
-    void aScriptCannotDeleteTheOutputOfAnotherJob() {
+    void aScriptCannotDeleteTheOutputOfAnotherJob() throws IOException, InterruptedException {
+        Tools.requireSandbox();
         lab.commit("own-victim", "--input own-numbers --mapper cat --reducer %s", "wc -l");
         String parts = "$(find " + lab.home() + " -path '*/outputs/own-victim/*' -type f 2> /dev/null)";
         String script = "cat > /dev/null; rm " + parts + " 2> /dev/null; n=$(echo " + parts + "); echo ${n:+kept}";

@@ -36,6 +36,14 @@ public final class Tools {
                 "the tests on other Sparks, since target/spark/" + version + " is missing; .ci/run assembles it");
     }
 
+    /** Likewise for a bubblewrap that can make a task's sandbox. A lab runs its tasks without one otherwise. */
+    public static void requireSandbox() throws IOException, InterruptedException {
+        Path program = require("a test of the tasks' sandbox", "bwrap");
+        Process trial = new ProcessBuilder("sh", "-c", "bwrap --unshare-user --unshare-net --ro-bind / / true").start();
+        boolean works = trial.waitFor() == 0;
+        require(Optional.of(program).filter(unused -> works), "a test of the tasks' sandbox, since bwrap fails here");
+    }
+
     private static Path require(Optional<Path> found, String absence) {
         if ("required".equals(System.getProperty("quorate.tools"))) {
             assertThat(found).as("cannot run " + absence).isPresent();
