@@ -39,7 +39,7 @@ The coordinator opens `control` in a way that a pipe cannot hold up, and reads 4
 ## What it costs
 
 A task in a child has no network, and cannot write outside its folders. A job that did either must change.
-On a site that runs as root, a task can no longer change a file's owner, so `tar x` needs `--no-same-owner`.
+On a site that runs as root, a task can no longer change a file's owner ([which once failed `tar`](tar-failed-for-root.md)).
 Its input and its part pass through a pipe, and each child starts two more small processes. That time was not measured. The built-in jobs do not run in children.
 The lab finds processes by their session, so it neither lists nor pauses a sandboxed child. The child stops when its paused executor does not answer, and dies with a killed one.
 
@@ -50,7 +50,4 @@ The fix stays, since one job could delete all output before. Such a task [now fa
 
 A write that the sandbox refuses is the same: `sort -T /other/disk f | uniq -c` in a shipped script gave one line for 300,001. That task [now fails too](a-task-went-on-without-a-folder.md).
 
-A host without bubblewrap or namespaces runs children as before, and `doctor` names it. An unprivileged process has no other means that Java 17 can call.
-Refusing such a host would refuse Hadoop and streaming jobs in most containers.
-
-A host may also refuse only the PID namespace, as the engine's sandbox does for root. The store is safe there, but signals and daemons are as before.
+A host that allows no sandbox, or only a part of one, has [an entry of its own](a-host-without-a-sandbox.md).
