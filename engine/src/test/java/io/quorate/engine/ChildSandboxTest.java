@@ -262,9 +262,18 @@ class ChildSandboxTest {
 
     @Test
     void aProcessThatATaskLeavesBehindEndsWithItsJobOnAHostThatMakesNoSandbox() throws Exception {
-        String name = permissive.folder.resolve("left-behind").toString();
-        TestJob job = open(
-                permissive, "head -1 < <(exec -a " + name + " bash -c 'echo started; sleep 600; :' 2>/dev/null &)");
+        assertLeavesNoProcess(permissive);
+    }
+
+    @Test
+    void andOnOneThatMakesNoPidNamespace() throws Exception {
+        assertLeavesNoProcess(partial);
+    }
+
+    private static void assertLeavesNoProcess(Rig where) throws Exception {
+        String name = where.folder.resolve("left-behind").toString();
+        TestJob job =
+                open(where, "head -1 < <(exec -a " + name + " bash -c 'echo started; sleep 600; :' 2>/dev/null &)");
         try {
             assertThat(answersOf(job)).containsExactly("started");
             Rig.eventually(() -> Rig.processesNamed(name).isEmpty());
