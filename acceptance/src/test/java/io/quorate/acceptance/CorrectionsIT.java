@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A night is checked for its banks, corrected by a few files, and superseded. */
 @Order(11)
@@ -68,6 +69,26 @@ class CorrectionsIT {
         assertThat(lab.result("audit")).isEqualTo("dropped\t1\nkept\t1\nwrong\t1\n");
         assertThat(lab.run("dataset files fixed-again").expect(0).out())
                 .matches("NAME.*\nbank/replaced +6 +[0-9a-f]{64}\nkept +5 .*\nnew +4 .*\n");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a base's folder is surveyed as a whole delivery", withExceptions = AssertionError.class)
+    void aBaseCanBeCorrectedThoughABrokenLinkWasPutBesideIt() throws IOException {
+        for (Path store : STORES.values()) {
+            Files.writeString(
+                    Files.createDirectories(store.resolve("late-link")).resolve("bank"), "paid\n");
+        }
+        lab.run("dataset adopt late-link late-link").expect(0);
+        try {
+            for (Path store : STORES.values()) {
+                Files.createSymbolicLink(store.resolve("late-link/latest"), Path.of("nowhere"));
+            }
+            Path fix = lab.write("late-link-fix", Map.of("new", "new\n"));
+            lab.run("dataset derive late-link-fixed --from late-link --put %s", fix)
+                    .expect(0);
+        } finally {
+            lab.run("dataset rm late-link").expect(0);
+        }
     }
 
     @Test

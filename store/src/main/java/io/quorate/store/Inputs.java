@@ -10,18 +10,24 @@ import io.quorate.protocol.wire.ManifestFile;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Datasets' files: taking them in, hashing them, and reading them checked. A root is a folder of the store. */
 public final class Inputs {
+    /** A lost disk takes thousands of files, and an object store answers each lookup slowly. */
+    private static final int MOST_MISSES = 16;
+
     private static final Pattern REPAIR = Pattern.compile("([0-9a-f]{64})/([0-9]{1,18})");
 
     private final Volume volume;
@@ -40,6 +46,39 @@ public final class Inputs {
     /** Throws {@link TooManyFilesException} rather than take more heap than this. */
     public List<StoredFile> list(String root, long maxBytes) throws IOException {
         return inOrder(volume.list(StorePaths.checkRoot(root), new FileListLimit(root, maxBytes)));
+    }
+
+    /**
+     * A listing in which to look for a bound dataset's files. What was put beside them since can hide them, or fail the
+     * listing, at every site alike. So those that it lacks are looked up by name.
+     */
+    public List<StoredFile> listBound(String root, List<ManifestFile> files, long maxBytes) throws IOException {
+        List<StoredFile> found = new ArrayList<>();
+        Optional<IOException> failure = Optional.empty();
+        try {
+            found.addAll(list(root, maxBytes));
+        } catch (IOException e) {
+            failure = Optional.of(e);
+        }
+        Set<String> listed = found.stream().map(StoredFile::path).collect(Collectors.toSet());
+        int misses = 0;
+        for (int index = 0; index < files.size() && misses < MOST_MISSES; index++) {
+            ManifestFile file = files.get(index);
+            if (listed.contains(file.getPath())) {
+                continue;
+            }
+            String path = StorePaths.input(root, file);
+            try {
+                volume.open(path).close();
+                found.add(new StoredFile(file.getPath(), volume.lengthBytes(path), 0, ""));
+            } catch (IOException missing) {
+                if (failure.isPresent()) {
+                    throw failure.get();
+                }
+                misses++;
+            }
+        }
+        return found;
     }
 
     /**

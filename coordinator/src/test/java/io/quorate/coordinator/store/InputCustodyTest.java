@@ -74,6 +74,46 @@ class InputCustodyTest {
         assertThat(b.custody().view().getDatasets(0).getHoldersList()).containsExactly("a", "c", "d");
     }
 
+    /** A listing enters a folder only once, under the name that it meets first. */
+    @Test
+    void linksThatAreAddedLaterHideNoFile() throws IOException {
+        for (TestSite site : federation.sites()) {
+            Path bank = Files.createDirectories(site.folder.resolve("in/bank"));
+            Files.writeString(bank.resolve("payments"), "paid\n");
+        }
+        federation.adopt("linked");
+        for (int link = 0; link < 100; link++) {
+            Files.createSymbolicLink(a.folder.resolve("in/latest-" + link), Path.of("bank"));
+        }
+
+        assertWholeAfterARestart();
+    }
+
+    @Test
+    void norDoesALateFolderThatCannotBeListed() throws Exception {
+        String deep = ("x".repeat(200) + "/").repeat(25);
+        try {
+            inRoot("mkdir", "-p", "late/" + deep);
+            assertWholeAfterARestart();
+        } finally {
+            inRoot("rm", "-r", "late");
+        }
+    }
+
+    private void inRoot(String... command) throws Exception {
+        ProcessBuilder process =
+                new ProcessBuilder(command).directory(file.getParent().toFile());
+        assertThat(process.start().waitFor()).isZero();
+    }
+
+    private void assertWholeAfterARestart() throws IOException {
+        a.restart();
+        federation.run(60_000);
+        assertThat(a.custody().view().getDatasetsList())
+                .allMatch(dataset -> dataset.getProblem().isEmpty()
+                        && dataset.getHoldersList().contains("a"));
+    }
+
     @Test
     void aRepairThatWasLostFillsNoGap() throws IOException {
         startJob(INTERMEDIATE_BYTES, MAPS - 1);

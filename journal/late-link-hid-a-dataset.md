@@ -1,0 +1,26 @@
+# A link that a bank added later made every site give a dataset up
+
+## How it showed
+
+After `adopt`, a bank added the link `latest` to its own folder. At their next check all four sites said `needs input`, and jobs stalled until the link was removed. A tester found it, on running processes.
+
+## The cause
+
+A site checks a dataset by a listing of its root. A listing enters each folder once, so if it met the link first, the files were listed under the wrong name. Anything that failed the listing, such as a path that is too long, did the same.
+
+## The fix
+
+A file of the dataset that the listing lacks is looked up by its name. So is every file, if the listing fails.
+
+## The test
+
+`InputCustodyTest.linksThatAreAddedLaterHideNoFile` and `norDoesALateFolderThatCannotBeListed`.
+
+## What it costs
+
+Two lookups for each file that the listing lacks. They stop once 16 files are really missing.
+
+## What remains
+
+`derive` surveys its base's folder as a whole delivery, so it refuses such a link by name. On HDFS it also fails beside [an abandoned upload](open-file-hid-a-dataset.md), until HDFS recovers the lease.
+A survey of only the named files would need a new request between client and site, and was not tried.
