@@ -24,7 +24,6 @@ The cases `zip-by-uri`, `xml-reader`, `system-id`, `xml-split` and `xml-source` 
 
 Nothing that was measured. A system ID that is given to a constructor is still taken for a file, even if a stream follows.
 
-## What remains
+## What came later
 
-The JDK can open a file that no call of the job's names, such as an external entity of an XML document. `HadoopIT.aFileThatOnlyADocumentNamesIsCheckedToo` shows it.
-Forbidding entities would not help, since the task can catch that error too. A cure must watch the JDK's own opens, with a Java agent or by tracing the child JVM. That has not been tried.
+A file that only a document names [was mended later](file-named-by-a-document.md).

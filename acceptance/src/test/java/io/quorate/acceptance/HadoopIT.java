@@ -666,11 +666,9 @@ class HadoopIT {
 
     @Test
     @Execution(CONCURRENT)
-    @ExpectedToFail(
-            value = "only the job's own calls are checked, not the files that the JDK opens by itself",
-            withExceptions = AssertionError.class)
     void aFileThatOnlyADocumentNamesIsCheckedToo() {
-        assertUnservedFilesFail("try --hadoop", "tried-entity", List.of("entity"));
+        assertUnservedFilesFail("try --hadoop", "tried-entity", List.copyOf(SideFiles.IN_DOCUMENTS.keySet()));
+        assertUnservedFilesFail("hadoop --timeout 4m entity", "entity", List.of("entity"));
     }
 
     private static void assertUnservedFilesFail(String command, String folder, List<String> names) {

@@ -87,18 +87,14 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
     /** The cases in which code that the task has loaded itself looks for the file. */
     public static final Map<String, Case> LOADED = new LinkedHashMap<>();
 
-    /** The XML parser opens this file, which no call of the task's names. */
-    private static final Case ENTITY = new Case("/rates", task -> {
-        String document = "<!DOCTYPE a [<!ENTITY rates SYSTEM 'file:" + task.rates() + "'>]><a>&rates;</a>";
-        return DocumentBuilderFactory.newInstance()
-                .newDocumentBuilder()
-                .parse(new InputSource(new StringReader(document)));
-    });
+    /** The cases in which a parser of XML opens a file that no call of the task's names. */
+    public static final Map<String, Case> IN_DOCUMENTS = new LinkedHashMap<>();
 
     static {
         throughHadoop();
         throughTheJdk();
         throughLoadedCode();
+        throughDocuments();
         served();
         for (String place : List.of("initialiser", "partitioner", "comparator", "combiner", "reducer")) {
             unserved(place, "/" + place, task -> "");
@@ -274,6 +270,33 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
         });
     }
 
+    private static void throughDocuments() {
+        IN_DOCUMENTS.put("entity", new Case("/rates", task -> XmlReferences.byDom("file:" + task.rates())));
+        IN_DOCUMENTS.put("entity-stax", new Case("./rates", task -> XmlReferences.byStax("rates")));
+        IN_DOCUMENTS.put(
+                "entity-in-jar", new Case("/rates", task -> XmlReferences.byDom("jar:file:" + task.rates() + "!/a")));
+        IN_DOCUMENTS.put("fallback", new Case("./rates", task -> XmlReferences.included("rates")));
+        IN_DOCUMENTS.put(
+                "included-settings",
+                new Case(
+                        "/other.xml", task -> XmlReferences.setting(task.rates().getParent() + "/other.xml")));
+        SERVED.put("documents", task -> {
+            String table = "file:" + task.rates().getParent() + "/table";
+            return List.of(
+                    XmlReferences.byDom("link"),
+                    XmlReferences.byDom(table),
+                    XmlReferences.byStax("link"),
+                    XmlReferences.byStax(table),
+                    XmlReferences.included("link"),
+                    XmlReferences.included("jar:" + ownJar()[0] + "!/META-INF/MANIFEST.MF"),
+                    XmlReferences.included(Job.class
+                                    .getResource("/common-version-info.properties")
+                                    .toString())
+                            .length(),
+                    XmlReferences.setting(task.rates().getParent() + "/more.xml"));
+        });
+    }
+
     private static void loaded(String name, String shown, Access access) {
         LOADED.put(name, new Case(shown, access));
     }
@@ -434,7 +457,7 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
     }
 
     public static Case caseOf(String name) {
-        return name.equals("entity") ? ENTITY : LOADED.getOrDefault(name, UNSERVED.get(name));
+        return IN_DOCUMENTS.getOrDefault(name, LOADED.getOrDefault(name, UNSERVED.get(name)));
     }
 
     private static void unserved(String name, String shown, Access access) {

@@ -113,9 +113,13 @@ public final class FileCalls {
                 && Arrays.asList(hadoop.getURLs()).contains(outer)) {
             return url;
         }
-        Path path = Path.of(URLDecoder.decode(outer.getPath().replace("+", "%2B"), StandardCharsets.UTF_8));
+        Path path = pathOf(outer);
         Path checked = files().check(path, operation);
         return path.equals(checked) ? url : new URL(url.toString().replace(outer.toString(), "" + checked.toUri()));
+    }
+
+    static Path pathOf(URL file) {
+        return Path.of(URLDecoder.decode(file.getPath().replace("+", "%2B"), StandardCharsets.UTF_8));
     }
 
     public static URL[] use(URL[] classPath, String operation) throws MalformedURLException {
