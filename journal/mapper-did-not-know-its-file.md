@@ -33,9 +33,9 @@ A driver whose mapper asks for its path, and reads a randomly named folder, cann
 ## What remains
 
 A mapper that tests for the scheme itself, or resolves a relative path without `FileSystem.makeQualified`, still finds no match. On a cluster the scheme and the task's folder would differ too.
-A class whose name is computed, or that a `ServiceLoader` finds, is not searched. If only that class asks for the path, it sees the path as it was typed.
+A class whose name is computed, or that a `ServiceLoader` finds, [was mended later](plug-in-saw-a-shortened-path.md).
 
 The first tester found two drivers whose repeat exits with 3. Neither gets a second result.
 
-- A job reads a randomly named folder and something else. Hiding that name would be wrong for a mapper that the search of its code does not find.
+- A job reads a randomly named folder and something else. Its files are told apart by their paths, so that name is in the dataset too.
 - Jobs come from several threads, and are numbered as they arrive. A repeat cannot tell a job that comes early from one that has changed.

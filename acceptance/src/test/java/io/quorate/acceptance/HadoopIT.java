@@ -27,6 +27,8 @@ import io.quorate.acceptance.harness.Tools;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -539,6 +541,7 @@ class HadoopIT {
             by-relative | absolute due,owed owed                   | 100
             by-stage    | staged due                               | -700
             by-rule     | ruled due InFolder staged/owed           | -700
+            by-name     | plugged due PlugIns$ByName               | -700
             by-task     | ruled due,owed Qualified                 | 100
             by-parent   | setting due,owed /by-parent/owed/        | 100
             """)
@@ -553,6 +556,28 @@ class HadoopIT {
             withExceptions = AssertionError.class)
     void itAlsoDoesIfItMakesARelativePathAbsoluteItself() {
         aMapperKnowsItsFileByThePathThatTheJobKnowsItBy("by-file", "ruled due,owed Resolved", "100");
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void soDoesAClassThatAServiceLoaderFinds() throws IOException {
+        Path jar = Files.copy(JAR, lab.file("with-service.jar"));
+        try (FileSystem content = FileSystems.newFileSystem(jar)) {
+            Path services = Files.createDirectories(content.getPath("META-INF/services"));
+            Files.writeString(services.resolve(Balance.Rule.class.getName()), Balance.InFolder.class.getName());
+        }
+        Path here = lab.write("by-service", Map.of("due/a.csv", "700\n"));
+        Finished run = lab.startIn(here, "try --hadoop %s %s plugged due service", jar, Balance.class.getName())
+                .await();
+        assertThat(run.expect(0).out()).isEqualTo("-700\n");
+    }
+
+    @ParameterizedTest
+    @Execution(CONCURRENT)
+    @CsvSource({"computed-folder, Balance$InFolder", "computed-split, PlugIns$BySplit"})
+    void aClassWhoseNameIsComputedCannotGoOnWithAShortenedPath(String id, String rule) {
+        assertThat(balance("try --hadoop", id, "plugged due " + rule).expect(1).err())
+                .contains("cannot look at its split's path", "into any setting");
     }
 
     @ParameterizedTest

@@ -108,6 +108,12 @@ public final class Balance extends Mapper<LongWritable, Text, NullWritable, Long
                 settings.set("rule", Balance.class.getName() + "$" + arguments[2]);
                 inputs = arguments.length > 3 ? sum(settings, Credits.class, inputs, arguments[3]) : inputs;
             }
+            case "plugged" -> {
+                mapper = PlugIns.class;
+                inputs = sum(settings, Credits.class, inputs, "staged/owed");
+                settings.set("rule", arguments[2]);
+                settings.set(MRJobConfig.INPUT_FORMAT_CLASS_ATTR, PlugIns.Reporting.class.getName());
+            }
             case "lazy" -> {
                 // The first two jobs write no part, so the last two have no input.
                 Configuration lazy = new Configuration();

@@ -4,8 +4,12 @@ import static org.objectweb.asm.Opcodes.ASM9;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URL;
+import java.net.URLConnection;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.Set;
@@ -28,6 +32,9 @@ public final class CodeSearch extends ClassVisitor {
     private final Deque<String> classes = new ArrayDeque<>();
     private final boolean followCalls;
 
+    /** The classes that stand in the code as constants, as one does for a {@code ServiceLoader}. */
+    private final Set<String> services = new HashSet<>();
+
     /**
      * Searches the named classes and their superclasses. A name that is no class is skipped.
      *
@@ -40,6 +47,12 @@ public final class CodeSearch extends ClassVisitor {
         for (Set<String> seen = new HashSet<>(); !classes.isEmpty(); ) {
             String name = classes.remove();
             String file = name + ".class";
+            String providers = "META-INF/services/" + name.replace('/', '.');
+            if (services.contains(name) && seen.add(providers)) {
+                for (URL list : Collections.list(loader.getResources(providers))) {
+                    followProvidersIn(list);
+                }
+            }
             if (seen.add(file)
                     && CLASS_NAME.matcher(name).matches()
                     && CodeSearch.class.getClassLoader().getResource(file) == null) {
@@ -51,6 +64,16 @@ public final class CodeSearch extends ClassVisitor {
                     }
                 }
             }
+        }
+    }
+
+    private void followProvidersIn(URL list) throws IOException {
+        URLConnection connection = list.openConnection();
+        connection.setUseCaches(false);
+        try (InputStream content = connection.getInputStream()) {
+            new String(content.readAllBytes(), StandardCharsets.UTF_8)
+                    .lines()
+                    .forEach(line -> follow(line.replaceFirst("#.*", "").strip().replace('.', '/')));
         }
     }
 
@@ -92,6 +115,9 @@ public final class CodeSearch extends ClassVisitor {
             @Override
             public void visitLdcInsn(Object constant) {
                 used.add(constant.toString());
+                if (constant instanceof Type service) {
+                    services.add(service.getInternalName());
+                }
                 follow(
                         constant instanceof Type type
                                 ? type.getInternalName()
