@@ -16,6 +16,7 @@ A part of the path is now hidden only from a job that cannot know it.
 - If a setting holds the working directory, paths are absolute. So they are if an argument names them so, now also in a pattern, a URI or an option's value.
 - If the tasks' code may ask for its split's path, that is the absolute path, whatever the settings say. The search of the code includes the classes that settings and constants name.
 - In such a job, `FileSystem.makeQualified` resolves an input's path as the driver would, and gives it the split's scheme.
+- So do `File.getAbsolutePath` and its like, but for the scheme. If the task then uses that path as a file, it leads to the task's own folder.
 - A setting that holds an input's path with the scheme `file:` is refused, before anything is bound.
 - So is one in which the driver has made a dataset's name absolute, as if it were a folder. The second tester got 1,300 certified that way, on running processes.
 
@@ -24,11 +25,11 @@ a list of paths in a cached file, and a class that only a setting named. The rul
 
 ## The test
 
-`HadoopIT.aMapperKnowsItsFileByThePathThatTheJobKnowsItBy` with `anInputsPathWithHadoopsSchemeIsRefusedInASetting` and `anInputsPathIsAlsoRefusedThereIfADatasetWasTakenForAFolder`. Each case gave a wrong sum before.
+`HadoopIT.aMapperKnowsItsFileByThePathThatTheJobKnowsItBy` with `anInputsPathWithHadoopsSchemeIsRefusedInASetting` and `anInputsPathIsAlsoRefusedThereIfADatasetWasTakenForAFolder`. `itAlsoDoesIfItMakesARelativePathAbsoluteItself` is for `File`. Each case gave a wrong sum before, except `by-name` and `by-scratch`, which must not change.
 
 ## What it costs
 
-A driver whose mapper asks for its path, and reads a randomly named folder, cannot be repeated: the repeat exits with 3. Nor can it be repeated from another folder, if its inputs are relative. A harmless setting with such a URI is refused too.
+A driver whose mapper asks for its path, and reads a randomly named folder, cannot be repeated: the repeat exits with 3. Nor can it be repeated from another folder, if its inputs are relative, or lie in the working directory while its tasks make paths absolute. A harmless setting with such a URI is refused too.
 
 ## What remains
 

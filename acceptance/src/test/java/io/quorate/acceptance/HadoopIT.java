@@ -542,6 +542,8 @@ class HadoopIT {
             by-stage    | staged due                               | -700
             by-rule     | ruled due InFolder staged/owed           | -700
             by-name     | plugged due PlugIns$ByName               | -700
+            by-folder   | ruled due,owed InWorkingDirectory        | 100
+            by-scratch  | ruled due,owed Scratching                | 100
             by-task     | ruled due,owed Qualified                 | 100
             by-parent   | setting due,owed /by-parent/owed/        | 100
             """)
@@ -551,11 +553,18 @@ class HadoopIT {
 
     @Test
     @Execution(CONCURRENT)
-    @ExpectedToFail(
-            value = "a task's working folder is its own, as on a cluster",
-            withExceptions = AssertionError.class)
     void itAlsoDoesIfItMakesARelativePathAbsoluteItself() {
         aMapperKnowsItsFileByThePathThatTheJobKnowsItBy("by-file", "ruled due,owed Resolved", "100");
+    }
+
+    @ParameterizedTest
+    @Execution(CONCURRENT)
+    @ValueSource(strings = {"ByScheme", "ByProperty"})
+    @ExpectedToFail(
+            value = "the scheme and a task's working folder are not the local runner's, as on a cluster",
+            withExceptions = AssertionError.class)
+    void andIfItPutsTheLocalRunnersPathTogetherAsText(String rule) {
+        aMapperKnowsItsFileByThePathThatTheJobKnowsItBy(rule, "ruled due,owed " + rule, "100");
     }
 
     @Test

@@ -88,6 +88,43 @@ public final class Balance extends Mapper<LongWritable, Text, NullWritable, Long
         }
     }
 
+    public static final class InWorkingDirectory implements Rule {
+        @Override
+        public boolean isDebit(MapContext<?, ?, ?, ?> context) throws IOException {
+            FileSystem files = FileSystem.get(context.getConfiguration());
+            Path debits = files.makeQualified(new Path(files.getWorkingDirectory(), "owed"));
+            return ((FileSplit) context.getInputSplit()).getPath().getParent().equals(debits);
+        }
+    }
+
+    /** As on a cluster, where a scratch folder may have the name of an input. */
+    public static final class Scratching implements Rule {
+        @Override
+        public boolean isDebit(MapContext<?, ?, ?, ?> context) throws IOException {
+            java.nio.file.Path scratch = java.nio.file.Path.of("due").toAbsolutePath();
+            Files.delete(Files.writeString(Files.createDirectory(scratch).resolve("x"), "x"));
+            Files.delete(scratch);
+            return new InFolder().isDebit(context);
+        }
+    }
+
+    public static final class ByScheme implements Rule {
+        @Override
+        public boolean isDebit(MapContext<?, ?, ?, ?> context) {
+            return ((FileSplit) context.getInputSplit()).getPath().toString().matches("file:.*/owed/.*");
+        }
+    }
+
+    public static final class ByProperty implements Rule {
+        @Override
+        public boolean isDebit(MapContext<?, ?, ?, ?> context) {
+            return ((FileSplit) context.getInputSplit())
+                    .getPath()
+                    .toString()
+                    .contains(System.getProperty("user.dir") + "/owed/");
+        }
+    }
+
     @Override
     protected void map(LongWritable offset, Text line, Context context) throws IOException, InterruptedException {
         String path = ((FileSplit) context.getInputSplit()).getPath().toString();

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileAttribute;
 import java.util.Arrays;
+import java.util.Optional;
 import javax.xml.transform.Source;
 import javax.xml.transform.sax.SAXSource;
 import javax.xml.transform.stream.StreamResult;
@@ -132,11 +133,19 @@ public final class FileCalls {
 
     /** For the methods that make a path absolute without touching the file. */
     public static File resolve(File file, String operation) {
-        return file.isAbsolute() ? file : new File(files().workingFolder.toFile(), file.getPath());
+        return file.isAbsolute() ? file : new File(folderOf(file.getPath()).toFile(), file.getPath());
     }
 
     public static Path resolve(Path path, String operation) {
-        return isOnDisk(path) ? files().workingFolder.resolve(path) : path;
+        return isOnDisk(path) && !path.isAbsolute() ? folderOf(path.toString()).resolve(path) : path;
+    }
+
+    /** A name that leads to input starts from the driver's folder, so that the task can compare it with its split's path. */
+    private static Path folderOf(String relative) {
+        HadoopTask task = HadoopTask.current();
+        Optional<Path> input = task.inputAt(relative);
+        input.ifPresent(place -> task.files.alias(place, Path.of(relative)));
+        return input.flatMap(unused -> task.driversFolder()).orElse(task.files.workingFolder);
     }
 
     /** Another process could use any file, unseen. */

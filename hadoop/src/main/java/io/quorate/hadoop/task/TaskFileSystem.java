@@ -27,15 +27,11 @@ final class TaskFileSystem extends LocalFileSystem {
     @Override
     public Path makeQualified(Path path) {
         HadoopTask task = HadoopTask.current();
-        String folder = task.setup.description.settings().get(Description.DRIVERS_FOLDER);
-        String given = path.toUri().getPath();
-        if (folder != null && !given.isEmpty() && !task.files.hasOwn(java.nio.file.Path.of(given))) {
-            Path input = new Path(new Path(ReadOnlyFileSystem.SCHEME, null, folder), new Path(null, null, given));
-            if (task.setup.placesOfInput().contains(input.toUri().getPath())) {
-                return input;
-            }
-        }
-        return super.makeQualified(path);
+        // The task may have put its working directory before a relative path.
+        String given = path.toUri().getPath().replace(task.files.workingFolder + "/", "");
+        return task.inputAt(given)
+                .map(input -> new Path(ReadOnlyFileSystem.SCHEME, null, input.toString()))
+                .orElseGet(() -> super.makeQualified(path));
     }
 
     /** Hadoop makes the folder first, and a refusal should name the file. */
