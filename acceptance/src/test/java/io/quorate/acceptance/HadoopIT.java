@@ -12,6 +12,7 @@ import io.quorate.acceptance.hadoop.CopyLines;
 import io.quorate.acceptance.hadoop.Documents;
 import io.quorate.acceptance.hadoop.Formats;
 import io.quorate.acceptance.hadoop.Habits;
+import io.quorate.acceptance.hadoop.ManyCounters;
 import io.quorate.acceptance.hadoop.Numbering;
 import io.quorate.acceptance.hadoop.OddNames;
 import io.quorate.acceptance.hadoop.Publishing;
@@ -231,6 +232,14 @@ class HadoopIT {
         Finished run = lab.run(
                 "hadoop --timeout 4m odd %s %s %s %s", JAR, OddNames.class.getName(), input, lab.file("odd-out"));
         assertThat(run.expect(0).out()).contains("blank\tunset", "a: b 5").isEqualTo(expected);
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aDriverGetsMoreCountersThanOneTaskMayHave() {
+        Path input = lab.write("counted", Map.of("a", "a\n", "b", "b\n"));
+        Finished run = lab.run("hadoop --timeout 4m counted %s %s %s", JAR, ManyCounters.class.getName(), input);
+        assertThat(run.expect(0).out()).isEqualTo("79\n");
     }
 
     @Test

@@ -14,6 +14,8 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.mapred.JobConf;
+import org.apache.hadoop.mapreduce.MRJobConfig;
+import org.apache.hadoop.mapreduce.counters.Limits;
 import org.apache.hadoop.mapreduce.util.ConfigUtil;
 
 /** One run of a driver. Hadoop makes its plug-ins by reflection, so they find this in a static field. Thread-safe. */
@@ -36,6 +38,11 @@ public final class Session {
     public static void open(Program program, Backend backend) {
         ConfigUtil.loadResources();
         Configuration.addDefaultResource("quorate-driver.xml");
+        // Hadoop's limits on counters hold for each task. The driver must be able to read all that they add up to.
+        Configuration unlimited = new Configuration(false);
+        unlimited.setInt(MRJobConfig.COUNTERS_MAX_KEY, Integer.MAX_VALUE);
+        unlimited.setInt(MRJobConfig.COUNTER_GROUPS_MAX_KEY, Integer.MAX_VALUE);
+        Limits.init(unlimited);
         current = new Session(program, backend);
     }
 
