@@ -23,11 +23,14 @@ A second tester found more with `try`. A script still missed `../euro` once that
 its folders now have names that no script means. `realpath` passed for the importer's question; the importer follows links, and it does not.
 And `import pkg_resources` failed correct jobs, since it lists the folder twice. Those two listings are now passed over.
 
+Python's `importlib` and `pathlib`, and `os.listdir` right after `isdir`, made the importer's very calls. Now Python starts with a `sitecustomize` module of ours (`PythonHook`), which then runs the site's own.
+Before the job's code lists a folder, the module looks elsewhere, so the listing no longer passes for the importer's. When the job's code misses a module, it looks for that file, so the trace sees the name.
+The tests are `aPythonScriptThatAsksAboutItsFolderFirstCannotListItEither` and `norCanItGoOnWithoutAModuleWhoseNameItComputes`.
+
 ## What remains
 
-- Python's `os.listdir` right after `isdir` or `exists` of the same folder. These are the very calls of `importlib.metadata`, and of the importer once the folder has changed.
-  An audit hook inside Python could tell them apart. That has not been tried.
-- A computed pattern of the shell whose lack of a match is never opened, as under `nullglob`; and Python's `importlib` or `pathlib` with a computed name. The listing is that of a correct command,
+- Python's searches, where `PythonHook` does not run: before 3.8, under `-E`, `-I` or `-S`, or once the command has replaced `PYTHONPATH`. Those are Python's own ways to keep such code out.
+- A computed pattern of the shell whose lack of a match is never opened, as under `nullglob`. The listing is that of a correct command,
   and the comparison happens in the process's memory, where no trace reaches. Patterns that stand in the job's text are refused at submit.
 - A computed path in a folder that is not the job's. Interpreters miss many files outside the task's folder at every start, in places that differ by site. Only a list of all the submitter's files
   could tell those from a miss that matters. A specification has room for 4,096 names, and every provider could test that list.
@@ -38,4 +41,4 @@ And `import pkg_resources` failed correct jobs, since it lists the folder twice.
 
 ## What it costs
 
-A correct command that lists its own scratch files in its folder fails, until it uses `$TMPDIR` or the submitter overrules the check. So does one that imports `pkg_resources` with its folder twice on the search path. Sites need `strace` 5.15, which names each process.
+A correct command that lists its own scratch files in its folder fails, until it uses `$TMPDIR` or the submitter overrules the check. So does one that imports `pkg_resources` with its folder twice on the search path. `PYTHONPATH` is set, so `${PYTHONPATH:-lib}` no longer gives `lib`. Sites need `strace` 5.15, which names each process.

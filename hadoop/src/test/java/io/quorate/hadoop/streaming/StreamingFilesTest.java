@@ -27,6 +27,7 @@ class StreamingFilesTest {
             "euro",
             "k\u00f6ln \"1\"",
             "sort",
+            "fees.py",
             ".config",
             "bin",
             "stages",
@@ -223,9 +224,49 @@ class StreamingFilesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Python's importer makes the same calls", withExceptions = AssertionError.class)
     void aPythonScriptThatAsksAboutItsFolderFirstCannotListItEither() throws IOException {
         norCanAPythonScript("here = os.getcwd(); os.path.isdir(here) and os.listdir(here)");
+        norCanAPythonScript("import pathlib; list(pathlib.Path.cwd().glob('eu*'))");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"importlib.util.find_spec(%s)", "importlib.import_module(%s)", "__import__(%s)"})
+    void norCanItGoOnWithoutAModuleWhoseNameItComputes(String importing) throws Exception {
+        assumeTrue(Files.isExecutable(Path.of("/usr/bin/python3")));
+        run.ship("map.py", """
+                #!/usr/bin/python3
+                import importlib.util
+                name = input()
+                try: %s
+                except ImportError: pass
+                print(name)
+                """.formatted(importing.formatted("name")));
+        assertThat(run.input("a", "absent\n").result("map.py", "NONE")).isEqualTo("absent\n");
+        assertThatThrownBy(() -> run.input("a", "fees\n").result("map.py", "NONE"))
+                .hasMessageContaining("looked for ./fees.py");
+        assertThatThrownBy(() -> run.input("a", "tables.euro\n").result("map.py", "NONE"))
+                .hasMessageContaining("looked for ./tables");
+    }
+
+    @Test
+    @ExpectedToFail(value = "it then makes the calls of its importer", withExceptions = AssertionError.class)
+    void norCanAPythonThatIgnoresItsEnvironment() throws IOException {
+        run.ship("map.py", "import pathlib\nlist(pathlib.Path.cwd().glob('eu*'))\nprint(input())");
+        assertThatThrownBy(() -> run.result("python3 -E map.py", "NONE")).hasMessageContaining("its folder");
+    }
+
+    @Test
+    void pythonStillRunsItsOwnCustomisationAndMayListOtherFolders() throws Exception {
+        assumeTrue(Files.isExecutable(Path.of("/usr/bin/python3")));
+        run.ship("custom", "word = 'euro'").ship("map.py", """
+                #!/usr/bin/python3
+                import os, pathlib, pickle, sitecustomize, sys, tempfile
+                with tempfile.TemporaryDirectory() as folder: list(pathlib.Path(folder).glob('*'))
+                assert not [place for place in sys.path if 'quorate-python' in place]
+                print(input() == sitecustomize.word)
+                """);
+        String command = "cp custom $TMPDIR/sitecustomize.py; PYTHONPATH=$PYTHONPATH:$TMPDIR map.py";
+        assertThat(run.result(command, "NONE")).isEqualTo("True\n");
     }
 
     @Test
