@@ -27,6 +27,9 @@ Python's `importlib` and `pathlib`, and `os.listdir` right after `isdir`, made t
 Before the job's code lists a folder, the module looks elsewhere, so the listing no longer passes for the importer's. When the job's code misses a module, it looks for that file, so the trace sees the name.
 The tests are `aPythonScriptThatAsksAboutItsFolderFirstCannotListItEither` and `norCanItGoOnWithoutAModuleWhoseNameItComputes`.
 
+Under `nullglob` a pattern without a match vanishes. So a shell's listing now counts if the command or a shipped script turns that on and has a word such as `$name*` (`VanishingPatterns`).
+The test is `aCommandCannotGoOnWithoutAFileThatAComputedPatternWouldMatch`. Such a job now fails even if all that matches was shipped.
+
 ## What remains
 
 - Python's searches, where `PythonHook` does not run: before 3.8, under `-E`, `-I` or `-S`, or once the command has replaced `PYTHONPATH`. Those are Python's own ways to keep such code out.

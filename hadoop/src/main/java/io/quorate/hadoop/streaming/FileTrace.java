@@ -302,6 +302,11 @@ public final class FileTrace {
                 .or(() -> misses().filter(this::isPattern).findFirst());
     }
 
+    /** Whether a shell has listed the folder, where files of the submitter's are missing. Most do so without searching it. */
+    synchronized boolean mayShellHaveSearched() {
+        return hasUnshipped && listings.wasListedByShell();
+    }
+
     private Stream<String> misses() {
         return missed.stream().filter(name -> !own.contains(name));
     }

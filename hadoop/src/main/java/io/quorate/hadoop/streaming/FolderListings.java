@@ -54,6 +54,7 @@ final class FolderListings {
     private final Map<String, Integer> searchesLeft = new HashMap<>();
 
     private Optional<String> lister = Optional.empty();
+    private boolean listedByShell;
 
     /** Call for each program or script that is started. */
     void noteProgram(String process, File file) {
@@ -106,7 +107,9 @@ final class FolderListings {
                 .filter(line -> line.startsWith("#!") && !line.contains("/env "))
                 .orElse(program);
         boolean isImport = PYTHON.matcher(interpreter).matches() && openedAfterAsking.contains(process);
-        if (!isImport && !SHELL.matcher(interpreter).matches()) {
+        if (SHELL.matcher(interpreter).matches()) {
+            listedByShell = true;
+        } else if (!isImport) {
             lister = lister.or(() -> Optional.of(program));
         }
     }
@@ -117,6 +120,10 @@ final class FolderListings {
         } catch (IOException unreadable) {
             return "";
         }
+    }
+
+    boolean wasListedByShell() {
+        return listedByShell;
     }
 
     Optional<String> lister() {

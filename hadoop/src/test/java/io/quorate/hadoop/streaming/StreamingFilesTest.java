@@ -150,6 +150,8 @@ class StreamingFilesTest {
                 "[ -d euro ] || mkdir euro; cat > euro/x; cat euro/*; rm -r euro",
                 "cat > draft; [ -e euro ] || mv draft euro; cat euro",
                 "rm -f euro; cat",
+                "shopt -s nullglob; cat; cat * $TMPDIR/* $TMPDIR/$USER* /dev/null; rm -f *.tmp",
+                "name=em; cat - $name*",
                 "cat; [ -f dollar ] || [ -f $TMPDIR/euro ] || [ -f ~/.config/tool ] || true",
                 "sort | env sort | sh -c sort | xargs -n 1 echo; command -v sort > /dev/null",
                 "mkdir tables; [ -f tables/dollar ] || [ -f tables/euro ] || cat > tables/euro; cat tables/euro",
@@ -278,9 +280,18 @@ class StreamingFilesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a shell lists its folder for any unquoted word", withExceptions = AssertionError.class)
-    void aCommandCannotGoOnWithoutAFileThatAComputedPatternWouldMatch() {
+    void aCommandCannotGoOnWithoutAFileThatAComputedPatternWouldMatch() throws IOException {
         assertThatThrownBy(() -> run.result("read -r name; shopt -s nullglob; echo $name*", "NONE"))
+                .hasMessageContaining("--file");
+        run.ship("map", "#!/bin/bash\nshopt -s nullglob\nread -r name\nfiles=(\"$name\"-*.csv)\necho ${#files[@]}");
+        assertThatThrownBy(() -> run.result("map", "NONE")).hasMessageContaining("--file");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a shell lists its folder for any unquoted word", withExceptions = AssertionError.class)
+    void norIfTheWildcardItselfIsComputed() throws IOException {
+        run.input("a", "eu*\n");
+        assertThatThrownBy(() -> run.result("read -r pattern; echo $pattern", "NONE"))
                 .hasMessageContaining("--file");
     }
 

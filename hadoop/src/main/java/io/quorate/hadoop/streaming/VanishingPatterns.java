@@ -1,0 +1,23 @@
+package io.quorate.hadoop.streaming;
+
+import java.util.regex.Pattern;
+
+/**
+ * Under Bash's {@code nullglob}, a pattern without a match vanishes, so the command never names the file that it missed.
+ * The shell's listing of the folder is then the only sign.
+ */
+final class VanishingPatterns {
+    private static final Pattern SWITCH = Pattern.compile("(?m)^[^#\\n]*\\b(shopt +-s|bash +-O)[\\w ]*\\bnullglob\\b");
+
+    /** A word that names no folder, with a variable and then a wildcard, such as {@code $name*} or {@code "$day"-*.csv}. */
+    private static final Pattern COMPUTED =
+            Pattern.compile("(?<![^\\s(])\"?(\\./)?[\\w.-]*+\"?\\$(\\w++|\\{\\w++})[\\w.\"-]*+\\*");
+
+    private VanishingPatterns() {}
+
+    static boolean areComputedIn(String shellText) {
+        return shellText.contains("nullglob")
+                && SWITCH.matcher(shellText).find()
+                && COMPUTED.matcher(shellText).find();
+    }
+}
