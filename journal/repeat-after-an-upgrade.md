@@ -14,17 +14,21 @@ since whoever binds the ID first with an imitation would have its result taken f
 A client trusts only itself. Its repeat of a built-in job may differ in the jar if the bound request has its own signature, and it warns that the result is another build's.
 It refuses to bind a new job that has a built-in job's class name and another jar, so its own requests are no imitations.
 
+A tester found on running processes that streaming jobs still exited 3. Their adapter now counts as a built-in job. The commands, parameters and shipped files must all be the same,
+except for the list of unshipped names, which release 0.1.0 did not have.
+
 ## The test
 
-`JobsIT.aBuiltInJobThatIsRepeatedAfterAnUpgradeReturnsItsResult` submits from a client with another jar.
+`JobsIT.aBuiltInJobThatIsRepeatedAfterAnUpgradeReturnsItsResult` submits from a client with another jar. So do `soDoesAStreamingJob` and `alsoFromAReleaseThatDidNotWatchForUnshippedFiles`.
 
 ## What it costs
 
 - An edited copy of a built-in job must be renamed, and a former release's jar starts no new job.
 - An earlier release could bind such a copy. If its client now repeats that ID with `--job`, it gets the copy's result, with the warning and that jar's digest.
+- The former release's result stands, though this one might have failed the job, as for an unshipped file.
 - Another client with another build still exits 3, and is told to use `get`. Nothing shows it that two jars compute alike.
 
 ## What remains
 
-A tester found on running processes that streaming and Hadoop jobs still exit 3, since their identity holds the adapter's jar. `JobsIT.soDoesAStreamingJob` shows it.
-The same rule could cover them, but a new adapter also changes their parameters and descriptions, which would have to be compared by meaning. That has not been tried.
+The repeat of a Hadoop job still exits 3, as `JobsIT.andSoDoesAHadoopJob` shows. The rule was not extended to it, for two reasons.
+The adapter writes the job's description, and this release writes other bytes than the last. And the driver goes on to compute with the counters and parts that it is given, which another adapter names in other ways.

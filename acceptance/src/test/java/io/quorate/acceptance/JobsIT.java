@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
+import io.quorate.acceptance.hadoop.CopyLines;
 import io.quorate.acceptance.harness.Checkout;
 import io.quorate.acceptance.harness.Command;
 import io.quorate.acceptance.harness.Finished;
@@ -32,6 +33,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** What a user does with jobs, and what a user gets wrong. The tests run at once, so the jobs do too. */
 @Order(11)
 class JobsIT {
+    private static final String STREAMING_CAT =
+            "--class io.quorate.hadoop.streaming.StreamingJob -D stream.map.streamprocessor=cat -D mapreduce.job.reduces=1";
     private static Lab lab;
 
     @BeforeAll
@@ -77,23 +80,48 @@ class JobsIT {
 
     @Test
     @Execution(CONCURRENT)
-    @ExpectedToFail(value = "the adapter's jar is part of a job's identity", withExceptions = AssertionError.class)
     void soDoesAStreamingJob() throws Exception {
         String command = "submit streamed-before --input words --mapper cat";
-        submitFromAnotherRelease("hadoop", command);
+        Path formerJar = submitFromAnotherRelease("hadoop", command);
 
-        lab.run(command).expect(0);
+        assertThat(lab.run(command).expect(0).err()).contains("another build");
+        lab.run("submit streamed-before --input words --mapper tac").expect(3);
+        lab.run(command + " -D rate=2").expect(3);
+        assertThat(lab.run("submit streamed-edited --input words --jar %s " + STREAMING_CAT, formerJar)
+                        .expect(2)
+                        .err())
+                .contains("rename");
     }
 
-    /** Returns the module's jar, as that release has it. */
+    @Test
+    @Execution(CONCURRENT)
+    void alsoFromAReleaseThatDidNotWatchForUnshippedFiles() throws Exception {
+        submitFromAnotherRelease("hadoop", "submit streamed-early --input words --jar @ " + STREAMING_CAT);
+
+        lab.run("submit streamed-early --input words --mapper cat").expect(0);
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    @ExpectedToFail(value = "the adapter's jar is part of a job's identity", withExceptions = AssertionError.class)
+    void andSoDoesAHadoopJob() throws Exception {
+        String command = "hadoop copied-before %s %s words %s"
+                .formatted(JobJar.pack("hadoop"), CopyLines.class.getName(), lab.file("copied-before"));
+        submitFromAnotherRelease("hadoop", command);
+
+        assertThat(lab.run(command).expect(0).err()).doesNotContain("differs in");
+    }
+
+    /** Returns the module's jar, as that release has it. An @ in the command stands for that jar. */
     private Path submitFromAnotherRelease(String module, String command) throws Exception {
+        Path cli = Checkout.ROOT.resolve("cli/target");
+        Path release = Files.createDirectory(lab.file("release-of-" + command.split(" ", -1)[1]));
+        Files.createSymbolicLink(release.resolve("hadoop"), cli.resolve("lib/hadoop"));
         Path formerJar = Files.copy(
-                Checkout.ROOT.resolve(module + "/target/quorate-" + module + ".jar"),
-                lab.file("former-" + module + ".jar"));
+                Checkout.ROOT.resolve(module + "/target/quorate-" + module + ".jar"), release.resolve(module + ".jar"));
         try (FileSystem jar = FileSystems.newFileSystem(formerJar)) {
             Files.writeString(jar.getPath("former"), "release");
         }
-        Path cli = Checkout.ROOT.resolve("cli/target");
         ProcessBuilder formerRelease = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin/java").toString(),
                         "-cp",
@@ -101,7 +129,9 @@ class JobsIT {
                         "io.quorate.cli.Main",
                         "--home=" + lab.home())
                 .redirectErrorStream(true);
-        formerRelease.command().addAll(List.of(command.split(" ", -1)));
+        formerRelease
+                .command()
+                .addAll(List.of(command.replace(" @ ", " " + formerJar + " ").split(" ", -1)));
         Process first = formerRelease.start();
         String said = new String(first.getInputStream().readAllBytes(), UTF_8);
         assertThat(first.waitFor()).as(said).isZero();

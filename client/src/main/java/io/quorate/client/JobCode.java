@@ -28,6 +28,8 @@ public record JobCode(Path jar, String className) {
             "sort", "io.quorate.jobs.Sort",
             "wordcount", "io.quorate.jobs.WordCount");
 
+    private static final String STREAMING = "io.quorate.hadoop.streaming.StreamingJob";
+
     /** One of the jobs in the quorate-jobs jar, which must be on the classpath. It is shipped like any other. */
     public static JobCode builtIn(String name) {
         String className = BUILT_IN.get(name);
@@ -62,14 +64,18 @@ public record JobCode(Path jar, String className) {
         }
     }
 
-    /** Whether this is a job that {@link #builtIn} gives. */
+    /** Whether this is a job that {@link #builtIn} gives, or the one that runs streaming commands. */
     boolean isBuiltIn() {
-        return BUILT_IN.containsValue(className) && isSameAsOnClassPath();
+        return hasNameOfBuiltIn() && isSameAsOnClassPath();
     }
 
-    /** Whether it has the name of a job that {@link #builtIn} gives here, and another jar. */
+    private boolean hasNameOfBuiltIn() {
+        return BUILT_IN.containsValue(className) || className.equals(STREAMING);
+    }
+
+    /** Whether it has the name of such a job that is here, and another jar. */
     boolean imitatesBuiltIn() {
-        return BUILT_IN.containsValue(className)
+        return hasNameOfBuiltIn()
                 && JobCode.class.getClassLoader().getResource(className.replace('.', '/') + ".class") != null
                 && !isSameAsOnClassPath();
     }

@@ -188,11 +188,17 @@ final class Program {
 
     /** The options, in words, in which this program is no repeat of a bound job. */
     List<String> differencesFromBound(Specification bound) {
+        // An earlier release may not have had an incidental parameter at all.
         Specification.Builder comparable = bound.toBuilder();
-        comparable.getParametersBuilderList().stream()
-                .filter(each -> request.incidental.contains(each.getName()))
-                .forEach(each -> each.setValue(request.parameters.get(each.getName())));
+        if (Iterables.elementsEqual(essentialParametersOf(bound), essentialParametersOf(code))) {
+            comparable.clearParameters().addAllParameters(code.getParametersList());
+        }
         return differencesFrom(Layouts.brief(comparable.build()));
+    }
+
+    private Iterable<?> essentialParametersOf(Specification specification) {
+        return Iterables.filter(
+                specification.getParametersList(), each -> !request.incidental.contains(each.getName()));
     }
 
     Set<ByteString> missingAt(Site site) {

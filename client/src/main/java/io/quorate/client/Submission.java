@@ -121,8 +121,9 @@ final class Submission {
 
     private SubmitJob plan(Program program, Canvass<SiteView> views, Deadline soon, BindDataset dataset) {
         if (request.code.imitatesBuiltIn()) {
-            throw QuorateException.refused(request.code.className() + " is the name of a built-in job, but "
-                    + request.code.jar() + " is not this release's jar of them; rename your class, or use --job");
+            throw QuorateException.refused(
+                    request.code.className() + " is the name of a built-in job, but " + request.code.jar()
+                            + " is not this release's jar of them; rename your class, or use --job or --mapper");
         }
         Manifest manifest = datasets.manifestOf(dataset, deadline);
         describeHiddenFiles(manifest).ifPresent(warnings::add);
