@@ -33,10 +33,12 @@ The test is `aCommandCannotGoOnWithoutAFileThatAComputedPatternWouldMatch`. Such
 ## What remains
 
 - Python's searches, where `PythonHook` does not run: before 3.8, under `-E`, `-I` or `-S`, or once the command has replaced `PYTHONPATH`. Those are Python's own ways to keep such code out.
-- A computed pattern of the shell whose lack of a match is never opened, as under `nullglob`. The listing is that of a correct command,
-  and the comparison happens in the process's memory, where no trace reaches. Patterns that stand in the job's text are refused at submit.
-- A computed path in a folder that is not the job's. Interpreters miss many files outside the task's folder at every start, in places that differ by site. Only a list of all the submitter's files
-  could tell those from a miss that matters. A specification has room for 4,096 names, and every provider could test that list.
+- A pattern of the shell that matches some other file, or whose lack of a match is never opened. The comparison happens in the shell's memory, where no trace reaches.
+  `submit` refuses only a pattern with part of a name in it, such as `rates-*`, and not `*.csv`. We tried counting every listing by a shell. That caught the miss, and failed four correct commands of the tests,
+  among them `for word in why?` and `rm -f *.tmp`, which make the same calls.
+- A computed path in a folder that is not the job's. We tried failing every miss in a folder that the site lacks, outside the system's own. That caught it too, but failed every Python that `pyenv` starts,
+  and any command that tests a path which the submitter lacks as well. A site sees the same calls in both cases. Only a list of all the submitter's files could tell them apart.
+  A specification has room for 4,096 names, and every provider could test that list.
 
 ## The test
 
@@ -44,4 +46,4 @@ The test is `aCommandCannotGoOnWithoutAFileThatAComputedPatternWouldMatch`. Such
 
 ## What it costs
 
-A correct command that lists its own scratch files in its folder fails, until it uses `$TMPDIR` or the submitter overrules the check. So does one that imports `pkg_resources` with its folder twice on the search path. `PYTHONPATH` is set, so `${PYTHONPATH:-lib}` no longer gives `lib`. Sites need `strace` 5.15, which names each process.
+A correct command that lists its own scratch files in its folder fails, until it uses `$TMPDIR` or the submitter overrules the check. So does one that imports `pkg_resources` with its folder twice on the search path. Python's audit hook made a loop that only calls `input()` and `id()` take 2.3 s for 1.5 s, on two million lines, in one run. `PYTHONPATH` is set, so `${PYTHONPATH:-lib}` no longer gives `lib`. Sites need `strace` 5.15, which names each process.
