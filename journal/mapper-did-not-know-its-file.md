@@ -33,8 +33,16 @@ A driver whose mapper asks for its path, and reads a randomly named folder, cann
 
 ## What remains
 
-A mapper that tests for the scheme itself, or resolves a relative path without `FileSystem.makeQualified`, still finds no match. On a cluster the scheme and the task's folder would differ too.
-A class whose name is computed, or that a `ServiceLoader` finds, [was mended later](plug-in-saw-a-shortened-path.md).
+A mapper that tests for the scheme `file:`, or puts the text of its working directory before a name, still finds no match. On a cluster the scheme and the task's folder would differ too.
+We built both cures and ran them with `try`. Each gave the right sum, and each made another wrong answer, so neither was kept.
+
+| Attempt | What went wrong |
+|---|---|
+| A local input's split has the scheme `file:` | A mapper that tests for `quorate:/`, as the guide allows, then finds no match. No scheme serves both |
+| `user.dir` is the driver's folder, and leads to the task's own | A task that opened an unshipped file there by its absolute path was given a cached file whose link has that name |
+
+Nor does `makeQualified` lead to the input if only a class with a computed name calls it. Tasks would need the driver's folder, and with that in every job's identity none could be repeated from another folder.
+What else such a class sees, or one that a `ServiceLoader` finds, [was mended later](plug-in-saw-a-shortened-path.md).
 
 The first tester found two drivers whose repeat exits with 3. Neither gets a second result.
 

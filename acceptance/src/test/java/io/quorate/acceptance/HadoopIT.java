@@ -568,12 +568,16 @@ class HadoopIT {
 
     @ParameterizedTest
     @Execution(CONCURRENT)
-    @ValueSource(strings = {"ByScheme", "ByProperty"})
+    @CsvSource(delimiter = '|', textBlock = """
+            by-own-scheme | ruled due,owed ByScheme
+            by-property   | ruled due,owed ByProperty
+            by-computed   | computed @/due,@/owed Balance$Qualified
+            """)
     @ExpectedToFail(
             value = "the scheme and a task's working folder are not the local runner's, as on a cluster",
             withExceptions = AssertionError.class)
-    void andIfItPutsTheLocalRunnersPathTogetherAsText(String rule) {
-        aMapperKnowsItsFileByThePathThatTheJobKnowsItBy(rule, "ruled due,owed " + rule, "100");
+    void andIfItExpectsTheLocalRunnersSchemeOrFolder(String id, String words) {
+        aMapperKnowsItsFileByThePathThatTheJobKnowsItBy(id, words, "100");
     }
 
     @Test

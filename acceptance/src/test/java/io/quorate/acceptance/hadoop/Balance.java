@@ -145,6 +145,10 @@ public final class Balance extends Mapper<LongWritable, Text, NullWritable, Long
                 settings.set("rule", Balance.class.getName() + "$" + arguments[2]);
                 inputs = arguments.length > 3 ? sum(settings, Credits.class, inputs, arguments[3]) : inputs;
             }
+            case "computed" -> {
+                mapper = PlugIns.class;
+                settings.set("rule", arguments[2]);
+            }
             case "plugged" -> {
                 mapper = PlugIns.class;
                 inputs = sum(settings, Credits.class, inputs, "staged/owed");
