@@ -11,7 +11,7 @@ A split's path is shortened if a search of the tasks' code finds nothing that as
 
 ## The fix
 
-The search now follows `META-INF/services`. No search can follow a computed name, so the rest is checked as the task runs.
+The search now follows `META-INF/services`, and interfaces with default methods. No search can follow a computed name, so the rest is checked as the task runs.
 The driver tells tasks that their paths are shortened, and a split then has a `ShortenedPath`. The job's code may ask for its last name, and may open it.
 If it looks at any more, the job fails, and the error says to name the class in a setting. `mapreduce.map.input.file` is then unset, as it always is in Hadoop's new API.
 An input format may still print its split, since correct ones do so for their log.

@@ -550,6 +550,7 @@ class HadoopIT {
             by-relative | absolute due,owed owed                   | 100
             by-stage    | staged due                               | -700
             by-rule     | ruled due InFolder staged/owed           | -700
+            by-default  | ruled due Inheriting staged/owed         | -700
             by-name     | plugged due PlugIns$ByName               | -700
             by-folder   | ruled due,owed InWorkingDirectory        | 100
             by-scratch  | ruled due,owed Scratching                | 100

@@ -70,6 +70,15 @@ public final class Balance extends Mapper<LongWritable, Text, NullWritable, Long
         }
     }
 
+    public interface ByDefault extends Rule {
+        @Override
+        default boolean isDebit(MapContext<?, ?, ?, ?> context) {
+            return new InFolder().isDebit(context);
+        }
+    }
+
+    public static final class Inheriting implements ByDefault {}
+
     public static final class Qualified implements Rule {
         @Override
         public boolean isDebit(MapContext<?, ?, ?, ?> context) throws IOException {

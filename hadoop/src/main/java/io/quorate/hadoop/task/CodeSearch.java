@@ -36,7 +36,7 @@ public final class CodeSearch extends ClassVisitor {
     private final Set<String> services = new HashSet<>();
 
     /**
-     * Searches the named classes and their superclasses. A name that is no class is skipped.
+     * Searches the named classes and their supertypes. A name that is no class is skipped.
      *
      * @param followCalls whether to search the classes that these use or name as well, to any depth
      */
@@ -60,6 +60,7 @@ public final class CodeSearch extends ClassVisitor {
                     if (content != null) {
                         ClassReader reader = new ClassReader(content);
                         classes.add(reader.getSuperName());
+                        Collections.addAll(classes, reader.getInterfaces());
                         reader.accept(this, ClassReader.SKIP_DEBUG);
                     }
                 }
