@@ -22,6 +22,8 @@ A part of the path is now hidden only from a job that cannot know it.
 
 The first fix guessed from settings and arguments alone. A second tester got four more wrong sums with `try`: a path that the task qualified, the name of the working directory,
 a list of paths in a cached file, and a class that only a setting named. The rule about the tasks' code came from those.
+A third tester got two more certified, on running processes: a path that was qualified by the split's own file system, and one that was a glob or the start of a name.
+That file system now has the driver's working directory, and a path leads to input if an input's path starts with it, up to its first wildcard.
 
 ## The test
 
@@ -29,7 +31,7 @@ a list of paths in a cached file, and a class that only a setting named. The rul
 
 ## What it costs
 
-A driver whose mapper asks for its path, and reads a randomly named folder, cannot be repeated: the repeat exits with 3. Nor can it be repeated from another folder, if its inputs are relative, or lie in the working directory while its tasks make paths absolute. A harmless setting with such a URI is refused too.
+A driver whose mapper asks for its path, and reads a randomly named folder, cannot be repeated: the repeat exits with 3. Nor can it be repeated from another folder, if its inputs are relative, or lie in the working directory while its tasks make paths absolute. Such a task cannot qualify the name of a scratch file that it has yet to make, if an input's name starts with it. A harmless setting with such a URI is refused too.
 
 ## What remains
 

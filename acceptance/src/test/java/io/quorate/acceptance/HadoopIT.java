@@ -554,6 +554,8 @@ class HadoopIT {
             by-name     | plugged due PlugIns$ByName               | -700
             by-folder   | ruled due,owed InWorkingDirectory        | 100
             by-scratch  | ruled due,owed Scratching                | 100
+            by-split    | ruled due,owed QualifiedBySplit          | 100
+            by-pattern  | ruled due,owed Matching                  | 100
             by-task     | ruled due,owed Qualified                 | 100
             by-parent   | setting due,owed /by-parent/owed/        | 100
             """)

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.UUID;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.GlobPattern;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.io.LongWritable;
 import org.apache.hadoop.io.NullWritable;
@@ -84,6 +85,24 @@ public final class Balance extends Mapper<LongWritable, Text, NullWritable, Long
         public boolean isDebit(MapContext<?, ?, ?, ?> context) throws IOException {
             Path debits = FileSystem.get(context.getConfiguration()).makeQualified(new Path("owed"));
             return ((FileSplit) context.getInputSplit()).getPath().getParent().equals(debits);
+        }
+    }
+
+    public static final class QualifiedBySplit implements Rule {
+        @Override
+        public boolean isDebit(MapContext<?, ?, ?, ?> context) throws IOException {
+            Path path = ((FileSplit) context.getInputSplit()).getPath();
+            return path.getParent().equals(path.getFileSystem(context.getConfiguration()).makeQualified(new Path("owed")));
+        }
+    }
+
+    public static final class Matching implements Rule {
+        @Override
+        public boolean isDebit(MapContext<?, ?, ?, ?> context) throws IOException {
+            FileSystem files = FileSystem.get(context.getConfiguration());
+            String path = ((FileSplit) context.getInputSplit()).getPath().toString();
+            return path.startsWith(files.makeQualified(new Path("owed/a.")).toString())
+                    && new GlobPattern(files.makeQualified(new Path("ow*/*.csv")).toString()).matches(path);
         }
     }
 

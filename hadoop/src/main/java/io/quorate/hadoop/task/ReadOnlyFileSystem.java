@@ -31,7 +31,7 @@ public abstract class ReadOnlyFileSystem extends FileSystem {
     }
 
     @Override
-    public final Path getWorkingDirectory() {
+    public Path getWorkingDirectory() {
         return new Path(SCHEME + ":/");
     }
 

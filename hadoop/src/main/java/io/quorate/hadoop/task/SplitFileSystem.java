@@ -31,6 +31,12 @@ final class SplitFileSystem extends ReadOnlyFileSystem {
         throw task.files.refuseUse(path);
     }
 
+    /** A task may qualify a relative path here, in order to compare it with its split's. */
+    @Override
+    public Path getWorkingDirectory() {
+        return new Path(SCHEME, null, task.driversFolder().map(Object::toString).orElse("/"));
+    }
+
     @Override
     public void setWorkingDirectory(Path directory) {
         throw task.files.refuseUse(directory);
