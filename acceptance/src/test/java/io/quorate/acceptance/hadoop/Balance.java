@@ -2,6 +2,7 @@ package io.quorate.acceptance.hadoop;
 
 import java.io.File;
 import java.io.IOException;
+import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.UUID;
@@ -20,6 +21,8 @@ import org.apache.hadoop.mapreduce.OutputFormat;
 import org.apache.hadoop.mapreduce.TaskCounter;
 import org.apache.hadoop.mapreduce.lib.input.FileInputFormat;
 import org.apache.hadoop.mapreduce.lib.input.FileSplit;
+import org.apache.hadoop.mapreduce.lib.input.MultipleInputs;
+import org.apache.hadoop.mapreduce.lib.input.TextInputFormat;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
 import org.apache.hadoop.mapreduce.lib.output.LazyOutputFormat;
 import org.apache.hadoop.mapreduce.lib.output.TextOutputFormat;
@@ -106,6 +109,19 @@ public final class Balance extends Mapper<LongWritable, Text, NullWritable, Long
         }
     }
 
+    public static final class Unwrapping implements Rule {
+        @Override
+        public boolean isDebit(MapContext<?, ?, ?, ?> context) {
+            try {
+                Method inner = context.getInputSplit().getClass().getDeclaredMethod("getInputSplit");
+                inner.setAccessible(true);
+                return inner.invoke(context.getInputSplit()).toString().contains("/owed/");
+            } catch (ReflectiveOperationException e) {
+                return false;
+            }
+        }
+    }
+
     public static final class Resolved implements Rule {
         @Override
         public boolean isDebit(MapContext<?, ?, ?, ?> context) {
@@ -173,6 +189,11 @@ public final class Balance extends Mapper<LongWritable, Text, NullWritable, Long
                 settings.set("rule", Balance.class.getName() + "$" + arguments[2]);
                 inputs = arguments.length > 3 ? sum(settings, Credits.class, inputs, arguments[3]) : inputs;
             }
+            case "tagged" -> {
+                mapper = Ruled.class;
+                settings.set("rule", Unwrapping.class.getName());
+                settings.setBoolean("multiple", true);
+            }
             case "computed" -> {
                 mapper = PlugIns.class;
                 settings.set("rule", arguments[2]);
@@ -221,7 +242,13 @@ public final class Balance extends Mapper<LongWritable, Text, NullWritable, Long
         job.setReducerClass(LongSumReducer.class);
         job.setOutputKeyClass(NullWritable.class);
         job.setOutputValueClass(LongWritable.class);
-        FileInputFormat.addInputPaths(job, inputs);
+        if (settings.getBoolean("multiple", false)) {
+            for (String input : inputs.split(",", -1)) {
+                MultipleInputs.addInputPath(job, new Path(input), TextInputFormat.class, mapper);
+            }
+        } else {
+            FileInputFormat.addInputPaths(job, inputs);
+        }
         FileOutputFormat.setOutputPath(job, new Path(output));
         job.waitForCompletion(false);
         // This throws unless the counters are known.

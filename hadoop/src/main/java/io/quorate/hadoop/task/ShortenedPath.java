@@ -30,7 +30,7 @@ final class ShortenedPath extends Path {
     private static void refuseIfJobAsks() {
         STACK.walk(frames -> frames.map(StackWalker.StackFrame::getDeclaringClass)
                         .dropWhile(type ->
-                                type == ShortenedPath.class || type == FileSplit.class || type.getClassLoader() == null)
+                                type == ShortenedPath.class || type.getName().matches("org\\.apache\\.hadoop\\..*Split") || type.getClassLoader() == null)
                         .findFirst())
                 .flatMap(caller -> HadoopTask.ownerOf(caller.getClassLoader()))
                 .ifPresent(task -> {
