@@ -15,6 +15,7 @@ Files, paths and URLs are checked by their type. A string or a URI is checked on
 
 The first fix also checked `setSystemId`. A tester showed with `try` that a mere label such as `urn:feed:1` then threw an exception, and that a mapper which skips bad records wrote nothing.
 So a source or result of XML is now checked when it is used, and only if it has no stream. A URI that the JDK cannot open is left to it. A split's path is refused as a document's name, since Hadoop could open that.
+Another tester showed with `try` that a label which was given to a constructor still failed the job. That too is now checked only in use.
 
 ## The test
 
@@ -22,7 +23,7 @@ The cases `zip-by-uri`, `xml-reader`, `system-id`, `xml-split` and `xml-source` 
 
 ## What it costs
 
-Nothing that was measured. A system ID that is given to a constructor is still taken for a file, even if a stream follows.
+Nothing that was measured.
 
 ## What came later
 

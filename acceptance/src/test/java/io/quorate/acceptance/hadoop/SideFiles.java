@@ -362,7 +362,7 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
         SERVED.put("xml-label", task -> {
             StringBuilder texts = new StringBuilder();
             for (String label : List.of("urn:feed:1", "quorate:/feed", "http://example.org/feed", "feed.xml")) {
-                InputSource source = new InputSource();
+                InputSource source = new InputSource(label);
                 source.setSystemId(label);
                 source.setCharacterStream(new StringReader("<rate>7</rate>"));
                 texts.append(DocumentBuilderFactory.newInstance()

@@ -65,7 +65,7 @@ final class FileCallRewriter extends ClassVisitor {
             "|",
             "java/io/(File(Reader|Writer|InputStream|OutputStream)|RandomAccessFile|Print(Stream|Writer))\\.<init>",
             "java/util/(Formatter|zip/ZipFile|jar/JarFile|logging/FileHandler)\\.<init>",
-            "javax/xml/parsers/.*\\.parse|javax/xml/transform/stream/.*\\.<init>|org/xml/sax/InputSource\\.<init>",
+            "javax/xml/parsers/.*\\.parse",
             "org/xml/sax/(XMLReader|XMLFilter|Parser|helpers/.*)\\.parse|org/w3c/dom/ls/.*\\.(parseURI|writeToURI)",
             "java/nio/file/(FileSystems|spi/FileSystemProvider)\\.newFileSystem",
             "java/lang/(System|Runtime)\\.load"));

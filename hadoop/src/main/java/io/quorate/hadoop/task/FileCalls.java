@@ -33,7 +33,7 @@ public final class FileCalls {
         // The XML parsers take a URL as well as a path.
         if (name != null
                 && name.matches("\\w+:.*")
-                && operation.matches("parse|.*URI|InputSource|Stream(Source|Result)")) {
+                && operation.matches("parse|.*URI")) {
             return useUri(name, operation);
         }
         return name == null ? null : files().check(Path.of(name), operation).toString();
