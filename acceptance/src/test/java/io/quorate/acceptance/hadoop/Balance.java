@@ -95,7 +95,8 @@ public final class Balance extends Mapper<LongWritable, Text, NullWritable, Long
         @Override
         public boolean isDebit(MapContext<?, ?, ?, ?> context) throws IOException {
             Path path = ((FileSplit) context.getInputSplit()).getPath();
-            return path.getParent().equals(path.getFileSystem(context.getConfiguration()).makeQualified(new Path("owed")));
+            return path.getParent()
+                    .equals(path.getFileSystem(context.getConfiguration()).makeQualified(new Path("owed")));
         }
     }
 
@@ -105,7 +106,9 @@ public final class Balance extends Mapper<LongWritable, Text, NullWritable, Long
             FileSystem files = FileSystem.get(context.getConfiguration());
             String path = ((FileSplit) context.getInputSplit()).getPath().toString();
             return path.startsWith(files.makeQualified(new Path("owed/a.")).toString())
-                    && new GlobPattern(files.makeQualified(new Path("ow*/*.csv")).toString()).matches(path);
+                    && new GlobPattern(
+                                    files.makeQualified(new Path("ow*/*.csv")).toString())
+                            .matches(path);
         }
     }
 

@@ -31,9 +31,7 @@ public final class FileCalls {
 
     public static String use(String name, String operation) throws MalformedURLException {
         // The XML parsers take a URL as well as a path.
-        if (name != null
-                && name.matches("\\w+:.*")
-                && operation.matches("parse|.*URI")) {
+        if (name != null && name.matches("\\w+:.*") && operation.matches("parse|.*URI")) {
             return useUri(name, operation);
         }
         return name == null ? null : files().check(Path.of(name), operation).toString();

@@ -29,8 +29,9 @@ final class ShortenedPath extends Path {
     /** The JDK and the split only pass a question on, as in {@code String.valueOf(split)}. */
     private static void refuseIfJobAsks() {
         STACK.walk(frames -> frames.map(StackWalker.StackFrame::getDeclaringClass)
-                        .dropWhile(type ->
-                                type == ShortenedPath.class || type.getName().matches("org\\.apache\\.hadoop\\..*Split") || type.getClassLoader() == null)
+                        .dropWhile(type -> type == ShortenedPath.class
+                                || type.getName().matches("org\\.apache\\.hadoop\\..*Split")
+                                || type.getClassLoader() == null)
                         .findFirst())
                 .flatMap(caller -> HadoopTask.ownerOf(caller.getClassLoader()))
                 .ifPresent(task -> {
