@@ -23,7 +23,7 @@ A part of the path is now hidden only from a job that cannot know it.
 The first fix guessed from settings and arguments alone. A second tester got four more wrong sums with `try`: a path that the task qualified, the name of the working directory,
 a list of paths in a cached file, and a class that only a setting named. The rule about the tasks' code came from those.
 A third tester got two more certified, on running processes: a path that was qualified by the split's own file system, and one that was a glob or the start of a name.
-That file system now has the driver's working directory, and a path leads to input if an input's path starts with it, up to its first wildcard.
+That file system now has the driver's working directory, and a path leads to input if an input's path starts with it, up to its first wildcard. `Path.makeQualified` now asks the task's file system too.
 
 ## The test
 

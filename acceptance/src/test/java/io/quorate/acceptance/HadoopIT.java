@@ -557,6 +557,7 @@ class HadoopIT {
             by-split    | ruled due,owed QualifiedBySplit          | 100
             by-pattern  | ruled due,owed Matching                  | 100
             by-tag      | tagged due,owed                          | 100
+            by-path     | ruled due,owed QualifiedByPath           | 100
             by-task     | ruled due,owed Qualified                 | 100
             by-parent   | setting due,owed /by-parent/owed/        | 100
             """)

@@ -100,6 +100,15 @@ public final class Balance extends Mapper<LongWritable, Text, NullWritable, Long
         }
     }
 
+    public static final class QualifiedByPath implements Rule {
+        @Override
+        @SuppressWarnings("deprecation") // Older jobs use it.
+        public boolean isDebit(MapContext<?, ?, ?, ?> context) throws IOException {
+            Path debits = new Path("owed").makeQualified(FileSystem.get(context.getConfiguration()));
+            return ((FileSplit) context.getInputSplit()).getPath().getParent().equals(debits);
+        }
+    }
+
     public static final class Matching implements Rule {
         @Override
         public boolean isDebit(MapContext<?, ?, ?, ?> context) throws IOException {
