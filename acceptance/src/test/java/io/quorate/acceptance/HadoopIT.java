@@ -571,18 +571,28 @@ class HadoopIT {
         aMapperKnowsItsFileByThePathThatTheJobKnowsItBy("by-file", "ruled due,owed Resolved", "100");
     }
 
-    @ParameterizedTest
+    @Test
     @Execution(CONCURRENT)
-    @CsvSource(delimiter = '|', textBlock = """
-            by-own-scheme | ruled due,owed ByScheme
-            by-property   | ruled due,owed ByProperty
-            by-computed   | computed @/due,@/owed Balance$Qualified
-            """)
+    @ExpectedToFail(value = "a split's scheme is not file, as on a cluster", withExceptions = AssertionError.class)
+    void andIfItExpectsTheLocalRunnersScheme() {
+        aMapperKnowsItsFileByThePathThatTheJobKnowsItBy("by-own-scheme", "ruled due,owed ByScheme", "100");
+    }
+
+    @Test
+    @Execution(CONCURRENT)
     @ExpectedToFail(
-            value = "the scheme and a task's working folder are not the local runner's, as on a cluster",
+            value = "a task's working folder is its own, as on a cluster",
             withExceptions = AssertionError.class)
-    void andIfItExpectsTheLocalRunnersSchemeOrFolder(String id, String words) {
-        aMapperKnowsItsFileByThePathThatTheJobKnowsItBy(id, words, "100");
+    void andIfItExpectsTheDriversFolder() {
+        aMapperKnowsItsFileByThePathThatTheJobKnowsItBy("by-property", "ruled due,owed ByProperty", "100");
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    @ExpectedToFail(value = "no search finds a class whose name is computed", withExceptions = AssertionError.class)
+    void andIfAClassWithAComputedNameQualifiesThePath() {
+        aMapperKnowsItsFileByThePathThatTheJobKnowsItBy(
+                "by-computed", "computed @/due,@/owed Balance$Qualified", "100");
     }
 
     @Test

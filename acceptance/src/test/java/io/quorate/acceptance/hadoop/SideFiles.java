@@ -288,7 +288,8 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
                     XmlReferences.byStax("link"),
                     XmlReferences.byStax(table),
                     XmlReferences.included("link"),
-                    XmlReferences.included("jar:" + ownJar()[0] + "!/META-INF/MANIFEST.MF"),
+                    XmlReferences.included("jar:" + plugIn() + "!/META-INF/MANIFEST.MF")
+                            .length(),
                     XmlReferences.included(Job.class
                                     .getResource("/common-version-info.properties")
                                     .toString())
