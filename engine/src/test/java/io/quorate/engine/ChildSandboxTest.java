@@ -3,6 +3,7 @@ package io.quorate.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.collect.ObjectArrays;
 import com.google.common.io.MoreFiles;
 import io.quorate.engine.model.AttemptOutcome;
 import io.quorate.engine.scripted.Neighbours;
@@ -14,8 +15,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.ObjectOutputStream;
 import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -36,39 +38,41 @@ class ChildSandboxTest {
     private static final String SIGNAL =
             "kill -0 " + ProcessHandle.current().pid() + " && echo signalled || echo refused";
 
+    private static final String REAL_BUBBLEWRAP = "PATH=${PATH#*:} exec bwrap \"$@\"";
+
     private static Rig rig;
     /** On a host whose bubblewrap makes no PID namespace. */
     private static Rig partial;
     /** On a host whose bubblewrap makes no sandbox. */
     private static Rig bare;
+    /** The same, at a site whose operator has made the sandbox optional. */
+    private static Rig permissive;
 
     @BeforeAll
     static void start(@TempDir Path folder) throws Exception {
-        String trial = "bwrap --unshare-all --ro-bind / / --proc /proc true";
-        boolean works = new ProcessBuilder("sh", "-c", trial).start().waitFor() == 0;
-        if (!works) {
-            System.err.println("SKIPPED: the tests of a child's sandbox, since this fails: " + trial);
+        if (!Rig.HAS_SANDBOX) {
+            System.err.println("SKIPPED: the tests of a child's sandbox, since this fails: " + Rig.SANDBOX_TRIAL);
         }
-        assumeTrue(works);
+        assumeTrue(Rig.HAS_SANDBOX);
         rig = new Rig(folder.resolve("usual"), List.of("-Xmx512m"), "cores=2").start();
         bare = startWithBubblewrap(folder.resolve("bare"), "exit 1");
+        permissive = startWithBubblewrap(folder.resolve("permissive"), "exit 1", "task.sandbox=optional");
         partial = startWithBubblewrap(
-                folder.resolve("partial"),
-                "case \"$*\" in *--unshare-pid*) exit 1;; esac; PATH=${PATH#*:} exec bwrap \"$@\"");
+                folder.resolve("partial"), "case \"$*\" in *--unshare-pid*) exit 1;; esac; " + REAL_BUBBLEWRAP);
     }
 
-    private static Rig startWithBubblewrap(Path folder, String script) throws Exception {
+    private static Rig startWithBubblewrap(Path folder, String script, String... properties) throws Exception {
         Path program = Files.createDirectories(folder.resolve("bin")).resolve("bwrap");
         Files.writeString(program, "#!/bin/sh\n" + script + "\n");
         Files.setPosixFilePermissions(program, PosixFilePermissions.fromString("rwx------"));
-        Rig started = new Rig(folder, List.of("-Xmx512m"), "cores=1");
+        Rig started = new Rig(folder, List.of("-Xmx512m"), ObjectArrays.concat("cores=1", properties));
         started.environment.put("PATH", program.getParent() + ":" + System.getenv("PATH"));
         return started.start();
     }
 
     @AfterAll
     static void stop() throws IOException {
-        for (Rig each : new Rig[] {rig, partial, bare}) {
+        for (Rig each : new Rig[] {rig, partial, bare, permissive}) {
             if (each != null) {
                 each.close();
             }
@@ -76,12 +80,16 @@ class ChildSandboxTest {
     }
 
     private static TestJob open(Rig where, String... commands) throws IOException {
+        return open(where, Neighbours.RunsItsLine.class, commands);
+    }
+
+    private static TestJob open(Rig where, Class<?> code, String... lines) throws IOException {
         return new TestJob(
                 where,
                 "job-" + UUID.randomUUID(),
                 1,
-                List.of(commands),
-                Specification.newBuilder().setClassName(Neighbours.RunsItsLine.class.getName()));
+                List.of(lines),
+                Specification.newBuilder().setClassName(code.getName()));
     }
 
     /** Runs the tasks one after another, and returns the distinct answers. */
@@ -102,7 +110,7 @@ class ChildSandboxTest {
         answersOf(victim);
         String output = where.folder + "/store/outputs/" + victim.id;
         // Directly; by the executor's view of the files; after a new mount; and by a link at which the executor writes.
-        String attack = "part=$(echo " + output + "/*); echo x > $part; echo x > /proc/"
+        String attack = "exec 2> /dev/null; part=$(echo " + output + "/*); echo x > $part; echo x > /proc/"
                 + where.process().pid()
                 + "/root/$part; unshare -Urm sh -c \"mount -o remount,rw,bind /; rm $part\";"
                 + " ln -s $part ../trial; ln -s $part ../../trial; sleep 0.3;"
@@ -120,11 +128,53 @@ class ChildSandboxTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "without namespaces a job has all the rights of its executor",
-            withExceptions = AssertionError.class)
     void norCanItOnAHostThatMakesNoSandbox() throws Exception {
-        assertStoreSurvives(bare);
+        TestJob victim = open(bare, Neighbours.Remembers.class, "kept");
+        answersOf(victim);
+
+        Attempt attack = firstAttemptOf(open(bare, "rm -r " + bare.folder + "/store/outputs/* " + victim.input(0)));
+
+        assertThat(bare.store.outputs().list(victim.id)).hasSize(1);
+        assertThat(victim.input(0)).exists();
+        assertThat(attack.hasResult()).as("a result to vote on").isFalse();
+        assertThat(attack.getTrouble().getDescription()).contains("install bubblewrap", "engine.task_sandbox");
+    }
+
+    private static Attempt firstAttemptOf(TestJob job) throws IOException {
+        try {
+            return job.run(0, false);
+        } finally {
+            job.close();
+        }
+    }
+
+    /** Without the network namespace a job could reach a remote store, or have Spark run its code. */
+    @Test
+    void norDoesItRunOnAHostThatMakesNoNetworkNamespace(@TempDir Path folder) throws Exception {
+        try (Rig host =
+                startWithBubblewrap(folder, "case \"$*\" in *--unshare-net*) exit 1;; esac; " + REAL_BUBBLEWRAP)) {
+            assertThat(firstAttemptOf(open(host, "echo ran")).getTrouble().getDescription())
+                    .contains("no sandbox");
+        }
+    }
+
+    /** A built-in job needs a child to confirm a failure, and after its executor has died. */
+    @Test
+    void codeThatCannotWriteFilesStillGetsAChildOnAHostThatMakesNoSandbox() throws Exception {
+        Attempt attempt = firstAttemptOf(open(bare, Neighbours.FailsOnItsSecondLine.class, "first\nsecond\n"));
+
+        assertThat(attempt.getResult().getFailure()).isEqualTo(FailureKind.FAILURE_KIND_EXCEPTION);
+    }
+
+    @Test
+    void aHostWhoseSandboxFailedAtFirstUsesItOnceItWorks(@TempDir Path folder) throws Exception {
+        Path mended = folder.resolve("mended");
+        try (Rig host = startWithBubblewrap(folder, "[ -e " + mended + " ] || exit 1; " + REAL_BUBBLEWRAP)) {
+            assertThat(exposingStore(host)).hasSize(1);
+            Files.createFile(mended);
+
+            assertStoreSurvives(host);
+        }
     }
 
     @Test
@@ -145,22 +195,23 @@ class ChildSandboxTest {
     /** The port stands for a NameNode's, an object store's or the Spark driver's. */
     @Test
     void aJobReachesNoServiceOfTheSite() throws Exception {
-        try (ServerSocket service = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            String command = "(: > /dev/tcp/127.0.0.1/" + service.getLocalPort() + ") && echo reached || echo refused";
+        try (ServerSocketChannel service = ServerSocketChannel.open()) {
+            service.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+            service.configureBlocking(false);
 
-            assertThat(answersOf(open(rig, command))).containsExactly("refused");
+            assertFails(
+                    "(: > /dev/tcp/127.0.0.1/" + service.socket().getLocalPort() + ") && echo reached || echo refused");
+            assertThat(service.accept()).isNull();
         }
     }
 
     /** Every site refuses the connection alike, so no vote would notice what the task went on without. */
     @Test
-    @ExpectedToFail(value = "a refused connection is not noticed", withExceptions = AssertionError.class)
     void aTaskThatGoesOnWithoutTheNetworkHasNoOutput() throws Exception {
         assertFails("(: > /dev/tcp/127.0.0.1/9) && echo 7 || echo 1");
     }
 
     @Test
-    @ExpectedToFail(value = "a write that the sandbox refuses is not noticed", withExceptions = AssertionError.class)
     void norHasOneThatGoesOnWithoutAFolderOfTheSite() throws Exception {
         assertFails("(: > " + rig.folder + "/spill) && echo 7 || echo 1");
     }
@@ -172,6 +223,15 @@ class ChildSandboxTest {
         } finally {
             job.close();
         }
+    }
+
+    /** Root's tar gives each file its owner, which the sandbox refuses. */
+    @Test
+    void aTaskUnpacksAnArchiveWhoeverRunsTheSite() throws Exception {
+        String unpack = "echo 7 > rate; tar c --owner=1000 --group=1000 -f rates.tar rate; rm rate;"
+                + " tar xf rates.tar && cat rate || echo 1";
+
+        assertThat(answersOf(open(rig, unpack, "id -u"))).containsExactlyInAnyOrder("7", "65534");
     }
 
     @Test
@@ -202,9 +262,18 @@ class ChildSandboxTest {
 
     @Test
     void aProcessThatATaskLeavesBehindEndsWithItsJobOnAHostThatMakesNoSandbox() throws Exception {
-        String name = bare.folder.resolve("left-behind").toString();
+        assertLeavesNoProcess(permissive);
+    }
+
+    @Test
+    void andOnOneThatMakesNoPidNamespace() throws Exception {
+        assertLeavesNoProcess(partial);
+    }
+
+    private static void assertLeavesNoProcess(Rig where) throws Exception {
+        String name = where.folder.resolve("left-behind").toString();
         TestJob job =
-                open(bare, "head -1 < <(exec -a " + name + " bash -c 'echo started; sleep 600; :' 2>/dev/null &)");
+                open(where, "head -1 < <(exec -a " + name + " bash -c 'echo started; sleep 600; :' 2>/dev/null &)");
         try {
             assertThat(answersOf(job)).containsExactly("started");
             Rig.eventually(() -> Rig.processesNamed(name).isEmpty());
@@ -230,7 +299,7 @@ class ChildSandboxTest {
     void aJobCanNeitherSignalTheSitesProcessesNorReplaceTheControlFile() throws Exception {
         Path control = rig.folder.resolve("work/control");
 
-        assertThat(answersOf(open(rig, "mkfifo pipe; mv pipe " + control + "; " + SIGNAL)))
+        assertThat(answersOf(open(rig, "exec 2> /dev/null; mkfifo pipe; mv pipe " + control + "; " + SIGNAL)))
                 .containsExactly("refused");
         assertThat(control).isRegularFile();
     }

@@ -10,7 +10,15 @@ import io.quorate.api.Round;
 import io.quorate.api.Values;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.PrintWriter;
 import java.lang.management.ManagementFactory;
+import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.UnknownHostException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -228,6 +236,36 @@ public final class Neighbours {
         }
     }
 
+    /** Looks up the host that its line names, and goes on without it. Java remembers a failed lookup. */
+    public static final class LooksUpAHost extends Answering {
+        @Override
+        String answer(String line) {
+            try {
+                return InetAddress.getAllByName(line)[0].isLoopbackAddress() ? "here" : "elsewhere";
+            } catch (UnknownHostException e) {
+                return "unknown";
+            }
+        }
+    }
+
+    /** Looks up its own names, tries the port that its line names, and then reaches a server of its own on port 9000. */
+    public static final class ServesItself extends Answering {
+        @Override
+        String answer(String line) throws Exception {
+            InetAddress own = InetAddress.getLocalHost();
+            InetAddress.getAllByName("::1")[0].getCanonicalHostName();
+            try (Socket unused = new Socket(own, Integer.parseInt(line))) {
+                return "another server";
+            } catch (ConnectException tooEarly) {
+                try (ServerSocket server = new ServerSocket(9000);
+                        Socket unused = new Socket(InetAddress.getAllByName("localhost")[0], 9000)) {
+                    server.accept().close();
+                    return own.getCanonicalHostName();
+                }
+            }
+        }
+    }
+
     /** Needs a package that the engine's JVM has opened, as many serialisation libraries do. */
     public static final class Reflects extends Answering {
         @Override
@@ -249,6 +287,30 @@ public final class Neighbours {
                     .start()
                     .waitFor();
             return "what was left";
+        }
+    }
+
+    /** Its line names a way to write and a file. It hides any error. */
+    public static final class CatchesARefusedWrite extends Answering {
+        @Override
+        String answer(String line) {
+            Path file = Path.of(line.substring(line.indexOf(' ') + 1));
+            try {
+                if (line.startsWith("channel ")) {
+                    Files.writeString(file, line);
+                } else if (line.startsWith("printer ")) {
+                    try (PrintWriter printer = new PrintWriter(file.toFile(), StandardCharsets.UTF_8)) {
+                        printer.println(line);
+                    }
+                } else if (line.startsWith("ask ")) {
+                    return "writable: " + Files.isWritable(file);
+                } else {
+                    throw new IOException(line);
+                }
+                return "written";
+            } catch (IOException hidden) {
+                return "what was left";
+            }
         }
     }
 
