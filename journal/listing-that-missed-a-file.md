@@ -23,14 +23,22 @@ A second tester found more with `try`. A script still missed `../euro` once that
 its folders now have names that no script means. `realpath` passed for the importer's question; the importer follows links, and it does not.
 And `import pkg_resources` failed correct jobs, since it lists the folder twice. Those two listings are now passed over.
 
+Python's `importlib` and `pathlib`, and `os.listdir` right after `isdir`, made the importer's very calls. Now Python starts with a `sitecustomize` module of ours (`PythonHook`), which then runs the site's own.
+Before the job's code lists a folder, the module looks elsewhere, so the listing no longer passes for the importer's. When the job's code misses a module, it looks for that file, so the trace sees the name.
+The tests are `aPythonScriptThatAsksAboutItsFolderFirstCannotListItEither` and `norCanItGoOnWithoutAModuleWhoseNameItComputes`.
+
+Under `nullglob` a pattern without a match vanishes. So a shell's listing now counts if the command or a shipped script turns that on and has a word such as `$name*` (`VanishingPatterns`).
+The test is `aCommandCannotGoOnWithoutAFileThatAComputedPatternWouldMatch`. Such a job now fails even if all that matches was shipped.
+
 ## What remains
 
-- Python's `os.listdir` right after `isdir` or `exists` of the same folder. These are the very calls of `importlib.metadata`, and of the importer once the folder has changed.
-  An audit hook inside Python could tell them apart. That has not been tried.
-- A computed pattern of the shell whose lack of a match is never opened, as under `nullglob`; and Python's `importlib` or `pathlib` with a computed name. The listing is that of a correct command,
-  and the comparison happens in the process's memory, where no trace reaches. Patterns that stand in the job's text are refused at submit.
-- A computed path in a folder that is not the job's. Interpreters miss many files outside the task's folder at every start, in places that differ by site. Only a list of all the submitter's files
-  could tell those from a miss that matters. A specification has room for 4,096 names, and every provider could test that list.
+- Python's searches, where `PythonHook` does not run: before 3.8, under `-E`, `-I` or `-S`, or once the command has replaced `PYTHONPATH`. Those are Python's own ways to keep such code out.
+- A pattern of the shell that matches some other file, or whose lack of a match is never opened. The comparison happens in the shell's memory, where no trace reaches.
+  `submit` refuses only a pattern with part of a name in it, such as `rates-*`, and not `*.csv`. We tried counting every listing by a shell. That caught the miss, and failed four correct commands of the tests,
+  among them `for word in why?` and `rm -f *.tmp`, which make the same calls.
+- A computed path in a folder that is not the job's. We tried failing every miss in a folder that the site lacks, outside the system's own. That caught it too, but failed every Python that `pyenv` starts,
+  and any command that tests a path which the submitter lacks as well. A site sees the same calls in both cases. Only a list of all the submitter's files could tell them apart.
+  A specification has room for 4,096 names, and every provider could test that list.
 
 ## The test
 
@@ -38,4 +46,4 @@ And `import pkg_resources` failed correct jobs, since it lists the folder twice.
 
 ## What it costs
 
-A correct command that lists its own scratch files in its folder fails, until it uses `$TMPDIR` or the submitter overrules the check. So does one that imports `pkg_resources` with its folder twice on the search path. Sites need `strace` 5.15, which names each process.
+A correct command that lists its own scratch files in its folder fails, until it uses `$TMPDIR` or the submitter overrules the check. So does one that imports `pkg_resources` with its folder twice on the search path. Python's audit hook made a loop that only calls `input()` and `id()` take 2.3 s for 1.5 s, on two million lines, in one run. `PYTHONPATH` is set, so `${PYTHONPATH:-lib}` no longer gives `lib`. Sites need `strace` 5.15, which names each process.

@@ -16,26 +16,37 @@ A part of the path is now hidden only from a job that cannot know it.
 - If a setting holds the working directory, paths are absolute. So they are if an argument names them so, now also in a pattern, a URI or an option's value.
 - If the tasks' code may ask for its split's path, that is the absolute path, whatever the settings say. The search of the code includes the classes that settings and constants name.
 - In such a job, `FileSystem.makeQualified` resolves an input's path as the driver would, and gives it the split's scheme.
+- So do `File.getAbsolutePath` and its like, but for the scheme. If the task then uses that path as a file, it leads to the task's own folder.
 - A setting that holds an input's path with the scheme `file:` is refused, before anything is bound.
 - So is one in which the driver has made a dataset's name absolute, as if it were a folder. The second tester got 1,300 certified that way, on running processes.
 
 The first fix guessed from settings and arguments alone. A second tester got four more wrong sums with `try`: a path that the task qualified, the name of the working directory,
 a list of paths in a cached file, and a class that only a setting named. The rule about the tasks' code came from those.
+A third tester got two more certified, on running processes: a path that was qualified by the split's own file system, and one that was a glob or the start of a name.
+That file system now has the driver's working directory, and a path leads to input if an input's path starts with it, up to its first wildcard. `Path.makeQualified` now asks the task's file system too.
 
 ## The test
 
-`HadoopIT.aMapperKnowsItsFileByThePathThatTheJobKnowsItBy` with `anInputsPathWithHadoopsSchemeIsRefusedInASetting` and `anInputsPathIsAlsoRefusedThereIfADatasetWasTakenForAFolder`. Each case gave a wrong sum before.
+`HadoopIT.aMapperKnowsItsFileByThePathThatTheJobKnowsItBy` with `anInputsPathWithHadoopsSchemeIsRefusedInASetting` and `anInputsPathIsAlsoRefusedThereIfADatasetWasTakenForAFolder`. `itAlsoDoesIfItMakesARelativePathAbsoluteItself` is for `File`. Each case gave a wrong sum before, except `by-name` and `by-scratch`, which must not change.
 
 ## What it costs
 
-A driver whose mapper asks for its path, and reads a randomly named folder, cannot be repeated: the repeat exits with 3. Nor can it be repeated from another folder, if its inputs are relative. A harmless setting with such a URI is refused too.
+A driver whose mapper asks for its path, and reads a randomly named folder, cannot be repeated: the repeat exits with 3. Nor can it be repeated from another folder, if its inputs are relative, or lie in the working directory while its tasks make paths absolute. Such a task cannot qualify the name of a scratch file that it has yet to make, if an input's name starts with it. A harmless setting with such a URI is refused too.
 
 ## What remains
 
-A mapper that tests for the scheme itself, or resolves a relative path without `FileSystem.makeQualified`, still finds no match. On a cluster the scheme and the task's folder would differ too.
-A class whose name is computed, or that a `ServiceLoader` finds, is not searched. If only that class asks for the path, it sees the path as it was typed.
+A mapper that tests for the scheme `file:`, or puts the text of its working directory before a name, still finds no match. On a cluster the scheme and the task's folder would differ too.
+We built both cures and ran them with `try`. Each gave the right sum, and each made another wrong answer, so neither was kept.
+
+| Attempt | What went wrong |
+|---|---|
+| A local input's split has the scheme `file:` | A mapper that tests for `quorate:/`, as the guide allows, then finds no match. No scheme serves both |
+| `user.dir` is the driver's folder, and leads to the task's own | A task that opened an unshipped file there by its absolute path was given a cached file whose link has that name |
+
+Nor does `makeQualified` lead to the input if only a class with a computed name calls it. Tasks would need the driver's folder, and with that in every job's identity none could be repeated from another folder.
+What else such a class sees, or one that a `ServiceLoader` finds, [was mended later](plug-in-saw-a-shortened-path.md).
 
 The first tester found two drivers whose repeat exits with 3. Neither gets a second result.
 
-- A job reads a randomly named folder and something else. Hiding that name would be wrong for a mapper that the search of its code does not find.
+- A job reads a randomly named folder and something else. Its files are told apart by their paths, so that name is in the dataset too.
 - Jobs come from several threads, and are numbered as they arrive. A repeat cannot tell a job that comes early from one that has changed.

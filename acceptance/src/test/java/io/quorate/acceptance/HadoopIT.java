@@ -12,6 +12,7 @@ import io.quorate.acceptance.hadoop.CopyLines;
 import io.quorate.acceptance.hadoop.Documents;
 import io.quorate.acceptance.hadoop.Formats;
 import io.quorate.acceptance.hadoop.Habits;
+import io.quorate.acceptance.hadoop.ManyCounters;
 import io.quorate.acceptance.hadoop.Numbering;
 import io.quorate.acceptance.hadoop.OddNames;
 import io.quorate.acceptance.hadoop.Publishing;
@@ -27,6 +28,8 @@ import io.quorate.acceptance.harness.Tools;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -229,6 +232,14 @@ class HadoopIT {
         Finished run = lab.run(
                 "hadoop --timeout 4m odd %s %s %s %s", JAR, OddNames.class.getName(), input, lab.file("odd-out"));
         assertThat(run.expect(0).out()).contains("blank\tunset", "a: b 5").isEqualTo(expected);
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aDriverGetsMoreCountersThanOneTaskMayHave() {
+        Path input = lab.write("counted", Map.of("a", "a\n", "b", "b\n"));
+        Finished run = lab.run("hadoop --timeout 4m counted %s %s %s", JAR, ManyCounters.class.getName(), input);
+        assertThat(run.expect(0).out()).isEqualTo("79\n");
     }
 
     @Test
@@ -539,6 +550,14 @@ class HadoopIT {
             by-relative | absolute due,owed owed                   | 100
             by-stage    | staged due                               | -700
             by-rule     | ruled due InFolder staged/owed           | -700
+            by-default  | ruled due Inheriting staged/owed         | -700
+            by-name     | plugged due PlugIns$ByName               | -700
+            by-folder   | ruled due,owed InWorkingDirectory        | 100
+            by-scratch  | ruled due,owed Scratching                | 100
+            by-split    | ruled due,owed QualifiedBySplit          | 100
+            by-pattern  | ruled due,owed Matching                  | 100
+            by-tag      | tagged due,owed                          | 100
+            by-path     | ruled due,owed QualifiedByPath           | 100
             by-task     | ruled due,owed Qualified                 | 100
             by-parent   | setting due,owed /by-parent/owed/        | 100
             """)
@@ -548,11 +567,54 @@ class HadoopIT {
 
     @Test
     @Execution(CONCURRENT)
+    void itAlsoDoesIfItMakesARelativePathAbsoluteItself() {
+        aMapperKnowsItsFileByThePathThatTheJobKnowsItBy("by-file", "ruled due,owed Resolved", "100");
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    @ExpectedToFail(value = "a split's scheme is not file, as on a cluster", withExceptions = AssertionError.class)
+    void andIfItExpectsTheLocalRunnersScheme() {
+        aMapperKnowsItsFileByThePathThatTheJobKnowsItBy("by-own-scheme", "ruled due,owed ByScheme", "100");
+    }
+
+    @Test
+    @Execution(CONCURRENT)
     @ExpectedToFail(
             value = "a task's working folder is its own, as on a cluster",
             withExceptions = AssertionError.class)
-    void itAlsoDoesIfItMakesARelativePathAbsoluteItself() {
-        aMapperKnowsItsFileByThePathThatTheJobKnowsItBy("by-file", "ruled due,owed Resolved", "100");
+    void andIfItExpectsTheDriversFolder() {
+        aMapperKnowsItsFileByThePathThatTheJobKnowsItBy("by-property", "ruled due,owed ByProperty", "100");
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    @ExpectedToFail(value = "no search finds a class whose name is computed", withExceptions = AssertionError.class)
+    void andIfAClassWithAComputedNameQualifiesThePath() {
+        aMapperKnowsItsFileByThePathThatTheJobKnowsItBy(
+                "by-computed", "computed @/due,@/owed Balance$Qualified", "100");
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void soDoesAClassThatAServiceLoaderFinds() throws IOException {
+        Path jar = Files.copy(JAR, lab.file("with-service.jar"));
+        try (FileSystem content = FileSystems.newFileSystem(jar)) {
+            Path services = Files.createDirectories(content.getPath("META-INF/services"));
+            Files.writeString(services.resolve(Balance.Rule.class.getName()), Balance.InFolder.class.getName());
+        }
+        Path here = lab.write("by-service", Map.of("due/a.csv", "700\n"));
+        Finished run = lab.startIn(here, "try --hadoop %s %s plugged due service", jar, Balance.class.getName())
+                .await();
+        assertThat(run.expect(0).out()).isEqualTo("-700\n");
+    }
+
+    @ParameterizedTest
+    @Execution(CONCURRENT)
+    @CsvSource({"computed-folder, Balance$InFolder", "computed-split, PlugIns$BySplit"})
+    void aClassWhoseNameIsComputedCannotGoOnWithAShortenedPath(String id, String rule) {
+        assertThat(balance("try --hadoop", id, "plugged due " + rule).expect(1).err())
+                .contains("cannot look at its split's path", "into any setting");
     }
 
     @ParameterizedTest
@@ -666,11 +728,9 @@ class HadoopIT {
 
     @Test
     @Execution(CONCURRENT)
-    @ExpectedToFail(
-            value = "only the job's own calls are checked, not the files that the JDK opens by itself",
-            withExceptions = AssertionError.class)
     void aFileThatOnlyADocumentNamesIsCheckedToo() {
-        assertUnservedFilesFail("try --hadoop", "tried-entity", List.of("entity"));
+        assertUnservedFilesFail("try --hadoop", "tried-entity", List.copyOf(SideFiles.IN_DOCUMENTS.keySet()));
+        assertUnservedFilesFail("hadoop --timeout 4m entity", "entity", List.of("entity"));
     }
 
     private static void assertUnservedFilesFail(String command, String folder, List<String> names) {

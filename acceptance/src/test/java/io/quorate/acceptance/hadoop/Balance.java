@@ -2,11 +2,13 @@ package io.quorate.acceptance.hadoop;
 
 import java.io.File;
 import java.io.IOException;
+import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.UUID;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.GlobPattern;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.io.LongWritable;
 import org.apache.hadoop.io.NullWritable;
@@ -19,6 +21,8 @@ import org.apache.hadoop.mapreduce.OutputFormat;
 import org.apache.hadoop.mapreduce.TaskCounter;
 import org.apache.hadoop.mapreduce.lib.input.FileInputFormat;
 import org.apache.hadoop.mapreduce.lib.input.FileSplit;
+import org.apache.hadoop.mapreduce.lib.input.MultipleInputs;
+import org.apache.hadoop.mapreduce.lib.input.TextInputFormat;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
 import org.apache.hadoop.mapreduce.lib.output.LazyOutputFormat;
 import org.apache.hadoop.mapreduce.lib.output.TextOutputFormat;
@@ -70,11 +74,63 @@ public final class Balance extends Mapper<LongWritable, Text, NullWritable, Long
         }
     }
 
+    public interface ByDefault extends Rule {
+        @Override
+        default boolean isDebit(MapContext<?, ?, ?, ?> context) {
+            return new InFolder().isDebit(context);
+        }
+    }
+
+    public static final class Inheriting implements ByDefault {}
+
     public static final class Qualified implements Rule {
         @Override
         public boolean isDebit(MapContext<?, ?, ?, ?> context) throws IOException {
             Path debits = FileSystem.get(context.getConfiguration()).makeQualified(new Path("owed"));
             return ((FileSplit) context.getInputSplit()).getPath().getParent().equals(debits);
+        }
+    }
+
+    public static final class QualifiedBySplit implements Rule {
+        @Override
+        public boolean isDebit(MapContext<?, ?, ?, ?> context) throws IOException {
+            Path path = ((FileSplit) context.getInputSplit()).getPath();
+            return path.getParent()
+                    .equals(path.getFileSystem(context.getConfiguration()).makeQualified(new Path("owed")));
+        }
+    }
+
+    public static final class QualifiedByPath implements Rule {
+        @Override
+        @SuppressWarnings("deprecation") // Older jobs use it.
+        public boolean isDebit(MapContext<?, ?, ?, ?> context) throws IOException {
+            Path debits = new Path("owed").makeQualified(FileSystem.get(context.getConfiguration()));
+            return ((FileSplit) context.getInputSplit()).getPath().getParent().equals(debits);
+        }
+    }
+
+    public static final class Matching implements Rule {
+        @Override
+        public boolean isDebit(MapContext<?, ?, ?, ?> context) throws IOException {
+            FileSystem files = FileSystem.get(context.getConfiguration());
+            String path = ((FileSplit) context.getInputSplit()).getPath().toString();
+            return path.startsWith(files.makeQualified(new Path("owed/a.")).toString())
+                    && new GlobPattern(
+                                    files.makeQualified(new Path("ow*/*.csv")).toString())
+                            .matches(path);
+        }
+    }
+
+    public static final class Unwrapping implements Rule {
+        @Override
+        public boolean isDebit(MapContext<?, ?, ?, ?> context) {
+            try {
+                Method inner = context.getInputSplit().getClass().getDeclaredMethod("getInputSplit");
+                inner.setAccessible(true);
+                return inner.invoke(context.getInputSplit()).toString().contains("/owed/");
+            } catch (ReflectiveOperationException e) {
+                return false;
+            }
         }
     }
 
@@ -85,6 +141,43 @@ public final class Balance extends Mapper<LongWritable, Text, NullWritable, Long
                     .getPath()
                     .toString()
                     .contains(new File("owed").getAbsolutePath());
+        }
+    }
+
+    public static final class InWorkingDirectory implements Rule {
+        @Override
+        public boolean isDebit(MapContext<?, ?, ?, ?> context) throws IOException {
+            FileSystem files = FileSystem.get(context.getConfiguration());
+            Path debits = files.makeQualified(new Path(files.getWorkingDirectory(), "owed"));
+            return ((FileSplit) context.getInputSplit()).getPath().getParent().equals(debits);
+        }
+    }
+
+    /** As on a cluster, where a scratch folder may have the name of an input. */
+    public static final class Scratching implements Rule {
+        @Override
+        public boolean isDebit(MapContext<?, ?, ?, ?> context) throws IOException {
+            java.nio.file.Path scratch = java.nio.file.Path.of("due").toAbsolutePath();
+            Files.delete(Files.writeString(Files.createDirectory(scratch).resolve("x"), "x"));
+            Files.delete(scratch);
+            return new InFolder().isDebit(context);
+        }
+    }
+
+    public static final class ByScheme implements Rule {
+        @Override
+        public boolean isDebit(MapContext<?, ?, ?, ?> context) {
+            return ((FileSplit) context.getInputSplit()).getPath().toString().matches("file:.*/owed/.*");
+        }
+    }
+
+    public static final class ByProperty implements Rule {
+        @Override
+        public boolean isDebit(MapContext<?, ?, ?, ?> context) {
+            return ((FileSplit) context.getInputSplit())
+                    .getPath()
+                    .toString()
+                    .contains(System.getProperty("user.dir") + "/owed/");
         }
     }
 
@@ -107,6 +200,21 @@ public final class Balance extends Mapper<LongWritable, Text, NullWritable, Long
                 mapper = Ruled.class;
                 settings.set("rule", Balance.class.getName() + "$" + arguments[2]);
                 inputs = arguments.length > 3 ? sum(settings, Credits.class, inputs, arguments[3]) : inputs;
+            }
+            case "tagged" -> {
+                mapper = Ruled.class;
+                settings.set("rule", Unwrapping.class.getName());
+                settings.setBoolean("multiple", true);
+            }
+            case "computed" -> {
+                mapper = PlugIns.class;
+                settings.set("rule", arguments[2]);
+            }
+            case "plugged" -> {
+                mapper = PlugIns.class;
+                inputs = sum(settings, Credits.class, inputs, "staged/owed");
+                settings.set("rule", arguments[2]);
+                settings.set(MRJobConfig.INPUT_FORMAT_CLASS_ATTR, PlugIns.Reporting.class.getName());
             }
             case "lazy" -> {
                 // The first two jobs write no part, so the last two have no input.
@@ -146,7 +254,13 @@ public final class Balance extends Mapper<LongWritable, Text, NullWritable, Long
         job.setReducerClass(LongSumReducer.class);
         job.setOutputKeyClass(NullWritable.class);
         job.setOutputValueClass(LongWritable.class);
-        FileInputFormat.addInputPaths(job, inputs);
+        if (settings.getBoolean("multiple", false)) {
+            for (String input : inputs.split(",", -1)) {
+                MultipleInputs.addInputPath(job, new Path(input), TextInputFormat.class, mapper);
+            }
+        } else {
+            FileInputFormat.addInputPaths(job, inputs);
+        }
         FileOutputFormat.setOutputPath(job, new Path(output));
         job.waitForCompletion(false);
         // This throws unless the counters are known.

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileAttribute;
 import java.util.Arrays;
+import java.util.Optional;
 import javax.xml.transform.Source;
 import javax.xml.transform.sax.SAXSource;
 import javax.xml.transform.stream.StreamResult;
@@ -30,9 +31,7 @@ public final class FileCalls {
 
     public static String use(String name, String operation) throws MalformedURLException {
         // The XML parsers take a URL as well as a path.
-        if (name != null
-                && name.matches("\\w+:.*")
-                && operation.matches("parse|.*URI|InputSource|Stream(Source|Result)")) {
+        if (name != null && name.matches("\\w+:.*") && operation.matches("parse|.*URI")) {
             return useUri(name, operation);
         }
         return name == null ? null : files().check(Path.of(name), operation).toString();
@@ -113,9 +112,13 @@ public final class FileCalls {
                 && Arrays.asList(hadoop.getURLs()).contains(outer)) {
             return url;
         }
-        Path path = Path.of(URLDecoder.decode(outer.getPath().replace("+", "%2B"), StandardCharsets.UTF_8));
+        Path path = pathOf(outer);
         Path checked = files().check(path, operation);
         return path.equals(checked) ? url : new URL(url.toString().replace(outer.toString(), "" + checked.toUri()));
+    }
+
+    static Path pathOf(URL file) {
+        return Path.of(URLDecoder.decode(file.getPath().replace("+", "%2B"), StandardCharsets.UTF_8));
     }
 
     public static URL[] use(URL[] classPath, String operation) throws MalformedURLException {
@@ -128,11 +131,19 @@ public final class FileCalls {
 
     /** For the methods that make a path absolute without touching the file. */
     public static File resolve(File file, String operation) {
-        return file.isAbsolute() ? file : new File(files().workingFolder.toFile(), file.getPath());
+        return file.isAbsolute() ? file : new File(folderOf(file.getPath()).toFile(), file.getPath());
     }
 
     public static Path resolve(Path path, String operation) {
-        return isOnDisk(path) ? files().workingFolder.resolve(path) : path;
+        return isOnDisk(path) && !path.isAbsolute() ? folderOf(path.toString()).resolve(path) : path;
+    }
+
+    /** A name that leads to input starts from the driver's folder, so that the task can compare it with its split's path. */
+    private static Path folderOf(String relative) {
+        HadoopTask task = HadoopTask.current();
+        Optional<Path> input = task.inputAt(relative);
+        input.ifPresent(place -> task.files.alias(place, Path.of(relative)));
+        return input.flatMap(unused -> task.driversFolder()).orElse(task.files.workingFolder);
     }
 
     /** Another process could use any file, unseen. */

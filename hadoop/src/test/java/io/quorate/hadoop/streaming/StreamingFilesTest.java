@@ -27,6 +27,7 @@ class StreamingFilesTest {
             "euro",
             "k\u00f6ln \"1\"",
             "sort",
+            "fees.py",
             ".config",
             "bin",
             "stages",
@@ -150,6 +151,8 @@ class StreamingFilesTest {
                 "[ -d euro ] || mkdir euro; cat > euro/x; cat euro/*; rm -r euro",
                 "cat > draft; [ -e euro ] || mv draft euro; cat euro",
                 "rm -f euro; cat",
+                "shopt -s nullglob; cat; cat * $TMPDIR/* $TMPDIR/$USER* /dev/null; rm -f *.tmp",
+                "name=em; cat - $name*",
                 "cat; [ -f dollar ] || [ -f $TMPDIR/euro ] || [ -f ~/.config/tool ] || true",
                 "sort | env sort | sh -c sort | xargs -n 1 echo; command -v sort > /dev/null",
                 "mkdir tables; [ -f tables/dollar ] || [ -f tables/euro ] || cat > tables/euro; cat tables/euro",
@@ -224,9 +227,49 @@ class StreamingFilesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Python's importer makes the same calls", withExceptions = AssertionError.class)
     void aPythonScriptThatAsksAboutItsFolderFirstCannotListItEither() throws IOException {
         norCanAPythonScript("here = os.getcwd(); os.path.isdir(here) and os.listdir(here)");
+        norCanAPythonScript("import pathlib; list(pathlib.Path.cwd().glob('eu*'))");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"importlib.util.find_spec(%s)", "importlib.import_module(%s)", "__import__(%s)"})
+    void norCanItGoOnWithoutAModuleWhoseNameItComputes(String importing) throws Exception {
+        assumeTrue(Files.isExecutable(Path.of("/usr/bin/python3")));
+        run.ship("map.py", """
+                #!/usr/bin/python3
+                import importlib.util
+                name = input()
+                try: %s
+                except ImportError: pass
+                print(name)
+                """.formatted(importing.formatted("name")));
+        assertThat(run.input("a", "absent\n").result("map.py", "NONE")).isEqualTo("absent\n");
+        assertThatThrownBy(() -> run.input("a", "fees\n").result("map.py", "NONE"))
+                .hasMessageContaining("looked for ./fees.py");
+        assertThatThrownBy(() -> run.input("a", "tables.euro\n").result("map.py", "NONE"))
+                .hasMessageContaining("looked for ./tables");
+    }
+
+    @Test
+    @ExpectedToFail(value = "it then makes the calls of its importer", withExceptions = AssertionError.class)
+    void norCanAPythonThatIgnoresItsEnvironment() throws IOException {
+        run.ship("map.py", "import pathlib\nlist(pathlib.Path.cwd().glob('eu*'))\nprint(input())");
+        assertThatThrownBy(() -> run.result("python3 -E map.py", "NONE")).hasMessageContaining("its folder");
+    }
+
+    @Test
+    void pythonStillRunsItsOwnCustomisationAndMayListOtherFolders() throws Exception {
+        assumeTrue(Files.isExecutable(Path.of("/usr/bin/python3")));
+        run.ship("custom", "word = 'euro'").ship("map.py", """
+                #!/usr/bin/python3
+                import os, pathlib, pickle, sitecustomize, sys, tempfile
+                with tempfile.TemporaryDirectory() as folder: list(pathlib.Path(folder).glob('*'))
+                assert not [place for place in sys.path if 'quorate-python' in place]
+                print(input() == sitecustomize.word)
+                """);
+        String command = "cp custom $TMPDIR/sitecustomize.py; PYTHONPATH=$PYTHONPATH:$TMPDIR map.py";
+        assertThat(run.result(command, "NONE")).isEqualTo("True\n");
     }
 
     @Test
@@ -240,9 +283,18 @@ class StreamingFilesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a shell lists its folder for any unquoted word", withExceptions = AssertionError.class)
-    void aCommandCannotGoOnWithoutAFileThatAComputedPatternWouldMatch() {
+    void aCommandCannotGoOnWithoutAFileThatAComputedPatternWouldMatch() throws IOException {
         assertThatThrownBy(() -> run.result("read -r name; shopt -s nullglob; echo $name*", "NONE"))
+                .hasMessageContaining("--file");
+        run.ship("map", "#!/bin/bash\nshopt -s nullglob\nread -r name\nfiles=(\"$name\"-*.csv)\necho ${#files[@]}");
+        assertThatThrownBy(() -> run.result("map", "NONE")).hasMessageContaining("--file");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a shell lists its folder for any unquoted word", withExceptions = AssertionError.class)
+    void norIfTheWildcardItselfIsComputed() throws IOException {
+        run.input("a", "eu*\n");
+        assertThatThrownBy(() -> run.result("read -r pattern; echo $pattern", "NONE"))
                 .hasMessageContaining("--file");
     }
 
