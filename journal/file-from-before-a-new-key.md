@@ -28,3 +28,8 @@ Only messages and exit codes have changed: the client accepts what it accepted b
 ## What it costs
 
 A forged statement that a quorum has signed now gives exit 4 instead of 5, and the message names both causes. More than f liars can end a wait early, with exit 4.
+
+## What a second tester found
+
+The first form of the fix left out every refusal with those words, so one liar could turn exit 2 into exit 4 by using them. Now only a list does that, since there the client ends the stream itself.
+The test is `ReplacedKeyTest.norCanItTurnARefusalIntoAWait`.

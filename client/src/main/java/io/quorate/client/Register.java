@@ -214,6 +214,10 @@ final class Register {
                 replies = canvass.gather(
                         sites.allButFaulty(), Patience.after(sites.patience().answer()));
             }
+            // Such a list was ended by this client, and not refused by its site.
+            if (replies.answers().size() < sites.allButFaulty() && replies.countUnverifiable() > 0) {
+                throw replies.unproven("the list", sites.allButFaulty(), sites.federation(), replies.missing());
+            }
             requireAllButFaulty(replies, "the list");
             return new TreeMap<>(proven);
         }

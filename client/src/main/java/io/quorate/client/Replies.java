@@ -1,7 +1,6 @@
 package io.quorate.client;
 
 import io.quorate.protocol.model.Federation;
-import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -78,10 +77,15 @@ record Replies<T>(
 
     /** The same, for a caller that knows more of what is wrong with each site. */
     QuorateException shortfall(String subject, int needed, Federation federation, SortedMap<String, String> reasons) {
-        if (refusals.size() - Collections.frequency(refusals.values(), UNVERIFIABLE) >= federation.witnesses()) {
+        if (refusals.size() >= federation.witnesses()) {
             return QuorateException.refused(
                     subject + " is refused: " + Claims.inWords(refusals, federation.witnesses()));
         }
+        return unproven(subject, needed, federation, reasons);
+    }
+
+    /** The same, but never a refusal. */
+    QuorateException unproven(String subject, int needed, Federation federation, SortedMap<String, String> reasons) {
         return QuorateException.noAnswer("no proven answer on " + subject + ": it takes " + needed + " of the "
                 + federation.size() + " sites (" + Claims.attributed(reasons)
                 + "). " + remedy(federation));

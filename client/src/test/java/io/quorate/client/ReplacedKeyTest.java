@@ -12,7 +12,9 @@ import io.quorate.protocol.wire.ResultStatement;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /** Site a has a new key, and the client's file is from before. */
@@ -66,6 +68,20 @@ class ReplacedKeyTest extends WithFakeSites {
         assertThatThrownBy(() -> federation.client(FakeFederation.HASTY).get("job", folder.resolve("out")))
                 .hasMessageContaining("no proven answer")
                 .hasMessageNotContaining(ADVICE);
+    }
+
+    /** The client stops at f+1 refusals, so it cannot leave one out for its words. */
+    @Test
+    void norCanItTurnARefusalIntoAWait() {
+        Replies<Object> replies = new Replies<>(
+                List.of("a", "b", "c", "d"),
+                new TreeMap<>(),
+                new TreeMap<>(Map.of("a", Replies.UNVERIFIABLE, "b", "not allowed")),
+                new TreeMap<>());
+
+        assertThat(replies.shortfall("the removal", 3, federation.notary.federation())
+                        .kind())
+                .isEqualTo(QuorateException.Kind.REFUSED);
     }
 
     private void showOutcomeWithNewKey(String... sites) throws IOException {
