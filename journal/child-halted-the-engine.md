@@ -12,6 +12,8 @@ A job's code wrote an outcome for task -1 to its JVM's pipe. All four engines ex
 
 The executor checks all that the planner relies on: the task, the number of attempts, and that a failure is one. The sums of an input file that a map has hashed are now the executor's own, whatever the child reports.
 
+A second tester got round that with a forged list, which showed one attempt to the check and another to the planner. So the executor checks and passes on copies.
+
 ## The test
 
 `ChildServerTest`.

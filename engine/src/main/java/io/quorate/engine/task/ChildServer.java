@@ -1,7 +1,5 @@
 package io.quorate.engine.task;
 
-import com.google.common.base.Predicates;
-import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.quorate.engine.model.AttemptOutcome;
 import io.quorate.engine.model.MapBasis;
@@ -12,7 +10,7 @@ import io.quorate.kernel.PieceSource;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.store.ChunksRead;
 import java.io.IOException;
-import java.util.Collections;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -62,42 +60,56 @@ final class ChildServer {
         }
     }
 
-    /** The job's code can write to the pipe. It may make up its own task's result, and nothing else. */
+    /**
+     * The job's code can write to the pipe. It may make up its own task's result, and nothing else. A forged object may
+     * answer differently each time, so what is checked and passed on is a copy.
+     */
     private AttemptOutcome checked(AttemptOutcome outcome) throws IOException {
         if (outcome instanceof AttemptOutcome.Computed computed) {
-            MapBasis basis = computed.basis();
-            require(areOwn(computed.attempts(), spec.stripes().size())
-                    && basis != null
-                    && basis.stripeStarts() != null
-                    && Iterables.all(basis.stripeStarts(), Predicates.instanceOf(ByteString.class)));
-            return new AttemptOutcome.Computed(
-                    computed.attempts(),
-                    computed.segments(),
-                    basis.reusable() ? new MapBasis(true, basis.stripeStarts(), chunksRead) : MapBasis.NONE);
+            require(computed.attempts() != null && computed.basis() != null);
+            List<Attempt> attempts = new ArrayList<>();
+            for (Object attempt : computed.attempts()) {
+                attempts.add(own(attempt));
+            }
+            require(attempts.size() == spec.stripes().size());
+            return new AttemptOutcome.Computed(attempts, computed.segments(), checked(computed.basis()));
         }
         if (outcome instanceof AttemptOutcome.Failed failed) {
-            require(isOwnFailure(failed.attempt()));
-        } else if (outcome instanceof AttemptOutcome.Killed killed) {
-            require(isOwnFailure(killed.attempt()));
-        } else if (outcome instanceof AttemptOutcome.DamagedSegment) {
-            require(spec.round() > 0);
+            return new AttemptOutcome.Failed(ownFailure(failed.attempt()));
         }
+        if (outcome instanceof AttemptOutcome.Killed killed) {
+            return new AttemptOutcome.Killed(ownFailure(killed.attempt()));
+        }
+        require(spec.round() > 0 || !(outcome instanceof AttemptOutcome.DamagedSegment));
         return outcome;
     }
 
-    private boolean isOwnFailure(Attempt attempt) {
-        return areOwn(Collections.singletonList(attempt), 1)
-                && (attempt.hasTrouble() || attempt.getResult().getFailureValue() != 0);
+    private MapBasis checked(MapBasis basis) throws IOException {
+        if (!basis.reusable()) {
+            return MapBasis.NONE;
+        }
+        require(basis.stripeStarts() != null);
+        List<ByteString> starts = new ArrayList<>();
+        for (Object start : basis.stripeStarts()) {
+            require(start instanceof ByteString);
+            starts.add(ByteString.copyFrom(((ByteString) start).toByteArray()));
+        }
+        return new MapBasis(true, starts, chunksRead);
     }
 
-    private boolean areOwn(List<?> attempts, int count) {
-        return attempts != null
-                && attempts.size() == count
-                && attempts.stream()
-                        .allMatch(each -> each instanceof Attempt attempt
-                                && attempt.getJobId().equals(spec.job().id())
-                                && attempt.getTask() == spec.task()
-                                && attempt.getMachine().equals(spec.machine()));
+    private Attempt ownFailure(Attempt reported) throws IOException {
+        Attempt attempt = own(reported);
+        require(attempt.hasTrouble() || attempt.getResult().getFailureValue() != 0);
+        return attempt;
+    }
+
+    private Attempt own(Object reported) throws IOException {
+        require(reported instanceof Attempt);
+        Attempt attempt = Attempt.parseFrom(((Attempt) reported).toByteArray());
+        require(attempt.getJobId().equals(spec.job().id())
+                && attempt.getTask() == spec.task()
+                && attempt.getMachine().equals(spec.machine()));
+        return attempt;
     }
 
     private static void require(boolean fits) throws IOException {

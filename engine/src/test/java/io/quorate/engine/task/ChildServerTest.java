@@ -3,6 +3,7 @@ package io.quorate.engine.task;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import com.google.protobuf.ByteString;
 import io.quorate.engine.model.AttemptOutcome;
 import io.quorate.engine.model.JobHandle;
 import io.quorate.engine.model.MapBasis;
@@ -17,6 +18,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
@@ -51,6 +53,16 @@ class ChildServerTest {
     @MethodSource("misfits")
     void anOutcomeThatDoesNotFitItsTaskIsNotPassedOn(AttemptOutcome outcome) {
         assertThatIOException().isThrownBy(() -> serve(outcome)).withMessageContaining("does not fit");
+    }
+
+    /** A forged list of the JDK's can show one element to a check, and another to the planner. */
+    @Test
+    void theListsThatArePassedOnAreTheExecutorsOwn() throws IOException {
+        AttemptOutcome.Computed passed = (AttemptOutcome.Computed) serve(
+                computed(Arrays.asList(RESULT), new MapBasis(true, Arrays.asList(ByteString.EMPTY), new ChunksRead())));
+
+        assertThat(passed.attempts()).containsExactly(RESULT).doesNotHaveSameClassAs(Arrays.asList(1, 2));
+        assertThat(passed.basis().stripeStarts()).hasSize(1).doesNotHaveSameClassAs(Arrays.asList(1, 2));
     }
 
     @Test
