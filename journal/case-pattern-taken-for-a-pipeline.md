@@ -10,7 +10,7 @@ The reader of shell commands took the bar between two choices for a pipeline, in
 
 ## The fix
 
-A bar before the parenthesis that ends a pattern starts no pipeline. A pattern that also starts with a parenthesis is still read as a group.
+A bar before the parenthesis that ends a pattern starts no pipeline.
 
 ## The test
 

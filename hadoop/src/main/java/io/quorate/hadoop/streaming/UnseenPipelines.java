@@ -172,6 +172,8 @@ final class UnseenPipelines {
                 close();
             } else if (token.equals("\"") || token.equals("`")) {
                 open(token, token);
+            } else if (token.equals("(") && level.inPattern) {
+                level.atCommandStart = false;
             } else if (token.equals("$(") || (!quoted && token.matches("[<>]?\\("))) {
                 open(token.equals("(") && level.simple.endsWithEquals() ? ARRAY : token, ")");
             } else if (quoted || token.isEmpty() || level.opening.equals(ARRAY)) {
@@ -245,8 +247,8 @@ final class UnseenPipelines {
                     level.hasPipeline = true;
                     level.commandHasPipeline = true;
                     level.current = level.current.passing(true);
+                    level.atCommandStart = true;
                 }
-                level.atCommandStart = true;
             }
             case "&&", "||" -> {
                 endSimpleCommand(true);
@@ -281,13 +283,19 @@ final class UnseenPipelines {
 
     private void readWord(String word) {
         Matcher definition = ShellTokens.FUNCTION.matcher(word);
-        if (!level.atCommandStart) {
+        if (level.inPattern && word.equals("in")) {
+            // `esac` may follow at once.
+            level.atCommandStart = true;
+        } else if (!level.atCommandStart) {
             if (level.lastSimpleStage.contains("=") && GREPS.contains(word)) {
                 level.lastSimpleStage = word;
             }
             level.simple.add(word);
             // A function's name may follow assignments or redirections.
             level.current = level.current.and(functions.getOrDefault(word, Statuses.NONE));
+        } else if (level.inPattern) {
+            // No word is reserved here but `esac`, which has ended the level already.
+            startCommand();
         } else if (CLOSING_WORDS.containsKey(word)) {
             open(word, CLOSING_WORDS.get(word));
         } else if (word.equals("then") || word.equals("do")) {
@@ -368,8 +376,6 @@ final class UnseenPipelines {
     }
 
     private void open(String opening, String closing) {
-        // A pattern that starts with a parenthesis is read as a group, whose end is the pattern's.
-        level.inPattern &= !isGroup(opening);
         if (isGroup(opening)) {
             if (level.atCommandStart && GREPS.contains(level.lastSimpleStage)) {
                 hasGroupAfterGrep = true;
@@ -388,6 +394,8 @@ final class UnseenPipelines {
         } else if (HEADERS.contains(opening)) {
             level.simple.add(opening);
             level.simple.add("");
+            level.atCommandStart = false;
+            level.hasSimpleCommand = true;
         }
     }
 

@@ -111,6 +111,10 @@ class StreamingShellTest {
                 "cat | case x in x) sort;; esac & wait",
                 "case x in y|z) ;; w|x) cat | sort & wait;; esac",
                 "case x in (x) cat | sort & wait;; esac",
+                "for case in 1; do cat | sort & done; wait",
+                "case x in esac; cat | sort & wait",
+                "case case in case) cat | sort & wait;; esac",
+                "case x in y) ;; case|esac) ;; (select) ;; x) cat | sort & wait;; esac",
                 "cat | echo \"$(sort; echo ')')\" `true; true` & wait",
                 "function copy { cat | sort & }; copy; wait",
                 "copy() { cat | sort & }; copy; wait",
@@ -139,6 +143,7 @@ class StreamingShellTest {
                 "(cat) | (cat); (for round in 1; do (true) | (true); done) | cat; ( (true) | true)",
                 "cat; case y in x|y) true & wait;; esac",
                 "case y in x|z) true;; w | y) cat;; esac | sort",
+                "case y in (x|if) true;; for) true;; (y) cat;; esac | sort",
                 "cat; : $(true | true) >| copy & wait",
                 "cat; true | cat << END > /dev/null\na | b &\nEND"
             })
@@ -355,6 +360,17 @@ class StreamingShellTest {
             })
     void noOtherExpansionIsTakenForACall(String command) throws Exception {
         aCommandThatSucceedsInBashSucceeds("copy() { cat | sort; true; }; " + command);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "for case in 1; do cat | sort; done | cat",
+                "case y in x) cat;; select) cat;; *) cat | sort;; esac | cat",
+                "case y in x) cat;; (while) cat;; *) cat | sort;; esac | cat"
+            })
+    void aReservedWordAsANameOrPatternHidesNoStage(String command) {
+        assertThatThrownBy(() -> run.result(command, "NONE")).hasMessageContaining("Put that stage into parentheses");
     }
 
     @Test
