@@ -47,7 +47,7 @@ final class EngineSection {
 
     static EngineSettings read(
             Settings engine, Path state, Path keys, URI store, Map<String, String> hadoop, StoreKey storeKey) {
-        Path folder = state.resolve("engine");
+        Path folder = StateFolder.engineIn(state);
         Path scratch = engine.optional("scratch", engine::resolve).orElse(folder.resolve("scratch"));
         SortedMap<String, String> properties = properties(engine);
         properties.put("store", store.toString());

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.quorate.coordinator.engine.EngineSupervisor;
 import io.quorate.transport.ConfigurationException;
 import io.quorate.transport.DurableFiles;
 import java.io.IOException;
@@ -37,7 +38,7 @@ final class StateFolder implements AutoCloseable {
     }
 
     /** Sends SIGTERM to the folder's coordinator, if it has one, and returns once that and its engine are gone. */
-    static void stopOwner(Path folder) throws IOException {
+    static void stopOwner(Path folder) throws IOException, InterruptedException {
         if (!Files.exists(folder.resolve("coordinator.pid"))) {
             return;
         }
@@ -51,12 +52,17 @@ final class StateFolder implements AutoCloseable {
                 }
                 lock.lock();
             }
+            EngineSupervisor.stopOrphanIn(engineIn(folder));
         }
     }
 
     /** A copy of the federation's file that the site last ran with. */
     static Path federationIn(Path folder) {
         return folder.resolve("last-federation.toml");
+    }
+
+    static Path engineIn(Path folder) {
+        return folder.resolve("engine");
     }
 
     static Path journalIn(Path folder) {

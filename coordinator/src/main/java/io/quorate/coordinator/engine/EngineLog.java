@@ -15,7 +15,11 @@ record EngineLog(Path file, long maxBytes) {
     private static final long MAX_BYTES = 32 << 20;
 
     static EngineLog of(EngineSettings settings) {
-        return new EngineLog(settings.folder().resolve("engine.log"), MAX_BYTES);
+        return new EngineLog(fileIn(settings.folder()), MAX_BYTES);
+    }
+
+    static Path fileIn(Path folder) {
+        return folder.resolve("engine.log");
     }
 
     /**

@@ -26,24 +26,17 @@ final class EngineProcess {
 
     private final ProcessHandle handle;
     private final Optional<Process> child;
-    private final EngineSettings settings;
+    private final Path folder;
 
-    private EngineProcess(ProcessHandle handle, Optional<Process> child, EngineSettings settings) {
+    private EngineProcess(ProcessHandle handle, Optional<Process> child, Path folder) {
         this.handle = handle;
         this.child = child;
-        this.settings = settings;
+        this.folder = folder;
     }
 
     /** Adopts the engine that an earlier coordinator left, unless the settings have changed since. */
     static EngineProcess adoptOrStart(EngineSettings settings) throws IOException, InterruptedException {
-        Optional<EngineProcess> running = ProcessHandle.allProcesses()
-                // Any user of the host can put the mark on a command line.
-                .filter(handle -> bearsMark(handle, settings)
-                        && handle.info()
-                                .user()
-                                .equals(ProcessHandle.current().info().user()))
-                .findFirst()
-                .map(handle -> new EngineProcess(handle, Optional.empty(), settings));
+        Optional<EngineProcess> running = runningIn(settings.folder());
         if (running.isPresent()) {
             Path file = propertiesFile(settings);
             if (Files.exists(file) && Files.readString(file).equals(propertiesText(settings))) {
@@ -58,10 +51,21 @@ final class EngineProcess {
         return start(settings);
     }
 
+    static Optional<EngineProcess> runningIn(Path folder) {
+        return ProcessHandle.allProcesses()
+                // Any user of the host can put the mark on a command line.
+                .filter(handle -> bearsMark(handle, folder)
+                        && handle.info()
+                                .user()
+                                .equals(ProcessHandle.current().info().user()))
+                .findFirst()
+                .map(handle -> new EngineProcess(handle, Optional.empty(), folder));
+    }
+
     boolean isRunning() {
         // A dead process that nobody has reaped counts as alive, but has no command line. A sandbox's process reaps
         // the engine only while it lives itself, and Ctrl-C ends it first.
-        return handle.isAlive() && (child.filter(Process::isAlive).isPresent() || bearsMark(handle, settings));
+        return handle.isAlive() && (child.filter(Process::isAlive).isPresent() || bearsMark(handle, folder));
     }
 
     long pid() {
@@ -75,7 +79,7 @@ final class EngineProcess {
     String describeExit() {
         return "the engine exited"
                 + child.map(process -> " with code " + process.onExit().join().exitValue())
-                        .orElse("") + "; see " + logFile(settings);
+                        .orElse("") + "; see " + EngineLog.fileIn(folder);
     }
 
     /** Asks, waits, then kills it with whatever it started. */
@@ -113,7 +117,7 @@ final class EngineProcess {
         Files.move(draft, propertiesFile(settings), StandardCopyOption.ATOMIC_MOVE);
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.add(mark(settings));
+        command.add(mark(settings.folder()));
         command.addAll(settings.javaArguments());
         command.add(propertiesFile(settings).toString());
         if (settings.sandbox().isPresent()) {
@@ -124,14 +128,14 @@ final class EngineProcess {
                 .directory(settings.folder().toFile())
                 .redirectInput(new File("/dev/null"))
                 .redirectErrorStream(true)
-                .redirectOutput(
-                        ProcessBuilder.Redirect.appendTo(logFile(settings).toFile()));
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(
+                        EngineLog.fileIn(settings.folder()).toFile()));
         builder.environment().putAll(settings.environment());
         Process process = builder.start();
         ProcessHandle engine = settings.sandbox().isPresent() ? childOf(process) : process.toHandle();
         LOG.info("started the engine as process {}", engine.pid());
         Files.writeString(settings.folder().resolve("engine.pid"), engine.pid() + "\n");
-        return new EngineProcess(engine, Optional.of(process), settings);
+        return new EngineProcess(engine, Optional.of(process), settings.folder());
     }
 
     /** The sandbox's own process stands in if it has ended already, so that its end is reported as the engine's. */
@@ -147,15 +151,15 @@ final class EngineProcess {
     }
 
     /** An engine is known by this argument: a saved process ID may be missing, old or reused. */
-    private static String mark(EngineSettings settings) {
-        return "-Dquorate.engine.folder=" + settings.folder();
+    private static String mark(Path folder) {
+        return "-Dquorate.engine.folder=" + folder;
     }
 
     /** As the first option, since the sandbox's process has the engine's whole command after its own options. */
-    private static boolean bearsMark(ProcessHandle handle, EngineSettings settings) {
+    private static boolean bearsMark(ProcessHandle handle, Path folder) {
         return handle.info()
                 .commandLine()
-                .filter(line -> line.startsWith("java " + mark(settings) + " ", line.indexOf(" -") - "java".length()))
+                .filter(line -> line.startsWith("java " + mark(folder) + " ", line.indexOf(" -") - "java".length()))
                 .isPresent();
     }
 
@@ -177,9 +181,5 @@ final class EngineProcess {
 
     private static Path propertiesFile(EngineSettings settings) {
         return EngineSettings.propertiesIn(settings.folder());
-    }
-
-    private static Path logFile(EngineSettings settings) {
-        return EngineLog.of(settings).file();
     }
 }

@@ -54,6 +54,14 @@ public final class EngineSupervisor {
                 .register(metrics);
     }
 
+    /** Ends the engine that a killed coordinator has left in this folder, if there is one. */
+    public static void stopOrphanIn(Path folder) throws InterruptedException {
+        Optional<EngineProcess> orphan = EngineProcess.runningIn(folder);
+        if (orphan.isPresent()) {
+            orphan.get().stop(STOP_GRACE);
+        }
+    }
+
     public void start() {
         thread.setDaemon(true);
         thread.start();

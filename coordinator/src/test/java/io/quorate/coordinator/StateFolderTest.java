@@ -1,0 +1,34 @@
+package io.quorate.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class StateFolderTest {
+    @Test
+    void stoppingASiteEndsTheEngineThatAKilledCoordinatorLeft(@TempDir Path state) throws Exception {
+        Files.createFile(state.resolve("coordinator.pid"));
+        Files.createFile(state.resolve("coordinator.lock"));
+        Path source = Files.writeString(
+                state.resolve("Idle.java"),
+                "class Idle { public static void main(String[] a) throws Exception {"
+                        + " System.out.println(); System.in.read(); } }");
+        Process engine = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-Dquorate.engine.folder=" + state.resolve("engine"),
+                        source.toString())
+                .start();
+        try {
+            assertThat(engine.getInputStream().read()).isNotNegative();
+
+            StateFolder.stopOwner(state);
+
+            assertThat(engine.toHandle().info().commandLine()).isEmpty();
+        } finally {
+            engine.destroyForcibly();
+        }
+    }
+}
