@@ -13,10 +13,12 @@ The reader of shell commands took the word for the start of a compound command, 
 
 No word is reserved right after `for`, `select` or `case`, nor in a pattern.
 
+The next tester found three more forms that were misread, such as `for x do`. That one is now understood. For the rest there is one rule: a command with a pipeline is refused if it leaves a compound command open, or closes one that is not.
+
 ## The test
 
-`StreamingShellTest.aReservedWordAsANameOrPatternHidesNoStage` and `aBarePipelineInTheBackgroundIsRefused`.
+`StreamingShellTest.aReservedWordAsANameOrPatternHidesNoStage`, `pipelinesInANestingThatIsNotUnderstoodAreRefused` and `aBarePipelineInTheBackgroundIsRefused`.
 
 ## What it costs
 
-Nothing.
+A correct command in a rare form, such as `for x in 1; { a | b; }`, is refused. It runs as a shipped script.

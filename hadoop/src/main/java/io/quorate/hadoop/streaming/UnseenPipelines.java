@@ -94,6 +94,9 @@ final class UnseenPipelines {
         /** In a pattern of {@code case}, where a bar only separates the choices. */
         boolean inPattern;
 
+        /** Those after the word that opened it. */
+        int words;
+
         /** The last simple command of the pipeline that is being read, or empty. Bash passes over groups in the same way. */
         String lastSimpleStage = "";
 
@@ -140,6 +143,8 @@ final class UnseenPipelines {
     private boolean substitutesGroupAfterGrep;
     private boolean hidesASubstitution;
     private boolean trapsInASubstitution;
+    private boolean hasAnyPipeline;
+    private boolean lostTrack;
 
     private UnseenPipelines(Map<String, Statuses> functions, Function<String, Optional<String>> shipped) {
         this.functions = functions;
@@ -153,6 +158,10 @@ final class UnseenPipelines {
         new UnseenPipelines(functions, shipped).read(command + "\n");
         UnseenPipelines reader = new UnseenPipelines(functions, shipped);
         reader.read(command + "\n");
+        if (reader.hasAnyPipeline && (reader.lostTrack || !reader.outer.isEmpty())) {
+            throw new IllegalArgumentException("Quorate cannot follow the nesting of this command, so a stage could"
+                    + " fail unseen. Check its syntax, or put it into a script, and ship that with --file");
+        }
         if (reader.hidesASubstitution && reader.trapsInASubstitution) {
             throw new IllegalArgumentException("a stage could fail unseen in a substitution that sets a trap."
                     + " Put the command into a script, and ship that with --file");
@@ -191,6 +200,8 @@ final class UnseenPipelines {
         int depth = outer.size();
         open(opening, END_OF_TEXT);
         read(text);
+        // Quotes in a here-document need not be paired.
+        lostTrack |= opening.equals("{") && outer.size() != depth + 1;
         while (outer.size() > depth) {
             close();
         }
@@ -243,6 +254,7 @@ final class UnseenPipelines {
                 endSimpleCommand(false);
                 if (!level.inPattern) {
                     refuseUnseenStageIf(true);
+                    hasAnyPipeline = true;
                     level.inPipeline = true;
                     level.hasPipeline = true;
                     level.commandHasPipeline = true;
@@ -283,6 +295,11 @@ final class UnseenPipelines {
 
     private void readWord(String word) {
         Matcher definition = ShellTokens.FUNCTION.matcher(word);
+        if (++level.words == 2 && word.equals("do") && level.opening.matches("for|select")) {
+            // As in `for x do`.
+            endCommand();
+        }
+        lostTrack |= level.atCommandStart && !level.inPattern && CLOSING_WORDS.containsValue(word);
         if (level.inPattern && word.equals("in")) {
             // `esac` may follow at once.
             level.atCommandStart = true;

@@ -143,6 +143,8 @@ class StreamingShellTest {
                 "(cat) | (cat); (for round in 1; do (true) | (true); done) | cat; ( (true) | true)",
                 "cat; case y in x|y) true & wait;; esac",
                 "case y in x|z) true;; w | y) cat;; esac | sort",
+                "set -- 1; for x do if true; then cat | sort; fi; done; for ((n = 0; n < 1; n++)) do :; done",
+                "for x in 1; { cat; }",
                 "case y in (x|if) true;; for) true;; (y) cat;; esac | sort",
                 "cat; : $(true | true) >| copy & wait",
                 "cat; true | cat << END > /dev/null\na | b &\nEND"
@@ -366,11 +368,18 @@ class StreamingShellTest {
     @ValueSource(
             strings = {
                 "for case in 1; do cat | sort; done | cat",
+                "for x do for y in 1; do :; done; cat | sort; done | cat",
                 "case y in x) cat;; select) cat;; *) cat | sort;; esac | cat",
                 "case y in x) cat;; (while) cat;; *) cat | sort;; esac | cat"
             })
     void aReservedWordAsANameOrPatternHidesNoStage(String command) {
         assertThatThrownBy(() -> run.result(command, "NONE")).hasMessageContaining("Put that stage into parentheses");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"for x in 1; { cat | sort; } | cat", "case x in in|esac) ;; x) cat | sort;; esac | cat"})
+    void pipelinesInANestingThatIsNotUnderstoodAreRefused(String command) {
+        assertThatThrownBy(() -> run.result(command, "NONE")).hasMessageContaining("cannot follow");
     }
 
     @Test
