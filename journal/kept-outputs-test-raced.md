@@ -15,7 +15,7 @@ The file has 20 maps. Nineteen stay under the limit and twenty pass it, in any o
 
 ## The test
 
-That test.
+That test. A second reader ran it 60 times with each size: the old one failed 4 times, and the new one never.
 
 ## What it costs
 

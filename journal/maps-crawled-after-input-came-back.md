@@ -3,7 +3,7 @@
 ## How it showed
 
 A site's input was away for a moment during the maps. Once it was back, the maps that had missed it ran one at a time, two seconds apart. If the job needed that site, 400 maps took 14 minutes, and 90,000 would take two days.
-A tester found it, by reading.
+A tester found it, on running processes.
 
 ## The cause
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-The folder of an old job's output was away for seconds at both holders, and its input was gone. The sites called the output lost until their next hourly check. A tester found it, by reading.
+The folder of an old job's output was away for seconds at both holders, and its input was gone. The sites called the output lost until their next hourly check, and advised `output rm`. A tester found it, on running processes.
 
 ## The cause
 

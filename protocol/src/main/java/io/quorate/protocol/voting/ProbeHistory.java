@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * The recent attempts at a stuck task, which show the machines that cannot compute it.
@@ -34,6 +35,10 @@ final class ProbeHistory {
             attempts.remove(0);
         }
         attempts.add(attempt);
+    }
+
+    Stream<String> machines() {
+        return attempts.stream().map(Attempt::getMachine);
     }
 
     /** The machines whose last probe met trouble. Not a copy. */

@@ -336,7 +336,7 @@ final class Recovery {
     private void probe(int task) {
         if (!engine.isUnanswered(task)) {
             if (results.state(task).redos() >= REDOS_BEFORE_IGNORING_QUARANTINE) {
-                findings.machinesExhausted(task, results.state(task).suspects());
+                findings.machinesExhausted(task, results.state(task).machinesTried());
             }
             results.state(task).beginProbing();
             runAgain(task);

@@ -172,6 +172,14 @@ final class TaskState {
                 .toList();
     }
 
+    /** The suspects, and all on which recent probes have run. */
+    List<String> machinesTried() {
+        return Stream.concat(suspects().stream(), probes == null ? Stream.empty() : probes.machines())
+                .filter(machine -> !machine.isEmpty())
+                .distinct()
+                .toList();
+    }
+
     /** True the first time only: following a change upstream is not held against the task. */
     boolean firstAskForAgreedInput() {
         boolean first = !askedForAgreedInput;

@@ -113,6 +113,16 @@ class BadMachinesScenarioTest {
         assertCommitsWithin(scenario.submit(scenario.job("night")), 20 * MINUTE_MILLIS);
     }
 
+    @Test
+    void itAlsoDoesIfThreeOthersErr() {
+        quarantineTheFirstMachineOfB(4);
+
+        scenario.afflictAll("b", Defect.FLIPS_BITS);
+        machine("b", 0).repair();
+
+        assertCommitsWithin(scenario.submit(scenario.job("night")), 20 * MINUTE_MILLIS);
+    }
+
     private void quarantineTheFirstMachineOfB(int machines) {
         scenario = new Scenario(World.Shape.of(1, machines), 16);
         leaveTwoSites();
