@@ -15,6 +15,7 @@ import io.quorate.acceptance.hadoop.Habits;
 import io.quorate.acceptance.hadoop.ManyCounters;
 import io.quorate.acceptance.hadoop.Numbering;
 import io.quorate.acceptance.hadoop.OddNames;
+import io.quorate.acceptance.hadoop.OptionalInput;
 import io.quorate.acceptance.hadoop.Publishing;
 import io.quorate.acceptance.hadoop.Shop;
 import io.quorate.acceptance.hadoop.SideFiles;
@@ -220,6 +221,21 @@ class HadoopIT {
                         .expect(0)
                         .out())
                 .contains("part-m-00000 second");
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aDriverCannotMissAPartOfADatasetThatItLooksForByABareName() throws IOException {
+        lab.put("two-parts", Map.of("due/a", "700\n", "late/b", "600\n"));
+        String command = "hadoop --timeout 4m %s " + JAR + " " + OptionalInput.class.getName() + " two-parts/due %s %s";
+
+        assertThat(lab.run(command, "missed-part", "two-parts/late", lab.file("missed-part"))
+                        .expect(2)
+                        .err())
+                .contains("quorate:/two-parts/late");
+        lab.run(command, "absent-part", "two-parts/none", lab.file("absent-part"))
+                .expect(0);
+        assertThat(Lab.joinParts(lab.file("absent-part"))).isEqualTo("0\t700\n");
     }
 
     @Test
