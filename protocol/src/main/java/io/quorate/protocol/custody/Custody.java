@@ -27,7 +27,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
@@ -68,6 +70,10 @@ public final class Custody {
     private final Tidier tidier;
     private final SortedMap<String, Job> openJobs = new TreeMap<>();
     private final Agenda.Timer watchingBlobs;
+    private final Agenda.Timer awaitingCode;
+    /** Of the jobs that were open at the start, those whose blobs have not been found since. */
+    private final SortedSet<String> lackingCode = new TreeSet<>();
+
     private boolean ledgersLost;
     private boolean started;
 
@@ -140,6 +146,7 @@ public final class Custody {
         tidier = new Tidier(site, blobs, inputs, outputs, openJobs.values());
         ledgersLost = journal.entries().containsKey(LEDGERS_LOST);
         watchingBlobs = site.agenda().timer(this::watchBlobs);
+        awaitingCode = site.agenda().timer(this::awaitCode);
     }
 
     /** Before the start: the journal is empty or old, so what the site has sent for each job is unknown. */
@@ -179,7 +186,9 @@ public final class Custody {
                 .forEach(name -> inputs.find(name).orElseThrow().check());
         announcer.start();
         readiness.start();
+        lackingCode.addAll(openJobs.keySet());
         watchBlobs();
+        awaitCode();
         tidier.start();
     }
 
@@ -432,6 +441,15 @@ public final class Custody {
     private void watchBlobs() {
         openJobs.values().forEach(job -> blobs.require(job.blobs()));
         watchingBlobs.after(site.allowances(4));
+    }
+
+    private void awaitCode() {
+        lackingCode.removeIf(id ->
+                !openJobs.containsKey(id) || blobs.require(openJobs.get(id).blobs()));
+        readiness.reportLackingCode(lackingCode);
+        if (!lackingCode.isEmpty()) {
+            awaitingCode.after(site.timing().heartbeatMillis());
+        }
     }
 
     private boolean heard(Announcer.Heard heard) {

@@ -5,6 +5,7 @@ import io.quorate.protocol.wire.CountersRequest;
 import io.quorate.protocol.wire.CustodyView;
 import io.quorate.protocol.wire.LossesMadeUp;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -23,6 +24,7 @@ final class Readiness {
     private final SortedMap<String, Loss.State> awaited = new TreeMap<>();
     private final Set<CountersRequest> awaitedCounters = new LinkedHashSet<>();
     private final OwedParts owedParts;
+    private List<String> lackingCode = List.of();
     private boolean journalWasLost;
     private boolean journalKnownLost;
     private boolean started;
@@ -84,6 +86,11 @@ final class Readiness {
         saveOnceMadeUp();
     }
 
+    /** The open jobs whose code this site may have lost. No client would upload it again. */
+    void reportLackingCode(Collection<String> jobIds) {
+        lackingCode = List.copyOf(jobIds);
+    }
+
     boolean awaitsCounters() {
         return !awaitedCounters.isEmpty();
     }
@@ -105,6 +112,10 @@ final class Readiness {
                 .toList();
         if (!uncounted.isEmpty()) {
             waits.add("it is asking its peers for the counters of job " + uncounted.get(0) + andMore(uncounted));
+        }
+        if (!lackingCode.isEmpty()) {
+            waits.add("it is looking for the code of job " + lackingCode.get(0) + andMore(lackingCode)
+                    + ", in its store and at its peers, until it has that or the job ends");
         }
         List<HeldInput> unconfirmed = inputs.owed(InputLoss.State.UNCONFIRMED);
         if (!unconfirmed.isEmpty()) {

@@ -8,6 +8,7 @@ import io.quorate.protocol.wire.PeerMessage;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +36,30 @@ class ReadinessScenarioTest {
         scenario.await(wipe("c")::hasRestoredOutput);
 
         assertThat(scenario.fewestCopies()).isEqualTo(2);
+    }
+
+    @Test
+    void aWipedSiteIsNotReadyBeforeItHasTheCodeOfAnOpenJob() {
+        FakeJob job = scenario.submit(scenario.job("long").taking(600_000));
+        scenario.pass(10_000);
+        Node d = scenario.site("d");
+        // Only the fetch of the code is slow.
+        List<Liar> peers = Stream.of("a", "b", "c")
+                .map(site -> scenario.site(site).turnByzantine())
+                .toList();
+        peers.forEach(peer -> peer.lastWord =
+                message -> message.getCustody().hasPiece() ? PeerMessage.getDefaultInstance() : message);
+
+        wipe("d");
+        d.store().deliver(scenario.dataset);
+        scenario.pass(300_000);
+        assertThat(d.store().hasBlobsOf(job)).isFalse();
+        assertThat(d.isReady()).isFalse();
+        assertThat(d.core().view().getCustody().getRestoring()).contains("the code of job long");
+
+        peers.forEach(peer -> peer.lastWord = message -> message);
+        scenario.await(d::isReady);
+        assertThat(d.store().hasBlobsOf(job)).isTrue();
     }
 
     @Test
