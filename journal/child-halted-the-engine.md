@@ -13,6 +13,7 @@ A job's code wrote an outcome for task -1 to its JVM's pipe. All four engines ex
 The executor checks all that the planner relies on: the task, the number of attempts, and that a failure is one. The sums of an input file that a map has hashed are now the executor's own, whatever the child reports.
 
 A second tester got round that with a forged list, which showed one attempt to the check and another to the planner. So the executor checks and passes on copies.
+A third filled the heap with a short message that stood for two billion attempts, so the copying stops at the number that can be right.
 
 ## The test
 

@@ -7,6 +7,7 @@ import io.quorate.engine.task.ChildPipe.Signal;
 import io.quorate.engine.task.LocalJobs.LocalJob;
 import io.quorate.kernel.Piece;
 import io.quorate.kernel.PieceSource;
+import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.store.ChunksRead;
 import java.io.IOException;
@@ -69,6 +70,7 @@ final class ChildServer {
             require(computed.attempts() != null && computed.basis() != null);
             List<Attempt> attempts = new ArrayList<>();
             for (Object attempt : computed.attempts()) {
+                require(attempts.size() < spec.stripes().size());
                 attempts.add(own(attempt));
             }
             require(attempts.size() == spec.stripes().size());
@@ -91,8 +93,11 @@ final class ChildServer {
         require(basis.stripeStarts() != null);
         List<ByteString> starts = new ArrayList<>();
         for (Object start : basis.stripeStarts()) {
-            require(start instanceof ByteString);
-            starts.add(ByteString.copyFrom(((ByteString) start).toByteArray()));
+            require(start instanceof ByteString && starts.size() < Limits.MAX_STRIPES);
+            // The planner only needs to see that a longer one is too long.
+            ByteString key = (ByteString) start;
+            int length = Math.min(key.size(), Limits.MAX_STRIPE_START_BYTES + 1);
+            starts.add(ByteString.copyFrom(key.substring(0, length).toByteArray()));
         }
         return new MapBasis(true, starts, chunksRead);
     }

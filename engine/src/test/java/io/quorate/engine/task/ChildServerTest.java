@@ -46,6 +46,9 @@ class ChildServerTest {
                 computed(List.of(RESULT, RESULT), MapBasis.NONE),
                 computed(List.of(RESULT.toBuilder().setTask(0).build()), MapBasis.NONE),
                 computed(List.of(RESULT), null),
+                computed(
+                        List.of(RESULT),
+                        new MapBasis(true, Collections.nCopies(1_000, ByteString.EMPTY), new ChunksRead())),
                 computed(List.of(RESULT), new MapBasis(true, Collections.singletonList(null), new ChunksRead())));
     }
 
