@@ -10,11 +10,13 @@ A site checks a dataset by a listing of its root. A listing enters each folder o
 
 ## The fix
 
-A file of the dataset that the listing lacks is looked up by its name. So is every file, if the listing fails.
+A file of the dataset that the listing lacks is looked up by its name. So is every file, if the listing fails or has too many files.
+
+A second tester found that the first form of the lookup took the NameNode's length, so a site counted a file whose blocks were lost. It now gives the length that a listing would.
 
 ## The test
 
-`InputCustodyTest.linksThatAreAddedLaterHideNoFile` and `norDoesALateFolderThatCannotBeListed`.
+`InputCustodyTest.linksThatAreAddedLaterHideNoFile` and `norDoesALateFolderThatCannotBeListed`; `BoundInputTest`; `OpenHdfsFileTest.aLostBlockIsNotPresentThoughTheNameNodeCountsIt`.
 
 ## What it costs
 

@@ -103,6 +103,16 @@ final class HadoopVolume implements Volume {
     }
 
     @Override
+    public long presentBytes(String path) throws IOException {
+        if (fileSystem.getFileStatus(resolve(path)).isDirectory()) {
+            throw new FileNotFoundException(path + " is a folder");
+        }
+        FileStatus status = entriesOf(resolve(path)).next();
+        OptionalLong loss = HdfsReplicas.firstLostByte(status);
+        return loss.isPresent() ? loss.getAsLong() : readableBytes(status, false);
+    }
+
+    @Override
     public Sink create(String path) throws IOException {
         Path file = resolve(path);
         // hsync() covers only the block that is being written; SYNC_BLOCK covers those before it.

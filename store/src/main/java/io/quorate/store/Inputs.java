@@ -51,14 +51,21 @@ public final class Inputs {
     /**
      * A listing in which to look for a bound dataset's files. What was put beside them since can hide them, or fail the
      * listing, at every site alike. So those that it lacks are looked up by name.
+     *
+     * @param mayGetMoreRoom whether to throw {@link TooManyFilesException}, rather than do without the listing
      */
-    public List<StoredFile> listBound(String root, List<ManifestFile> files, long maxBytes) throws IOException {
+    public List<StoredFile> listBound(String root, List<ManifestFile> files, long maxBytes, boolean mayGetMoreRoom)
+            throws IOException {
         List<StoredFile> found = new ArrayList<>();
         Optional<IOException> failure = Optional.empty();
         try {
             found.addAll(list(root, maxBytes));
         } catch (IOException e) {
             failure = Optional.of(e);
+        } catch (TooManyFilesException e) {
+            if (mayGetMoreRoom) {
+                throw e;
+            }
         }
         Set<String> listed = found.stream().map(StoredFile::path).collect(Collectors.toSet());
         int misses = 0;
@@ -67,10 +74,8 @@ public final class Inputs {
             if (listed.contains(file.getPath())) {
                 continue;
             }
-            String path = StorePaths.input(root, file);
             try {
-                volume.open(path).close();
-                found.add(new StoredFile(file.getPath(), volume.lengthBytes(path), 0, ""));
+                found.add(new StoredFile(file.getPath(), volume.presentBytes(StorePaths.input(root, file)), 0, ""));
             } catch (IOException missing) {
                 if (failure.isPresent()) {
                     throw failure.get();

@@ -24,6 +24,12 @@ interface Volume extends Closeable {
 
     long lengthBytes(String path) throws IOException;
 
+    /** The length that {@link #list} gives this file. Fails for anything but a file. */
+    default long presentBytes(String path) throws IOException {
+        open(path).close();
+        return lengthBytes(path);
+    }
+
     /** Shorter than asked at the end of the file. */
     default ByteString read(String path, long position, int length) throws IOException {
         byte[] bytes = new byte[length];

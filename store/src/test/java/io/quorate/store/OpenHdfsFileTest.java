@@ -16,8 +16,11 @@ import org.apache.hadoop.fs.LocatedFileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.RemoteIterator;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
 import org.apache.hadoop.util.functional.RemoteIterators;
 import org.junit.jupiter.api.Test;
@@ -41,6 +44,15 @@ class OpenHdfsFileTest {
         }
     }
 
+    /** A file that is looked up by its name must not seem longer than in a listing. */
+    @Test
+    void aLostBlockIsNotPresentThoughTheNameNodeCountsIt() throws IOException {
+        try (Volume volume = volume()) {
+            assertThat(volume.lengthBytes("night/lost")).isEqualTo(7);
+            assertThat(volume.presentBytes("night/lost")).isZero();
+        }
+    }
+
     private static Volume volume() throws IOException {
         return new HadoopVolume(
                 URI.create("hdfs://127.0.0.1:1/store"), Map.of("fs.hdfs.impl", UnfinishedUploads.class.getName()));
@@ -50,11 +62,22 @@ class OpenHdfsFileTest {
     public static final class UnfinishedUploads extends DistributedFileSystem {
         @Override
         public FileStatus getFileStatus(Path path) {
-            return new FileStatus(0, true, 1, 0, 0, path);
+            boolean isFile = path.getName().equals("lost");
+            return new FileStatus(isFile ? 7 : 0, !isFile, 1, 0, 0, path);
         }
 
         @Override
         public RemoteIterator<LocatedFileStatus> listLocatedStatus(Path folder) {
+            if (folder.getName().equals("lost")) {
+                LocatedBlock block = new LocatedBlock(new ExtendedBlock("pool", 1, 7, 1), DatanodeInfo.EMPTY_ARRAY);
+                block.setStartOffset(0);
+                HdfsFileStatus status = new HdfsFileStatus.Builder()
+                        .length(7)
+                        .locations(new LocatedBlocks(7, false, List.of(block), block, true, null, null))
+                        .build();
+                return RemoteIterators.remoteIteratorFromSingleton(
+                        ((HdfsLocatedFileStatus) status).makeQualifiedLocated(getUri(), folder));
+            }
             return RemoteIterators.remoteIteratorFromIterable(
                     folder.getName().equals("late")
                             ? List.of(file(folder, "abandoned"))

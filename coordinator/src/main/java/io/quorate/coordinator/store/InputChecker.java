@@ -83,7 +83,7 @@ final class InputChecker {
             InputChecked.Builder found)
             throws IOException {
         Map<String, Long> lengths = new HashMap<>();
-        List<StoredFile> listing = inputs.listBound(root, files, maxBytes);
+        List<StoredFile> listing = inputs.listBound(root, files, maxBytes, manifests.hasMoreRoomThan(maxBytes));
         listing.forEach(file -> lengths.put(file.path(), file.lengthBytes()));
         Map<String, ManifestFile> hashed = memory.lastSeen(root, listing);
         for (ManifestFile file : files) {

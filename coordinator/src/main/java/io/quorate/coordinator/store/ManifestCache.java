@@ -68,6 +68,11 @@ final class ManifestCache {
         }
     }
 
+    /** For {@link Work}: whether it would be run again with a higher limit. */
+    boolean hasMoreRoomThan(long maxBytes) {
+        return maxBytes < largeBytes;
+    }
+
     /** For {@link Work}. From the store itself, so that a manifest which was lost there is noticed. */
     Manifest read(ByteString digest, long maxBytes) throws IOException {
         Manifest manifest = blobs.readManifest(digest, maxBytes);
