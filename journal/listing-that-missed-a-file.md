@@ -27,12 +27,16 @@ Python's `importlib` and `pathlib`, and `os.listdir` right after `isdir`, made t
 Before the job's code lists a folder, the module looks elsewhere, so the listing no longer passes for the importer's. When the job's code misses a module, it looks for that file, so the trace sees the name.
 The tests are `aPythonScriptThatAsksAboutItsFolderFirstCannotListItEither` and `norCanItGoOnWithoutAModuleWhoseNameItComputes`.
 
+A tester found with `try` that the hook made a wrong answer of its own. `${PYTHONPATH:-deps.zip}` no longer gave `deps.zip`, and `$PYTHONPATH:x` lost the empty entry that means the working folder. So an optional import fell back.
+Now a job has no hook if a parameter or a shipped file mentions that variable, or if a shipped file is binary, as an archive is. The tests are `aJobThatLooksAtPythonsPathFindsItUnset` and `soDoesOneWhoseScriptMayBeInAnArchive`.
+The tester also saw an optional `import tables` fail beside an unshipped folder `tables`. That stays: on the submitter's machine this import succeeds, so the sites would go another way.
+
 Under `nullglob` a pattern without a match vanishes. So a shell's listing now counts if the command or a shipped script turns that on and has a word such as `$name*` (`VanishingPatterns`).
 The test is `aCommandCannotGoOnWithoutAFileThatAComputedPatternWouldMatch`. Such a job now fails even if all that matches was shipped.
 
 ## What remains
 
-- Python's searches, where `PythonHook` does not run: before 3.8, under `-E`, `-I` or `-S`, or once the command has replaced `PYTHONPATH`. Those are Python's own ways to keep such code out.
+- Python's searches, where `PythonHook` does not run: before 3.8, under `-E`, `-I` or `-S`, which are Python's own ways to keep such code out; and in a job that may look at `PYTHONPATH`.
 - A pattern of the shell that matches some other file, or whose lack of a match is never opened. The comparison happens in the shell's memory, where no trace reaches.
   `submit` refuses only a pattern with part of a name in it, such as `rates-*`, and not `*.csv`. We tried counting every listing by a shell. That caught the miss, and failed four correct commands of the tests,
   among them `for word in why?` and `rm -f *.tmp`, which make the same calls.
@@ -46,4 +50,4 @@ The test is `aCommandCannotGoOnWithoutAFileThatAComputedPatternWouldMatch`. Such
 
 ## What it costs
 
-A correct command that lists its own scratch files in its folder fails, until it uses `$TMPDIR` or the submitter overrules the check. So does one that imports `pkg_resources` with its folder twice on the search path. Python's audit hook made a loop that only calls `input()` and `id()` take 2.3 s for 1.5 s, on two million lines, in one run. `PYTHONPATH` is set, so `${PYTHONPATH:-lib}` no longer gives `lib`. Sites need `strace` 5.15, which names each process.
+A correct command that lists its own scratch files in its folder fails, until it uses `$TMPDIR` or the submitter overrules the check. So does one that imports `pkg_resources` with its folder twice on the search path. Python's audit hook made a loop that only calls `input()` and `id()` take 2.3 s for 1.5 s, on two million lines, in one run. A program that the site has installed finds `PYTHONPATH` set. Each task reads up to 1 MiB of each shipped file. Sites need `strace` 5.15, which names each process.

@@ -55,6 +55,11 @@ final class PythonHook {
 
     private PythonHook() {}
 
+    /** Whether this part of a job may look at {@code PYTHONPATH}, and so notice the hook. An archive may hold any script. */
+    static boolean mayBeNoticedBy(String text) {
+        return text.contains("PYTHONPATH") || text.indexOf(0) >= 0;
+    }
+
     /** Makes a folder beside the command's, and returns it for {@code PYTHONPATH}. */
     static Path writeBeside(Path folder) throws IOException {
         Path own = Files.createDirectory(folder.resolveSibling(WorkingFolder.PREFIX + "python"));

@@ -270,6 +270,23 @@ class StreamingFilesTest {
                 """);
         String command = "cp custom $TMPDIR/sitecustomize.py; PYTHONPATH=$PYTHONPATH:$TMPDIR map.py";
         assertThat(run.result(command, "NONE")).isEqualTo("True\n");
+        assertThat(run.with("PYTHONPATH", ".").result("cp custom sitecustomize.py; map.py", "NONE"))
+                .isEqualTo("True\n");
+    }
+
+    @Test
+    void aJobThatLooksAtPythonsPathFindsItUnset() throws Exception {
+        String command = "cat; echo ${PYTHONPATH:-lib}";
+        assertThat(run.result(command, "NONE")).isEqualTo("euro\nlib\n");
+        run.ship("map", "#!/bin/sh\n" + command);
+        assertThat(run.result("map", "NONE")).isEqualTo("euro\nlib\n");
+    }
+
+    @Test
+    void soDoesOneWhoseScriptMayBeInAnArchive() throws Exception {
+        run.ship("packed", "\0echo ${pythonpath:-lib}");
+        assertThat(run.result("cat; sh <(tr -d '\\0' < packed | sed 's/pyth.*th/\\U&/')", "NONE"))
+                .isEqualTo("euro\nlib\n");
     }
 
     @Test
