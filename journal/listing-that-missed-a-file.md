@@ -33,6 +33,8 @@ The tester also saw an optional `import tables` fail beside an unshipped folder 
 
 Under `nullglob` a pattern without a match vanishes. So a shell's listing now counts if the command or a shipped script turns that on and has a word such as `$name*` (`VanishingPatterns`).
 The test is `aCommandCannotGoOnWithoutAFileThatAComputedPatternWouldMatch`. Such a job now fails even if all that matches was shipped.
+A tester found with `try` that `$(($b*2))` and `[[ $a == $p* ]]` passed for such words, and failed correct jobs. Arithmetic, tests and patterns of `case` are now left out, and the `*` must end the word or stand before `.` or `_`.
+`aCommandThatMissesNoneOfThoseIsUnchanged` has those cases.
 
 ## What remains
 

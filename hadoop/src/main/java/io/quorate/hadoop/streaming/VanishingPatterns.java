@@ -11,13 +11,18 @@ final class VanishingPatterns {
 
     /** A word that names no folder, with a variable and then a wildcard, such as {@code $name*} or {@code "$day"-*.csv}. */
     private static final Pattern COMPUTED =
-            Pattern.compile("(?<![^\\s(])\"?(\\./)?[\\w.-]*+\"?\\$(\\w++|\\{\\w++})[\\w.\"-]*+\\*");
+            Pattern.compile("(?<![^\\s(])\"?(\\./)?[\\w.-]*+\"?\\$(\\w++|\\{\\w++})[\\w.\"-]*+\\*(?![^\\s;|&)._])");
+
+    /** Arithmetic, a test and a pattern of {@code case}. A {@code *} in these searches no folder. */
+    private static final Pattern NO_SEARCH =
+            Pattern.compile("\\(\\(.*?\\)\\)|\\[\\[ .*? ]]|(\\bin|;[;&])\\s++\\(?[^\\n;()]*+\\)");
 
     private VanishingPatterns() {}
 
     static boolean areComputedIn(String shellText) {
         return shellText.contains("nullglob")
                 && SWITCH.matcher(shellText).find()
-                && COMPUTED.matcher(shellText).find();
+                && COMPUTED.matcher(NO_SEARCH.matcher(shellText).replaceAll(" "))
+                        .find();
     }
 }
