@@ -24,6 +24,7 @@ The first fix guessed from settings and arguments alone. A second tester got fou
 a list of paths in a cached file, and a class that only a setting named. The rule about the tasks' code came from those.
 A third tester got two more certified, on running processes: a path that was qualified by the split's own file system, and one that was a glob or the start of a name.
 That file system now has the driver's working directory, and a path leads to input if an input's path starts with it, up to its first wildcard. `Path.makeQualified` now asks the task's file system too.
+A fourth tester found with `try` that this failed a correct job, which qualified its scratch folder `data` beside the input `data-in`. Such a path, if it holds no input, now leads to the task's own folder when the default file system uses it. The case is `by-prefix`.
 
 ## The test
 
@@ -31,7 +32,7 @@ That file system now has the driver's working directory, and a path leads to inp
 
 ## What it costs
 
-A driver whose mapper asks for its path, and reads a randomly named folder, cannot be repeated: the repeat exits with 3. Nor can it be repeated from another folder, if its inputs are relative, or lie in the working directory while its tasks make paths absolute. Such a task cannot qualify the name of a scratch file that it has yet to make, if an input's name starts with it. A harmless setting with such a URI is refused too.
+A driver whose mapper asks for its path, and reads a randomly named folder, cannot be repeated: the repeat exits with 3. Nor can it be repeated from another folder, if its inputs are relative, or lie in the working directory while its tasks make paths absolute. Such a task cannot qualify the name of a scratch file that it has yet to make, if that is an input's name too. If an input's name only starts with it, the task must use it through the default file system, and not `Path.getFileSystem`. A harmless setting with such a URI is refused too.
 
 ## What remains
 

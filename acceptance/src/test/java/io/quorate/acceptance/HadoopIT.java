@@ -554,6 +554,7 @@ class HadoopIT {
             by-name     | plugged due PlugIns$ByName               | -700
             by-folder   | ruled due,owed InWorkingDirectory        | 100
             by-scratch  | ruled due,owed Scratching                | 100
+            by-prefix   | ruled due,owed ScratchingQualified       | 100
             by-split    | ruled due,owed QualifiedBySplit          | 100
             by-pattern  | ruled due,owed Matching                  | 100
             by-tag      | tagged due,owed                          | 100

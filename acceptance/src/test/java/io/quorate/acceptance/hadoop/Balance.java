@@ -164,6 +164,18 @@ public final class Balance extends Mapper<LongWritable, Text, NullWritable, Long
         }
     }
 
+    /** Its scratch folder's name is the start of an input's. */
+    public static final class ScratchingQualified implements Rule {
+        @Override
+        public boolean isDebit(MapContext<?, ?, ?, ?> context) throws IOException {
+            FileSystem files = FileSystem.get(context.getConfiguration());
+            Path scratch = files.makeQualified(new Path(files.getWorkingDirectory(), "du"));
+            files.create(new Path(scratch, "x")).close();
+            files.open(new Path(scratch, "x")).close();
+            return files.delete(scratch, true) && new InFolder().isDebit(context);
+        }
+    }
+
     public static final class ByScheme implements Rule {
         @Override
         public boolean isDebit(MapContext<?, ?, ?, ?> context) {

@@ -1,6 +1,7 @@
 package io.quorate.hadoop.task;
 
 import java.io.IOException;
+import java.util.Optional;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileStatus;
@@ -29,8 +30,9 @@ final class TaskFileSystem extends LocalFileSystem {
         HadoopTask task = HadoopTask.current();
         // The task may have put its working directory before a relative path.
         String given = path.toUri().getPath().replace(task.files.workingFolder + "/", "");
-        return task.inputAt(given)
-                .map(input -> new Path(ReadOnlyFileSystem.SCHEME, null, input.toString()))
+        Optional<java.nio.file.Path> place = task.inputAt(given);
+        place.ifPresent(input -> task.noteQualified(java.nio.file.Path.of(given), input));
+        return place.map(input -> new Path(ReadOnlyFileSystem.SCHEME, null, input.toString()))
                 .orElseGet(() -> super.makeQualified(path));
     }
 
@@ -46,10 +48,28 @@ final class TaskFileSystem extends LocalFileSystem {
             Progressable progress)
             throws IOException {
         HadoopCalls.use("create", (RawLocalFileSystem) getRaw(), path);
-        return super.create(path, permission, overwrite, bufferSize, replication, blockSize, progress);
+        return super.create(located(path), permission, overwrite, bufferSize, replication, blockSize, progress);
+    }
+
+    @Override
+    public boolean mkdirs(Path path) throws IOException {
+        return super.mkdirs(located(path));
+    }
+
+    @Override
+    public boolean mkdirs(Path path, FsPermission permission) throws IOException {
+        return super.mkdirs(located(path), permission);
+    }
+
+    /** Hadoop looks at the folders above what it makes, and those of a qualified path are the driver's. */
+    private Path located(Path path) {
+        return HadoopTask.current().isQualifiedOwn(path)
+                ? HadoopCalls.locate((RawLocalFileSystem) getRaw(), path)
+                : path;
     }
 
     private static boolean isInput(Path path) {
-        return ReadOnlyFileSystem.SCHEME.equals(path.toUri().getScheme());
+        return ReadOnlyFileSystem.SCHEME.equals(path.toUri().getScheme())
+                && !HadoopTask.current().isQualifiedOwn(path);
     }
 }
