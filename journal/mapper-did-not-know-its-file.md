@@ -25,6 +25,7 @@ a list of paths in a cached file, and a class that only a setting named. The rul
 A third tester got two more certified, on running processes: a path that was qualified by the split's own file system, and one that was a glob or the start of a name.
 That file system now has the driver's working directory, and a path leads to input if an input's path starts with it, up to its first wildcard. `Path.makeQualified` now asks the task's file system too.
 A fourth tester found with `try` that this failed a correct job, which qualified its scratch folder `data` beside the input `data-in`. Such a path, if it holds no input, now leads to the task's own folder when the default file system uses it. The case is `by-prefix`.
+That tester also got 1,300 from `new File("../owed").getCanonicalPath()`: tasks were told the driver's folder only if an input lay in it. Now they also are if a setting or a constant holds `..` as a folder (`andIfThatPathLeavesTheWorkingDirectory`).
 
 ## The test
 
@@ -32,7 +33,7 @@ A fourth tester found with `try` that this failed a correct job, which qualified
 
 ## What it costs
 
-A driver whose mapper asks for its path, and reads a randomly named folder, cannot be repeated: the repeat exits with 3. Nor can it be repeated from another folder, if its inputs are relative, or lie in the working directory while its tasks make paths absolute. Such a task cannot qualify the name of a scratch file that it has yet to make, if that is an input's name too. If an input's name only starts with it, the task must use it through the default file system, and not `Path.getFileSystem`. A harmless setting with such a URI is refused too.
+A driver whose mapper asks for its path, and reads a randomly named folder, cannot be repeated: the repeat exits with 3. Nor can it be repeated from another folder, if its inputs are relative, or if its tasks make paths absolute while an input lies in the working directory or the job's text holds `..`. Such a task cannot qualify the name of a scratch file that it has yet to make, if that is an input's name too. If an input's name only starts with it, the task must use it through the default file system, and not `Path.getFileSystem`. A harmless setting with such a URI is refused too.
 
 ## What remains
 
@@ -44,7 +45,7 @@ We built both cures and ran them with `try`. Each gave the right sum, and each m
 | A local input's split has the scheme `file:` | A mapper that tests for `quorate:/`, as the guide allows, then finds no match. No scheme serves both |
 | `user.dir` is the driver's folder, and leads to the task's own | A task that opened an unshipped file there by its absolute path was given a cached file whose link has that name |
 
-Nor does `makeQualified` lead to the input if only a class with a computed name calls it. Tasks would need the driver's folder, and with that in every job's identity none could be repeated from another folder.
+Nor does `makeQualified` lead to the input if only a class with a computed name calls it, nor a path with `..` that the task computes or reads from a file. Tasks would need the driver's folder, and with that in every job's identity none could be repeated from another folder.
 What else such a class sees, or one that a `ServiceLoader` finds, [was mended later](plug-in-saw-a-shortened-path.md).
 
 The first tester found two drivers whose repeat exits with 3. Neither gets a second result.

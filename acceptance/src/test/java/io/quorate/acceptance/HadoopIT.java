@@ -574,6 +574,16 @@ class HadoopIT {
 
     @Test
     @Execution(CONCURRENT)
+    void andIfThatPathLeavesTheWorkingDirectory() {
+        Path here = lab.write("by-up", Map.of("due/a.csv", "700\n", "owed/a.csv", "600\n", "jobs/notes", ""))
+                .resolve("jobs");
+        String line = "try --hadoop %s %s ruled ../due,../owed ResolvedUpwards";
+        Finished run = lab.startIn(here, line, JAR, Balance.class.getName()).await();
+        assertThat(run.expect(0).out()).isEqualTo("100\n");
+    }
+
+    @Test
+    @Execution(CONCURRENT)
     @ExpectedToFail(value = "a split's scheme is not file, as on a cluster", withExceptions = AssertionError.class)
     void andIfItExpectsTheLocalRunnersScheme() {
         aMapperKnowsItsFileByThePathThatTheJobKnowsItBy("by-own-scheme", "ruled due,owed ByScheme", "100");

@@ -144,6 +144,16 @@ public final class Balance extends Mapper<LongWritable, Text, NullWritable, Long
         }
     }
 
+    public static final class ResolvedUpwards implements Rule {
+        @Override
+        public boolean isDebit(MapContext<?, ?, ?, ?> context) throws IOException {
+            return ((FileSplit) context.getInputSplit())
+                    .getPath()
+                    .toString()
+                    .contains(new File("../owed").getCanonicalPath());
+        }
+    }
+
     public static final class InWorkingDirectory implements Rule {
         @Override
         public boolean isDebit(MapContext<?, ?, ?, ?> context) throws IOException {
