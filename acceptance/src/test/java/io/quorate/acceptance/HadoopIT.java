@@ -608,6 +608,13 @@ class HadoopIT {
 
     @Test
     @Execution(CONCURRENT)
+    @ExpectedToFail(value = "correct readers print their split too", withExceptions = AssertionError.class)
+    void andIfItsReaderSearchesTheTextOfItsSplit() {
+        aMapperKnowsItsFileByThePathThatTheJobKnowsItBy("by-text", "signed due", "-700");
+    }
+
+    @Test
+    @Execution(CONCURRENT)
     void soDoesAClassThatAServiceLoaderFinds() throws IOException {
         Path jar = Files.copy(JAR, lab.file("with-service.jar"));
         try (FileSystem content = FileSystems.newFileSystem(jar)) {

@@ -238,6 +238,11 @@ public final class Balance extends Mapper<LongWritable, Text, NullWritable, Long
                 settings.set("rule", arguments[2]);
                 settings.set(MRJobConfig.INPUT_FORMAT_CLASS_ATTR, PlugIns.Reporting.class.getName());
             }
+            case "signed" -> {
+                mapper = Credits.class;
+                inputs = sum(settings, mapper, inputs, "staged/owed");
+                settings.set(MRJobConfig.INPUT_FORMAT_CLASS_ATTR, PlugIns.Signing.class.getName());
+            }
             case "lazy" -> {
                 // The first two jobs write no part, so the last two have no input.
                 Configuration lazy = new Configuration();

@@ -12,6 +12,7 @@ import org.apache.hadoop.mapreduce.Mapper;
 import org.apache.hadoop.mapreduce.RecordReader;
 import org.apache.hadoop.mapreduce.TaskAttemptContext;
 import org.apache.hadoop.mapreduce.lib.input.FileSplit;
+import org.apache.hadoop.mapreduce.lib.input.LineRecordReader;
 import org.apache.hadoop.mapreduce.lib.input.TextInputFormat;
 import org.apache.hadoop.util.ReflectionUtils;
 
@@ -38,6 +39,20 @@ public final class PlugIns extends Mapper<LongWritable, Text, NullWritable, Long
         public RecordReader<LongWritable, Text> createRecordReader(InputSplit split, TaskAttemptContext context) {
             context.setStatus("reading " + split);
             return super.createRecordReader(split, context);
+        }
+    }
+
+    /** Knows its file only by the text of its split. */
+    public static final class Signing extends TextInputFormat {
+        @Override
+        public RecordReader<LongWritable, Text> createRecordReader(InputSplit split, TaskAttemptContext context) {
+            String sign = split.toString().contains("/owed/") ? "-" : "";
+            return new LineRecordReader() {
+                @Override
+                public Text getCurrentValue() {
+                    return new Text(sign + super.getCurrentValue());
+                }
+            };
         }
     }
 
