@@ -751,6 +751,16 @@ class HadoopIT {
         assertUnservedFilesFail("hadoop --timeout 4m entity", "entity", List.of("entity"));
     }
 
+    @Test
+    @Execution(CONCURRENT)
+    @ExpectedToFail(value = "a site cannot know that the submitter lacks it too", withExceptions = AssertionError.class)
+    void aConfigurationMayIncludeAnOptionalFileThatNobodyHas() {
+        assertThat(balance("try --hadoop", "optional-include", "ruled due,owed WithOptionalSettings")
+                        .expect(0)
+                        .out())
+                .isEqualTo("100\n");
+    }
+
     private static void assertUnservedFilesFail(String command, String folder, List<String> names) {
         List<String> lines =
                 sideFiles(command, folder, names).expect(1).out().lines().toList();

@@ -186,6 +186,13 @@ public final class Balance extends Mapper<LongWritable, Text, NullWritable, Long
         }
     }
 
+    public static final class WithOptionalSettings implements Rule {
+        @Override
+        public boolean isDebit(MapContext<?, ?, ?, ?> context) {
+            return XmlReferences.setting("absent.xml").equals("1") && new InFolder().isDebit(context);
+        }
+    }
+
     public static final class ByScheme implements Rule {
         @Override
         public boolean isDebit(MapContext<?, ?, ?, ?> context) {
