@@ -22,6 +22,8 @@ Tasks have three parsers that they do not bring themselves.
 | A resolver on each parser | The job may set its own, and a transformer makes parsers that the job never sees |
 | A check of each exception that the job catches | An include with a fallback throws none |
 
+A tester found with `try` that `file://localhost/x` no longer equalled `file:/x` in a task. The stand-in now compares hosts as the JVM's handler does.
+
 ## The test
 
 `HadoopIT.aFileThatOnlyADocumentNamesIsCheckedToo` has five cases, and each went on before. The case `documents` of `cachedFilesAndPrivateFilesGiveWhatTheyDoOnHadoop` reads cached files and resources in those ways.

@@ -283,6 +283,7 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
         SERVED.put("documents", task -> {
             String table = "file:" + task.rates().getParent() + "/table";
             return List.of(
+                    new URL("file://localhost/a").sameFile(new URL("file:/a")),
                     XmlReferences.byDom("link"),
                     XmlReferences.byDom(table),
                     XmlReferences.byStax("link"),

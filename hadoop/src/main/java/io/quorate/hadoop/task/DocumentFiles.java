@@ -77,6 +77,18 @@ final class DocumentFiles extends URLStreamHandler {
         return checked(url).openConnection(proxy);
     }
 
+    /** As for the JVM's own handler, {@code localhost} and no host are the same. */
+    @Override
+    protected boolean hostsEqual(URL one, URL other) {
+        return ("localhost".equalsIgnoreCase(one.getHost()) && hasNoHost(other))
+                || ("localhost".equalsIgnoreCase(other.getHost()) && hasNoHost(one))
+                || super.hostsEqual(one, other);
+    }
+
+    private static boolean hasNoHost(URL url) {
+        return url.getHost() == null || url.getHost().isEmpty();
+    }
+
     private URL checked(URL url) throws IOException {
         List<Class<?>> callers = STACK.walk(frames -> frames.<Class<?>>map(StackWalker.StackFrame::getDeclaringClass)
                 .filter(type -> type != URL.class && !URLStreamHandler.class.isAssignableFrom(type))
