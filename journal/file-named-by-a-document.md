@@ -22,6 +22,8 @@ Tasks have three parsers that they do not bring themselves.
 | A resolver on each parser | The job may set its own, and a transformer makes parsers that the job never sees |
 | A check of each exception that the job catches | An include with a fallback throws none |
 
+A tester found with `try` that `file://localhost/x` no longer equalled `file:/x` in a task. The stand-in now compares hosts as the JVM's handler does.
+
 ## The test
 
 `HadoopIT.aFileThatOnlyADocumentNamesIsCheckedToo` has five cases, and each went on before. The case `documents` of `cachedFilesAndPrivateFilesGiveWhatTheyDoOnHadoop` reads cached files and resources in those ways.
@@ -29,6 +31,8 @@ Tasks have three parsers that they do not bring themselves.
 ## What it costs
 
 A job fails if a document names a file that is not shipped, even one that the submitter lacks too. That is the rule for the job's own calls as well.
+A tester showed with `try` that this fails a job that ran before: a configuration in its jar had an include with a fallback, and nobody had that file. `HadoopIT.aConfigurationMayIncludeAnOptionalFileThatNobodyHas` is expected to fail.
+The check stays. Hadoop looks for that file in the working directory too, and a site cannot tell whether the submitter has it there. Without the check, such a job would get a wrong answer.
 The JDK has no public way to replace this handler, so the adapter reads one private field through `sun.misc.Unsafe`. That was run on Java 17 and 25. On a Java that forbids it, a site runs no Hadoop task, and says why.
 
 ## What is not checked

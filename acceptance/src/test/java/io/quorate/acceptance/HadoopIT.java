@@ -570,6 +570,7 @@ class HadoopIT {
             by-name     | plugged due PlugIns$ByName               | -700
             by-folder   | ruled due,owed InWorkingDirectory        | 100
             by-scratch  | ruled due,owed Scratching                | 100
+            by-prefix   | ruled due,owed ScratchingQualified       | 100
             by-split    | ruled due,owed QualifiedBySplit          | 100
             by-pattern  | ruled due,owed Matching                  | 100
             by-tag      | tagged due,owed                          | 100
@@ -585,6 +586,16 @@ class HadoopIT {
     @Execution(CONCURRENT)
     void itAlsoDoesIfItMakesARelativePathAbsoluteItself() {
         aMapperKnowsItsFileByThePathThatTheJobKnowsItBy("by-file", "ruled due,owed Resolved", "100");
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void andIfThatPathLeavesTheWorkingDirectory() {
+        Path here = lab.write("by-up", Map.of("due/a.csv", "700\n", "owed/a.csv", "600\n", "jobs/notes", ""))
+                .resolve("jobs");
+        String line = "try --hadoop %s %s ruled ../due,../owed ResolvedUpwards";
+        Finished run = lab.startIn(here, line, JAR, Balance.class.getName()).await();
+        assertThat(run.expect(0).out()).isEqualTo("100\n");
     }
 
     @Test
@@ -609,6 +620,13 @@ class HadoopIT {
     void andIfAClassWithAComputedNameQualifiesThePath() {
         aMapperKnowsItsFileByThePathThatTheJobKnowsItBy(
                 "by-computed", "computed @/due,@/owed Balance$Qualified", "100");
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    @ExpectedToFail(value = "correct readers print their split too", withExceptions = AssertionError.class)
+    void andIfItsReaderSearchesTheTextOfItsSplit() {
+        aMapperKnowsItsFileByThePathThatTheJobKnowsItBy("by-text", "signed due", "-700");
     }
 
     @Test
@@ -747,6 +765,16 @@ class HadoopIT {
     void aFileThatOnlyADocumentNamesIsCheckedToo() {
         assertUnservedFilesFail("try --hadoop", "tried-entity", List.copyOf(SideFiles.IN_DOCUMENTS.keySet()));
         assertUnservedFilesFail("hadoop --timeout 4m entity", "entity", List.of("entity"));
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    @ExpectedToFail(value = "a site cannot know that the submitter lacks it too", withExceptions = AssertionError.class)
+    void aConfigurationMayIncludeAnOptionalFileThatNobodyHas() {
+        assertThat(balance("try --hadoop", "optional-include", "ruled due,owed WithOptionalSettings")
+                        .expect(0)
+                        .out())
+                .isEqualTo("100\n");
     }
 
     private static void assertUnservedFilesFail(String command, String folder, List<String> names) {

@@ -144,6 +144,16 @@ public final class Balance extends Mapper<LongWritable, Text, NullWritable, Long
         }
     }
 
+    public static final class ResolvedUpwards implements Rule {
+        @Override
+        public boolean isDebit(MapContext<?, ?, ?, ?> context) throws IOException {
+            return ((FileSplit) context.getInputSplit())
+                    .getPath()
+                    .toString()
+                    .contains(new File("../owed").getCanonicalPath());
+        }
+    }
+
     public static final class InWorkingDirectory implements Rule {
         @Override
         public boolean isDebit(MapContext<?, ?, ?, ?> context) throws IOException {
@@ -161,6 +171,25 @@ public final class Balance extends Mapper<LongWritable, Text, NullWritable, Long
             Files.delete(Files.writeString(Files.createDirectory(scratch).resolve("x"), "x"));
             Files.delete(scratch);
             return new InFolder().isDebit(context);
+        }
+    }
+
+    /** Its scratch folder's name is the start of an input's. */
+    public static final class ScratchingQualified implements Rule {
+        @Override
+        public boolean isDebit(MapContext<?, ?, ?, ?> context) throws IOException {
+            FileSystem files = FileSystem.get(context.getConfiguration());
+            Path scratch = files.makeQualified(new Path(files.getWorkingDirectory(), "du"));
+            files.create(new Path(scratch, "x")).close();
+            files.open(new Path(scratch, "x")).close();
+            return files.delete(scratch, true) && new InFolder().isDebit(context);
+        }
+    }
+
+    public static final class WithOptionalSettings implements Rule {
+        @Override
+        public boolean isDebit(MapContext<?, ?, ?, ?> context) {
+            return XmlReferences.setting("absent.xml").equals("1") && new InFolder().isDebit(context);
         }
     }
 
@@ -215,6 +244,11 @@ public final class Balance extends Mapper<LongWritable, Text, NullWritable, Long
                 inputs = sum(settings, Credits.class, inputs, "staged/owed");
                 settings.set("rule", arguments[2]);
                 settings.set(MRJobConfig.INPUT_FORMAT_CLASS_ATTR, PlugIns.Reporting.class.getName());
+            }
+            case "signed" -> {
+                mapper = Credits.class;
+                inputs = sum(settings, mapper, inputs, "staged/owed");
+                settings.set(MRJobConfig.INPUT_FORMAT_CLASS_ATTR, PlugIns.Signing.class.getName());
             }
             case "lazy" -> {
                 // The first two jobs write no part, so the last two have no input.

@@ -153,6 +153,9 @@ class StreamingFilesTest {
                 "rm -f euro; cat",
                 "shopt -s nullglob; cat; cat * $TMPDIR/* $TMPDIR/$USER* /dev/null; rm -f *.tmp",
                 "name=em; cat - $name*",
+                "shopt -s nullglob; cat; b=1; : $(($b*2)) $(($b* 2)); rm -f *.tmp",
+                "shopt -s nullglob; awk '{ print $1; n = $2*3 }'; rm -f *.tmp",
+                "shopt -s nullglob; cat; p=e; [[ euro == $p* ]]; case euro in x) ;; $p*) rm -f *.tmp;; esac",
                 "cat; [ -f dollar ] || [ -f $TMPDIR/euro ] || [ -f ~/.config/tool ] || true",
                 "sort | env sort | sh -c sort | xargs -n 1 echo; command -v sort > /dev/null",
                 "mkdir tables; [ -f tables/dollar ] || [ -f tables/euro ] || cat > tables/euro; cat tables/euro",
@@ -270,6 +273,23 @@ class StreamingFilesTest {
                 """);
         String command = "cp custom $TMPDIR/sitecustomize.py; PYTHONPATH=$PYTHONPATH:$TMPDIR map.py";
         assertThat(run.result(command, "NONE")).isEqualTo("True\n");
+        assertThat(run.with("PYTHONPATH", ".").result("cp custom sitecustomize.py; map.py", "NONE"))
+                .isEqualTo("True\n");
+    }
+
+    @Test
+    void aJobThatLooksAtPythonsPathFindsItUnset() throws Exception {
+        String command = "cat; echo ${PYTHONPATH:-lib}";
+        assertThat(run.result(command, "NONE")).isEqualTo("euro\nlib\n");
+        run.ship("map", "#!/bin/sh\n" + command);
+        assertThat(run.result("map", "NONE")).isEqualTo("euro\nlib\n");
+    }
+
+    @Test
+    void soDoesOneWhoseScriptMayBeInAnArchive() throws Exception {
+        run.ship("packed", "\0echo ${pythonpath:-lib}");
+        assertThat(run.result("cat; sh <(tr -d '\\0' < packed | sed 's/pyth.*th/\\U&/')", "NONE"))
+                .isEqualTo("euro\nlib\n");
     }
 
     @Test
