@@ -86,6 +86,7 @@ public final class FileTrace {
     private final Map<String, String> searches = new HashMap<>();
 
     private final FolderListings listings;
+    private final HiddenFolders hidden;
     private final boolean hasUnshipped;
     private Optional<String> refusedWrite = Optional.empty();
     private Optional<String> writtenOutside = Optional.empty();
@@ -99,6 +100,7 @@ public final class FileTrace {
         this.hasUnshipped = unshipped.mayContain(ANY_FILE);
         this.listings = new FolderListings();
         this.folder = folder + "/";
+        this.hidden = new HiddenFolders(this.folder);
         this.aboveFolder = Pattern.compile("(?:%1$s(?:\\.\\./)++|(?!%1$s)%2$s)([^/]*)"
                 .formatted(Pattern.quote(this.folder), Pattern.quote(folder.getParent() + "/")));
         this.nextOnPath = folder.resolveSibling(WorkingFolder.COMMANDS).toString();
@@ -221,6 +223,10 @@ public final class FileTrace {
             String whole = isInOpenFolder ? decoded(quoted.group(1)) + "/" + path : path;
             if (succeeded) {
                 listings.noteFound(process, whole);
+                hidden.noteFound(resolved(whole));
+            } else if (line.contains(" = -1 ENOENT ")
+                    && (line.contains("O_CREAT") || call.startsWith("creat") || call.startsWith("mkdir"))) {
+                hidden.noteNotMade(resolved(whole));
             }
             noteIfShipped(whole, succeeded);
             submittersFilesAt(whole).forEach(name -> {
@@ -308,7 +314,7 @@ public final class FileTrace {
 
     /** A file that the command could not write, since it lies outside the folders that the sandbox lets it change. */
     synchronized Optional<String> writtenOutside() {
-        return writtenOutside;
+        return writtenOutside.or(hidden::unwrittenFile);
     }
 
     /** A name that the command makes is its own scratch file. */

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A site's sandbox shows a command the site's folders read-only. Here the command makes such a sandbox itself. */
 class ReadOnlyFolderTest {
-    private static final String SANDBOX = "bwrap --unshare-user --dev-bind / / --ro-bind $site $site ";
+    private static final String SANDBOX = "bwrap --unshare-user --dev-bind / / --ro-bind $site $site --tmpfs /var/tmp ";
 
     private ScriptRun run;
 
@@ -72,6 +72,35 @@ class ReadOnlyFolderTest {
                 "echo Read-only file system >&2"
             })
     void questionsAndCachesDoNotFailIt(String harmless) throws Exception {
+        trace();
+
+        assertThat(resultAfter(harmless)).startsWith("euro");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "seq 100000 | sort -S 100K -T /var/tmp/sort | wc -l",
+                "echo x >> /var/tmp/sort/old",
+                "mktemp -d -p /var/tmp/sort"
+            })
+    void soDoesOneThatHidesAWriteToAFolderThatTheSandboxHides(String writing) {
+        trace();
+
+        assertThatThrownBy(() -> resultAfter("(" + writing + ") 2> /dev/null"))
+                .isInstanceOf(JobFailure.class)
+                .hasMessageContainingAll("tried to write /var/tmp/sort/", "$TMPDIR");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "touch /var/tmp/own/a/b || { mkdir -p /var/tmp/own/a; touch /var/tmp/own/a/b; }",
+                "mkdir /var/tmp/own/a || mkdir /var/tmp/own /var/tmp/own/a",
+                "test -e /var/tmp/none/lock; rm -f /var/tmp/none/lock",
+                "touch $TMPDIR/none/log"
+            })
+    void aCommandMayMakeItsOwnFolderThereOrOnlyLookForOne(String harmless) throws Exception {
         trace();
 
         assertThat(resultAfter(harmless)).startsWith("euro");
