@@ -35,7 +35,11 @@ class SandboxRefusalsTest {
             System.err.println("SKIPPED: the tests of what a sandbox refuses, since this fails: " + trial);
         }
         assumeTrue(works);
-        rig = new Rig(folder, List.of("-Xmx512m"), "cores=1").start();
+        Path logging = Files.writeString(folder.resolve("logging.properties"), """
+                handlers=java.util.logging.FileHandler
+                java.util.logging.FileHandler.pattern=%s/java.log
+                """.formatted(folder));
+        rig = new Rig(folder, List.of("-Xmx512m", "-Djava.util.logging.config.file=" + logging), "cores=1").start();
     }
 
     @AfterAll
@@ -132,6 +136,11 @@ class SandboxRefusalsTest {
     void aTaskMayAskWhetherItCanWriteAndMayQuoteThatError() throws Exception {
         run(rig, Neighbours.CatchesARefusedWrite.class, "ask " + rig.folder, "bad line: Read-only file system")
                 .forEach(SandboxRefusalsTest::assertComputed);
+    }
+
+    @Test
+    void aTaskMayLogThoughTheSiteKeepsJavasLogInAFile() throws Exception {
+        assertComputed(run(rig, Neighbours.Logs.class, "starting").get(0));
     }
 
     /** The host's bubblewrap tries the network and a write before it starts the JVM, as NIS and a log of the JVM's would. */

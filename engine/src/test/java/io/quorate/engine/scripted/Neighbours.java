@@ -29,6 +29,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.TimeZone;
 import java.util.TreeSet;
+import java.util.logging.Logger;
 
 /** Jobs that would affect each other if they shared a JVM or their classes. */
 public final class Neighbours {
@@ -233,6 +234,15 @@ public final class Neighbours {
             String answer = shell.inputReader().readLine();
             shell.waitFor();
             return String.valueOf(answer);
+        }
+    }
+
+    public static final class Logs extends Answering {
+        @Override
+        String answer(String line) {
+            System.setProperty("needs", "a JVM of its own");
+            Logger.getLogger("job").info(line);
+            return line;
         }
     }
 
