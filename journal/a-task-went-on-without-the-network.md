@@ -35,3 +35,7 @@ The executor reads two small files of the kernel's for each task in a child. A j
 
 The counters name no port. A task that reaches a server of its own can hide that it also tried a service of the site's on loopback.
 Counting such a task as failed would make the verdict depend on whether its own server was up in time.
+
+A lookup that asks only for IPv4 or only for IPv6, with `AI_ADDRCONFIG`, raises no counter. The C library sees that the host has only loopback, and gives up without a packet, even for `localhost`.
+A tester showed it with `getent ahostsv4`, on running processes. A second address would make the library ask. That was tried: bubblewrap has no option for it,
+and `ip address add` in the sandbox is refused even with `CAP_NET_ADMIN`, for root and for an ordinary user.

@@ -3,6 +3,7 @@ package io.quorate.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.io.MoreFiles;
 import io.quorate.api.Job;
 import io.quorate.engine.scripted.Neighbours;
 import io.quorate.protocol.wire.Attempt;
@@ -141,6 +142,57 @@ class SandboxRefusalsTest {
     @Test
     void aTaskMayLogThoughTheSiteKeepsJavasLogInAFile() throws Exception {
         assertComputed(run(rig, Neighbours.Logs.class, "starting").get(0));
+    }
+
+    @Test
+    @ExpectedToFail(value = "a refusal does not tell whose software met it", withExceptions = AssertionError.class)
+    void norIsItBlamedForTheLogOfAnotherProgramOfTheSites() throws Exception {
+        Path program = Files.writeString(rig.folder.resolve("audited"), "echo ran >> $0.log; echo 1");
+
+        Attempt attempt =
+                run(rig, Neighbours.RunsItsLine.class, "sh " + program).get(0);
+
+        assertThat(attempt.getResult().getFailure()).isEqualTo(FailureKind.FAILURE_KIND_NONE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "glibc gives up without a packet", withExceptions = AssertionError.class)
+    void aLookupOfOnlyIpv4AddressesFailsTheTaskToo() throws Exception {
+        String command = "getent ahostsv4 rates.example || echo 1";
+
+        assertFailed(run(rig, Neighbours.RunsItsLine.class, command).get(0), "Tasks have no network");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a hidden file looks like a missing one", withExceptions = AssertionError.class)
+    void aTaskDoesNotGoOnWithoutAFileThatItsSandboxHides() throws Exception {
+        assertFailsOnAHiddenFile("cat");
+    }
+
+    @Test
+    @ExpectedToFail(value = "only a trace shows that error", withExceptions = AssertionError.class)
+    void norWithoutAWriteToAHiddenFolder() throws Exception {
+        assertFailsOnAHiddenFile("touch");
+    }
+
+    private static void assertFailsOnAHiddenFile(String program) throws IOException {
+        Path hidden = Files.createTempDirectory(Path.of("/dev/shm"), "quorate-test");
+        try {
+            String command = program + " " + Files.writeString(hidden.resolve("rate"), "7") + " || echo 1";
+
+            assertFailed(run(rig, Neighbours.RunsItsLine.class, command).get(0), "");
+        } finally {
+            MoreFiles.deleteRecursively(hidden);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "nothing tells that a task did not need to write", withExceptions = AssertionError.class)
+    void aTaskMayReadAFileOfTheSitesThatItFirstTriesToOpenForWriting() throws Exception {
+        Path file = Files.writeString(rig.folder.resolve("rates"), "7");
+
+        assertComputed(run(rig, Neighbours.RunsItsLine.class, "cat <> %1$s || cat %1$s".formatted(file))
+                .get(0));
     }
 
     /** The host's bubblewrap tries the network and a write before it starts the JVM, as NIS and a log of the JVM's would. */
