@@ -212,6 +212,12 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
         });
         unserved("shared-tmp", "rates", task -> new File(System.getProperty("java.io.tmpdir"), "rates").exists());
         unserved("write-cached", "cannot write to ./link", task -> Files.writeString(Paths.get("link"), "x"));
+        unserved("change-cached", "changed a cached file", task -> {
+            try (RandomAccessFile file = new RandomAccessFile(new File("link"), "rw")) {
+                file.write('x');
+                return "written";
+            }
+        });
         unserved(
                 "process",
                 "start a process",
@@ -434,6 +440,11 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
                                         FileInputStream.class
                                                 .getConstructor(String.class)
                                                 .newInstance("link"))));
+        SERVED.put("read-write", task -> {
+            try (RandomAccessFile file = new RandomAccessFile("link", "rw")) {
+                return file.readLine();
+            }
+        });
         SERVED.put("private", task -> {
             File left = File.createTempFile("scratch", null);
             try (RandomAccessFile file = new RandomAccessFile(left.getPath(), "rw")) {

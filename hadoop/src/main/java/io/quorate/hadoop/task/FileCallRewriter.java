@@ -364,6 +364,10 @@ final class FileCallRewriter extends ClassVisitor {
                     out.visitMethodInsn(INVOKESTATIC, HOOKS, hook(), "(" + type + "Ljava/lang/String;)" + type, false);
                 }
             }
+            if (owner.equals("java/io/RandomAccessFile") && name.equals("<init>")) {
+                out.visitInsn(Opcodes.DUP2);
+                out.visitMethodInsn(INVOKESTATIC, HOOKS, "useInMode", "(Ljava/lang/Object;Ljava/lang/String;)V", false);
+            }
             out.visitMethodInsn(
                     opcode,
                     isReplaced() ? HOOKS : makesALoader() ? standInFor(owner) : owner,

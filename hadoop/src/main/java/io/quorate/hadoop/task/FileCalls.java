@@ -99,6 +99,17 @@ public final class FileCalls {
         return isOnDisk(path) ? files().check(path, operation) : path;
     }
 
+    /** For the arguments of a {@code RandomAccessFile}. The first has passed {@code use}. */
+    public static void useInMode(Object file, String mode) {
+        try {
+            if (file != null && mode != null && mode.startsWith("rw")) {
+                files().copyIfShared(Path.of(file.toString()).normalize());
+            }
+        } catch (IOException e) {
+            throw HadoopTask.current().context.machineTrouble(e);
+        }
+    }
+
     /** A resource of the class path is a {@code jar:} URL. */
     public static URL use(URL url, String operation) throws MalformedURLException {
         if (url == null || url.getProtocol().equals("jrt")) {
