@@ -71,7 +71,7 @@ public final class Inputs {
         int misses = 0;
         for (int index = 0; index < files.size() && misses < MOST_MISSES; index++) {
             ManifestFile file = files.get(index);
-            if (listed.contains(file.getPath())) {
+            if (listed.contains(file.getPath()) || file.getLengthBytes() == 0) {
                 continue;
             }
             try {

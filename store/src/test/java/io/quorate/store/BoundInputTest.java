@@ -26,7 +26,10 @@ class BoundInputTest {
             Files.createFile(root.resolve("late-" + late));
         }
         List<ManifestFile> files = Stream.of("bank", "gone", "folder")
-                .map(path -> ManifestFile.newBuilder().setPath(path).build())
+                .map(path -> ManifestFile.newBuilder()
+                        .setPath(path)
+                        .setLengthBytes(5)
+                        .build())
                 .toList();
         try (Store store = throughHadoop
                 ? NoRenameFileSystem.storeAt(folder)

@@ -91,6 +91,12 @@ class InputCustodyTest {
 
     @Test
     void norDoesALateFolderThatCannotBeListed() throws Exception {
+        // An empty file is never read, so it may as well be gone.
+        for (TestSite site : federation.sites()) {
+            Files.createFile(site.folder.resolve("in/empty"));
+        }
+        federation.adopt("with-an-empty-file");
+        Files.delete(a.folder.resolve("in/empty"));
         String deep = ("x".repeat(200) + "/").repeat(25);
         try {
             inRoot("mkdir", "-p", "late/" + deep);
