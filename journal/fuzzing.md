@@ -39,6 +39,8 @@ Fifteen minutes each at `f308d2a`, on one core of a busy host, with nothing foun
 The messages changed after that, so each target ran ten more minutes at `8757f07`, again with nothing found: 18,637, 515,757, 114,351 and 2,268,379 inputs,
 in the table's order. The corpora were left as they were.
 
+At `ed36ff6e`, with stripes and version 6 of the protocol, nothing was found either: 16,066 peer messages in 25 minutes, and 138,240, 12,076 and 597,882 inputs of the other three in ten minutes each. The host was overloaded.
+
 ## Wrong guesses
 
 - The first run of peer messages "hung" on its first input. It was Jazzer rewriting 900 classes on an overloaded host.

@@ -29,5 +29,8 @@ A full store, or a job that only prints a full disk's error, starts turns too. T
 
 ## What is left
 
+A tester showed on running processes that a job can forge the report of a full disk, and so suspend the others. In the simulation a sound job then takes 199 s. No cure was tried: a site cannot tell that report from a quota that only the task meets.
+`ScratchScenarioTest.norDoesAJobThatOnlySaysThatTheDisksAreFull` is expected to fail.
+
 Striped jobs needed [one more rule](takeovers-outgrew-a-turn.md). A tester suspects that a lone correction can stall because the few maps that it reuses keep their whole shuffle on the disk.
 That was not shown: the control, without reuse, stalled too.

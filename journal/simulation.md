@@ -138,3 +138,8 @@ A seed draws other faults once the code has changed, so this run does not replay
 
 At `697ec26`, with ended jobs on disk, counters in statements and the excuse for stray maps, **700,000 new seeds all pass**: 10,000,000 to 10,699,999, of which
 200,000 with `--full`. A million were planned; the run was stopped to free the host.
+
+At `ed36ff6e`, with stripes and version 6 of the protocol, **30,000 new runs broke no rule of safety, and four failed**: 291 million events in 240 simulated hours, for 12,400 core-seconds of a busy host.
+They were seeds from 900,000 and from 1,000,000, in all five modes. `--memory 902968` [lost a job's jar](an-open-job-lost-its-code.md), which is mended.
+`--full 901110` [passed the traffic floor](lost-messages-passed-the-floor.md), and so did `--disks 902758` and `903486`, in which 11 and 24 disks are replaced. Both kinds are known issues.
+The unit tests behind `quorate.thorough` passed at that commit too. `EnduranceIT` and the thorough tests of dark sites were not run.

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every site's scratch disks hold one job's intermediate data and a fifth more. No site is faulty. */
 class ScratchScenarioTest {
@@ -163,6 +164,25 @@ class ScratchScenarioTest {
         commitTogether(jobs);
 
         assertThat(jobs).noneMatch(job -> scenario.explanation("a", job).contains("drops"));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a site believes a task that says that a disk is full",
+            withExceptions = AssertionError.class)
+    void norDoesAJobThatOnlySaysThatTheDisksAreFull() {
+        scenario = new Scenario();
+        for (Node node : scenario.world.nodes()) {
+            // Only the large job has such tasks.
+            node.engine()
+                    .machines()
+                    .forEach(machine -> machine.afflict(
+                            Machine.Defect.FULL_DISK, task -> task >= Scenario.TASKS, Integer.MAX_VALUE));
+        }
+        scenario.submit(tooLarge());
+        FakeJob sound = scenario.submit(scenario.job("sound").taking(10_000));
+
+        assertThat(scenario.awaitCommit(sound)).isLessThan(120_000);
     }
 
     private void commitTogether(List<FakeJob> jobs) {
