@@ -14,6 +14,7 @@ The reader of shell commands took the word for the start of a compound command, 
 No word is reserved right after `for`, `select` or `case`, nor in a pattern.
 
 The next tester found three more forms that were misread, such as `for x do`. That one is now understood. For the rest there is one rule: a command with a pipeline is refused if it leaves a compound command open, or closes one that is not.
+A last tester found that this refused correct commands which had been misread without harm: `fi done` without a semicolon, and nested braces as in `${x:-"${y}"}`. Both are now understood.
 
 ## The test
 

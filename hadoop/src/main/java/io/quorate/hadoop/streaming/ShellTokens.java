@@ -7,8 +7,11 @@ import java.util.regex.Pattern;
 
 /** Cuts a command into Bash's operators and pieces of words. It passes over blanks, comments and here-documents. */
 final class ShellTokens {
+    /** Up to three deep, as in {@code ${line#"${line%%[! ]*}"}}. */
+    private static final String PARAMETER = parameter(parameter(parameter("(?!)")));
+
     private static final String ESCAPE_OR_EXPANSION =
-            "\\\\.|\\$?\\(\\((?:[^()]++|\\([^()]*+\\))*+\\)\\)|\\$\\{(?:\\$\\((?:'[^']*+'|[^)']++)*+\\)|[^}$]++|\\$)*+}|\\$\\(|`|\"";
+            "\\\\.|\\$?\\(\\((?:[^()]++|\\([^()]*+\\))*+\\)\\)|" + PARAMETER + "|\\$\\(|`|\"";
 
     /** The start of a function's definition, up to its body. */
     static final Pattern FUNCTION = Pattern.compile(
@@ -32,6 +35,10 @@ final class ShellTokens {
 
     ShellTokens(String command) {
         this.command = command;
+    }
+
+    private static String parameter(String nested) {
+        return "\\$\\{(?:" + nested + "|\\$\\((?:'[^']*+'|[^)']++)*+\\)|[^}$]++|\\$)*+}";
     }
 
     boolean hasNext() {

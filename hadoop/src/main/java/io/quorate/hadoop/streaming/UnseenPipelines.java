@@ -174,9 +174,22 @@ final class UnseenPipelines {
     }
 
     private void read(String text) {
+        boolean followsACompound = false;
         for (ShellTokens tokens = new ShellTokens(text); tokens.hasNext(); ) {
             boolean quoted = level.opening.equals("\"");
             String token = tokens.next(quoted);
+            // Bash needs no semicolon between a compound command and a reserved word, as in `fi done`.
+            if (followsACompound && (CLOSING_WORDS.containsValue(token) || token.matches("then|do|elif|else"))) {
+                endCommand();
+            }
+            if (!token.isEmpty()) {
+                followsACompound = !quoted
+                        && (token.equals(level.closing)
+                                ? isGroup(level.opening) && (level.atCommandStart || token.equals(")"))
+                                : level.atCommandStart
+                                        && !level.inPattern
+                                        && token.matches("(?s)(\\(\\(|\\[\\[\\s).*"));
+            }
             if (token.equals(level.closing) && (level.atCommandStart || !CLOSING_WORDS.containsValue(token))) {
                 close();
             } else if (token.equals("\"") || token.equals("`")) {

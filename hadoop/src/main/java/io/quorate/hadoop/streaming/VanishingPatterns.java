@@ -9,9 +9,9 @@ import java.util.regex.Pattern;
 final class VanishingPatterns {
     private static final Pattern SWITCH = Pattern.compile("(?m)^[^#\\n]*\\b(shopt +-s|bash +-O)[\\w ]*\\bnullglob\\b");
 
-    /** A word that names no folder, with a variable and then a wildcard, such as {@code $name*} or {@code "$day"-*.csv}. */
-    private static final Pattern COMPUTED =
-            Pattern.compile("(?<![^\\s(])\"?(\\./)?[\\w.-]*+\"?\\$(\\w++|\\{\\w++})[\\w.\"-]*+\\*(?![^\\s;|&)._])");
+    /** A word that names no folder, with a variable and then a wildcard, such as {@code $name*} or {@code "$day"-*.csv}, but not awk's {@code $2*3}. */
+    private static final Pattern COMPUTED = Pattern.compile(
+            "(?<![^\\s(])\"?(\\./)?[\\w.-]*+\"?\\$(\\w++|\\{\\w++})[\\w.\"-]*+\\*(?!\\d++(?![\\w.-])|\\$\\d)");
 
     /** Arithmetic, a test and a pattern of {@code case}. A {@code *} in these searches no folder. */
     private static final Pattern NO_SEARCH =

@@ -304,8 +304,10 @@ class StreamingFilesTest {
 
     @Test
     void aCommandCannotGoOnWithoutAFileThatAComputedPatternWouldMatch() throws IOException {
-        assertThatThrownBy(() -> run.result("read -r name; shopt -s nullglob; echo $name*", "NONE"))
-                .hasMessageContaining("--file");
+        for (String pattern : List.of("$name*", "\"$name\"*csv", "\"$name\"*\"$name\".csv", "$name*2027.csv")) {
+            assertThatThrownBy(() -> run.result("read -r name; shopt -s nullglob; echo " + pattern, "NONE"))
+                    .hasMessageContaining("--file");
+        }
         run.ship("map", "#!/bin/bash\nshopt -s nullglob\nread -r name\nfiles=(\"$name\"-*.csv)\necho ${#files[@]}");
         assertThatThrownBy(() -> run.result("map", "NONE")).hasMessageContaining("--file");
     }

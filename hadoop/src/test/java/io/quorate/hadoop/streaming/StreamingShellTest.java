@@ -145,6 +145,9 @@ class StreamingShellTest {
                 "case y in x|z) true;; w | y) cat;; esac | sort",
                 "set -- 1; for x do if true; then cat | sort; fi; done; for ((n = 0; n < 1; n++)) do :; done",
                 "for x in 1; { cat; }",
+                "cat | while read -r x; do if [[ $x ]] then { echo $x; } fi done",
+                "true | for x in 1; do for y in 1; do ((y)) done done; cat",
+                "cat | while read -r x; do x=\"${x#\"${x%%[! ]*}\"}\"; echo ${x:-\"${HOME}\"}; done",
                 "case y in (x|if) true;; for) true;; (y) cat;; esac | sort",
                 "cat; : $(true | true) >| copy & wait",
                 "cat; true | cat << END > /dev/null\na | b &\nEND"
@@ -369,6 +372,7 @@ class StreamingShellTest {
             strings = {
                 "for case in 1; do cat | sort; done | cat",
                 "for x do for y in 1; do :; done; cat | sort; done | cat",
+                "for x in 1; do if true; then cat | sort; fi done | cat",
                 "case y in x) cat;; select) cat;; *) cat | sort;; esac | cat",
                 "case y in x) cat;; (while) cat;; *) cat | sort;; esac | cat"
             })
