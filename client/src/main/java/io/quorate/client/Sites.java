@@ -2,9 +2,11 @@ package io.quorate.client;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.ManagedChannel;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Notary;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.SortedMap;
@@ -108,5 +110,7 @@ final class Sites implements AutoCloseable {
     public void close() {
         sites.values().forEach(site -> site.channel().shutdownNow());
         threads.shutdownNow();
+        // A thread that is still starting a call logs a stack trace if the network's threads have ended meanwhile.
+        Uninterruptibles.awaitTerminationUninterruptibly(threads, Duration.ofSeconds(2));
     }
 }
