@@ -14,7 +14,7 @@ The client waits for its own threads before it ends those of the network.
 
 ## The test
 
-`EarlyRefusalTest.aBadJarGetsOneLineEvenWhileTheConnectionsAreBeingMade`, which meets the race only rarely.
+`SitesTest`. The race itself did not show again in 6,000 runs, with or without the fix, so its cause is read from the one stack trace.
 
 ## What it costs
 

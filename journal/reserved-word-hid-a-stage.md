@@ -14,7 +14,7 @@ The reader of shell commands took the word for the start of a compound command, 
 No word is reserved right after `for`, `select` or `case`, nor in a pattern.
 
 The next tester found three more forms that were misread, such as `for x do`. That one is now understood. For the rest there is one rule: a command with a pipeline is refused if it leaves a compound command open, or closes one that is not.
-A last tester found that this refused correct commands which had been misread without harm: `fi done` without a semicolon, and nested braces as in `${x:-"${y}"}`. Both are now understood.
+A last tester found that this refused correct commands with `fi done`, which needs no semicolon. It also found that nested braces, as in `${x:-"${y}"}`, hid every later pipeline, and so gave a wrong result. Both are now understood, braces up to three deep.
 
 ## The test
 

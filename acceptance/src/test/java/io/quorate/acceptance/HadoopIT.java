@@ -240,6 +240,17 @@ class HadoopIT {
 
     @Test
     @Execution(CONCURRENT)
+    @ExpectedToFail(value = "only a job with a bare name is checked", withExceptions = AssertionError.class)
+    void norIfItsOtherInputHasTheScheme() {
+        lab.put("mixed-parts", Map.of("due/a", "700\n", "late/b", "600\n"));
+        String command = "hadoop --timeout 4m mixed-parts %s %s quorate:/mixed-parts/due mixed-parts/late %s";
+
+        lab.run(command, JAR, OptionalInput.class.getName(), lab.file("mixed-out"))
+                .expect(2);
+    }
+
+    @Test
+    @Execution(CONCURRENT)
     void oddCountersAndSettingsAreHadoops() throws IOException, InterruptedException {
         Path input = lab.write("odd", Map.of("a", "x\n"));
         String expected = onLocalRunner(
