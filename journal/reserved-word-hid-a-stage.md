@@ -14,7 +14,9 @@ The reader of shell commands took the word for the start of a compound command, 
 No word is reserved right after `for`, `select` or `case`, nor in a pattern.
 
 The next tester found three more forms that were misread, such as `for x do`. That one is now understood. For the rest there is one rule: a command with a pipeline is refused if it leaves a compound command open, or closes one that is not.
-A last tester found that this refused correct commands with `fi done`, which needs no semicolon. It also found that nested braces, as in `${x:-"${y}"}`, hid every later pipeline, and so gave a wrong result. Both are now understood, braces up to three deep.
+A later tester found that this refused correct commands with `fi done`, which needs no semicolon. It also found that nested braces, as in `${x:-"${y}"}`, hid every later pipeline, and so gave a wrong result. Both are now understood, braces up to three deep.
+Yet another found the same with a brace in quotes, as in `${x:-"{}"}`, and wrote the pattern that now reads quotes and escapes there. Any bar in a command now counts as a pipeline for the rule above.
+Each tester has found another form, so more are likely. Two misreadings that cancel each other out would still go unseen.
 
 ## The test
 

@@ -38,7 +38,8 @@ final class ShellTokens {
     }
 
     private static String parameter(String nested) {
-        return "\\$\\{(?:" + nested + "|\\$\\((?:'[^']*+'|[^)']++)*+\\)|[^}$]++|\\$)*+}";
+        String inner = "\\\\.|" + nested + "|\\$\\((?:'[^']*+'|[^)']++)*+\\)|\\$";
+        return "\\$\\{(?:" + inner + "|'[^']*+'|\"(?:" + inner + "|[^\"$\\\\]++)*+\"|[^}$'\"\\\\]++)*+}";
     }
 
     boolean hasNext() {

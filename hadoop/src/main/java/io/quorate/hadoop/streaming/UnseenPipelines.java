@@ -143,7 +143,6 @@ final class UnseenPipelines {
     private boolean substitutesGroupAfterGrep;
     private boolean hidesASubstitution;
     private boolean trapsInASubstitution;
-    private boolean hasAnyPipeline;
     private boolean lostTrack;
 
     private UnseenPipelines(Map<String, Statuses> functions, Function<String, Optional<String>> shipped) {
@@ -158,7 +157,8 @@ final class UnseenPipelines {
         new UnseenPipelines(functions, shipped).read(command + "\n");
         UnseenPipelines reader = new UnseenPipelines(functions, shipped);
         reader.read(command + "\n");
-        if (reader.hasAnyPipeline && (reader.lostTrack || !reader.outer.isEmpty())) {
+        // A misreading may take a pipeline for quoted text, so any bar counts.
+        if ((command + reader.sourced).contains("|") && (reader.lostTrack || !reader.outer.isEmpty())) {
             throw new IllegalArgumentException("Quorate cannot follow the nesting of this command, so a stage could"
                     + " fail unseen. Check its syntax, or put it into a script, and ship that with --file");
         }
@@ -267,7 +267,6 @@ final class UnseenPipelines {
                 endSimpleCommand(false);
                 if (!level.inPattern) {
                     refuseUnseenStageIf(true);
-                    hasAnyPipeline = true;
                     level.inPipeline = true;
                     level.hasPipeline = true;
                     level.commandHasPipeline = true;

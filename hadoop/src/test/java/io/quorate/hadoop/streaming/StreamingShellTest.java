@@ -113,6 +113,8 @@ class StreamingShellTest {
                 "case x in (x) cat | sort & wait;; esac",
                 "for case in 1; do cat | sort & done; wait",
                 "case x in esac; cat | sort & wait",
+                "a=${a:-\"{}\"}; cat | sort & wait; b=${b:-\"{}\"}",
+                "a=${a//'${'/x}; cat | sort & wait; { :; }",
                 "a=${a:-\"${TMPDIR}\"}; cat | sort & wait; b=${b:-\"${HOME}\"}",
                 "case case in case) cat | sort & wait;; esac",
                 "case x in y) ;; case|esac) ;; (select) ;; x) cat | sort & wait;; esac",
