@@ -164,6 +164,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A job could halt every engine with a made-up outcome](child-halted-the-engine.md)
 - [A job could report an attempt of another job](child-spoke-for-another-job.md)
 - [A jar's `classes/` was ignored](classes-folder-was-ignored.md)
+- [Closing a client now and then logged a stack trace](closing-a-client-logged-a-panic.md)
 - [A class that a Hadoop task loaded itself went on without a file](code-loaded-by-a-task.md)
 - [Netting sets that were chosen to collide](colliding-netting-sets.md)
 - [A combiner's lines were cut at the mapper's separator](combiner-cut-at-the-wrong-separator.md)
