@@ -111,6 +111,6 @@ final class Sites implements AutoCloseable {
         sites.values().forEach(site -> site.channel().shutdownNow());
         threads.shutdownNow();
         // A thread that is still starting a call logs a stack trace if the network's threads have ended meanwhile.
-        Uninterruptibles.awaitTerminationUninterruptibly(threads, Duration.ofSeconds(2));
+        var unused = Uninterruptibles.awaitTerminationUninterruptibly(threads, Duration.ofSeconds(2));
     }
 }
