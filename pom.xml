@@ -19,24 +19,24 @@
 
   <modules>
     <module>api</module>
-    <module>kernel</module>
+    <module>core/kernel</module>
     <module>jobs</module>
-    <module>trial</module>
-    <module>hadoop</module>
-    <module>protocol</module>
-    <module>powercut</module>
-    <module>store</module>
-    <module>transport</module>
-    <module>engine</module>
-    <module>coordinator</module>
-    <module>client</module>
-    <module>cli</module>
-    <module>generator</module>
-    <module>faults</module>
-    <module>lab-hdfs</module>
-    <module>lab</module>
-    <module>check</module>
-    <module>acceptance</module>
+    <module>client/trial</module>
+    <module>adapters/hadoop</module>
+    <module>core/protocol</module>
+    <module>testing/powercut</module>
+    <module>site/store</module>
+    <module>site/transport</module>
+    <module>site/engine</module>
+    <module>site/coordinator</module>
+    <module>client/java</module>
+    <module>client/cli</module>
+    <module>testing/generator</module>
+    <module>testing/faults</module>
+    <module>testing/lab-hdfs</module>
+    <module>testing/lab</module>
+    <module>testing/check</module>
+    <module>testing/acceptance</module>
   </modules>
 
   <properties>
@@ -379,7 +379,7 @@
         </property>
       </activation>
       <modules>
-        <module>release</module>
+        <module>dist/release</module>
       </modules>
     </profile>
     <!-- The peers need all of Spark SQL, which the launcher's first build should not have to download. -->
@@ -391,14 +391,14 @@
         </property>
       </activation>
       <modules>
-        <module>bench</module>
+        <module>testing/bench</module>
       </modules>
     </profile>
     <!-- Only with -Ps3: Amazon's SDK is several times as large as all the rest. -->
     <profile>
       <id>s3</id>
       <modules>
-        <module>s3</module>
+        <module>dist/s3</module>
       </modules>
     </profile>
     <!-- On unless -Dquick is given, as the launcher does: running needs no checks of style. -->

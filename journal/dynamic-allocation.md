@@ -35,7 +35,7 @@ With the default of 8 s, three jobs on 1 GB had no takeover, although one active
 ## The cost
 
 `bench/run allocation --size 2G --cores 4`: one lab in which only site d has dynamic allocation, and no executor when a run begins. Three runs of each in turn, every
-answer checked, at a load average of 30 to 70 on 32 cores ([all figures](../bench/results/allocation.txt)).
+answer checked, at a load average of 30 to 70 on 32 cores ([all figures](../testing/bench/results/allocation.txt)).
 
 | | Executors kept: s | Given back: s | Core-seconds a GB |
 |---|---|---|---|

@@ -17,7 +17,7 @@ count once, or a storm would be given a fifth of the partitions and leave them e
 ## Measurements
 
 Submit to certified result in seconds: 12 GiB, four sites of 8 cores and two machines, a quiet host, taking turns; median, best and worst of three
-([spreading.txt](../bench/results/spreading.txt)).
+([spreading.txt](../testing/bench/results/spreading.txt)).
 
 | Night | By payment, with subtotals | Heavy sets by a sample |
 |---|---|---|

@@ -35,7 +35,7 @@ The other two need a function over every byte. This is its cost alone, on chunks
 | PolymurHash (hash4j) under an HMAC | 0.16 to 0.21 | The first GB cost 0.2 |
 
 A keyed check is paid twice: every site computes the tags at `adopt`, and f+1 sites check them. So AES-GCM would cost more CPU in all than SHA-256 (6 x 0.24 against 2 x 0.57).
-We built SHA-256 (`8dbea06`) and PolymurHash (`33f112f`), both with the same authenticated index, and ran them in turn in the standard setting ([raw figures](../bench/results/input-check.txt)). Medians, then best to worst:
+We built SHA-256 (`8dbea06`) and PolymurHash (`33f112f`), both with the same authenticated index, and ran them in turn in the standard setting ([raw figures](../testing/bench/results/input-check.txt)). Medians, then best to worst:
 
 | | SHA-256 always | Keyed tag |
 |---|---|---|

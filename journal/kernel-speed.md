@@ -118,7 +118,7 @@ compiler's profile counters. The flag belongs to the engine, and what it costs S
 
 The aim was to widen the gap to the peers, by avoiding work in the runtime's share. **It gained 12% in the kernel alone and nothing that a site could show.**
 With one thread on a busy Xeon, 3.2 GB in splits of 128 MiB and 128 partitions went from 2.60 to 2.29 core-seconds a GB. On four sites of a quiet EPYC, taking turns at 12 GiB, an ordinary night went
-from 7.81 s to 7.31, a quarter-end from 7.52 to 7.66 and a storm from 7.70 to 7.96, with ranges of up to 0.8 s ([spreading.txt](../bench/results/spreading.txt), `start` and `quorate`).
+from 7.81 s to 7.31, a quarter-end from 7.52 to 7.66 and a storm from 7.70 to 7.96, with ranges of up to 0.8 s ([spreading.txt](../testing/bench/results/spreading.txt), `start` and `quorate`).
 The likeliest reason is that the one large gain below is the Xeon's; the kernel alone was not measured on the EPYC.
 
 | Change | Phase | Without | With | Kept |

@@ -26,7 +26,7 @@ one; we did not try it. Instead all tasks of a machine queue for one clock, whic
 
 2 GiB in splits of 4 MiB and 32 partitions, so that segments are about 36 KB, near the target's. Four sites with the embedded engine on 4 cores, so no block
 crosses a network. Seconds from submit to certified result, the median of three, with the worst run; every answer was checked
-([fast](../bench/results/layout-fast-disk.txt), [slow](../bench/results/layout-slow-disk.txt)).
+([fast](../testing/bench/results/layout-fast-disk.txt), [slow](../testing/bench/results/layout-slow-disk.txt)).
 
 | Disk | Night | Rows | LZ4 | Columns | One map a bundle |
 |---|---|---|---|---|---|

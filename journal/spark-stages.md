@@ -88,7 +88,7 @@ These were mended:
 ## Making it faster
 
 Each step followed a profile by thread of one site (six cores of a busy Xeon, two machines, 8 or 12 GiB). On 8 GiB a warm job cost our engine 25.8 core-seconds, and Spark's 30.1.
-[engines-attempts.txt](../bench/results/engines-attempts.txt) has the sittings in the standard setting.
+[engines-attempts.txt](../testing/bench/results/engines-attempts.txt) has the sittings in the standard setting.
 
 | Attempt | Why | Result |
 |---|---|---|
@@ -111,13 +111,13 @@ Figures are medians of Spark's over ours, from runs in turn, with every answer c
 
 | Setting | Spark's at | Time | CPU | Record |
 |---|---|---|---|---|
-| Standard, no fault | `d5e80da` | 1.01 | 1.00 | [engines.txt](../bench/results/engines.txt) |
+| Standard, no fault | `d5e80da` | 1.01 | 1.00 | [engines.txt](../testing/bench/results/engines.txt) |
 | Standard, a site dark at the worst moment (two runs against three) | `d5e80da` | 1.02 | 1.04 | The same |
 | Standard, a site dark and a standby that never ran a job | `d5e80da` | **1.16** | **1.22** | The same |
 | Standard, garbage from 80% on | `d5e80da` | **1.22** | **1.54** | The same |
-| One host, 90,154 maps by 4,000 partitions on 369 MB | `b15408f` | **1.55** (24.2 s against 15.6) | | [engines-attempts.txt](../bench/results/engines-attempts.txt) |
+| One host, 90,154 maps by 4,000 partitions on 369 MB | `b15408f` | **1.55** (24.2 s against 15.6) | | [engines-attempts.txt](../testing/bench/results/engines-attempts.txt) |
 | The same with 371 maps, as a first job | `b15408f` | **3.5** | | The same |
-| 4 x 8 machines, no fault | `b15408f` | 1.03 | 1.05 | [engines-4x8.txt](../bench/results/engines-4x8.txt) |
+| 4 x 8 machines, no fault | `b15408f` | 1.03 | 1.05 | [engines-4x8.txt](../testing/bench/results/engines-4x8.txt) |
 | 4 x 8, a site cut off late | `b15408f` | 1.12 | 1.04 | The same |
 | 4 x 8, the same with a standby that never ran a job (one run against two, before the warm-up) | `b15408f` | **1.29** | **1.32** | The same |
 | 4 x 8, small splits and 4,000 partitions | `b15408f` | **2.17** | **1.71** | The same |

@@ -46,7 +46,7 @@ run up to 200 disputed maps again, and each of those is a whole shared scan.
 ## Measured
 
 The standard setting at `6356e9a`, in turn with `2e777a8`; medians of three runs. [docs/performance.md](../docs/performance.md#stripes) has the ranges, the other nights and the bars,
-and [stripes.txt](../bench/results/stripes.txt) has every run.
+and [stripes.txt](../testing/bench/results/stripes.txt) has every run.
 
 | | No fault, s | Dark, s | Garbage, s | Core-seconds a GB without a fault, hashing included |
 |---|---|---|---|---|

@@ -20,7 +20,7 @@ files, so "0.41 of Spark's time" had compared a part of our work with all of the
 
 ## The figures
 
-The runtime of `e646862`, in the standard setting; medians of three warm runs ([reference.txt](../bench/results/reference.txt)).
+The runtime of `e646862`, in the standard setting; medians of three warm runs ([reference.txt](../testing/bench/results/reference.txt)).
 
 | | Seconds | Core-seconds a GB |
 |---|---|---|

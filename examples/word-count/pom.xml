@@ -15,7 +15,7 @@
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
     <quorate.version>0.1.0</quorate.version>
     <!-- In a source tree. The profile below has the place in a release. -->
-    <quorate.lib>${project.basedir}/../../cli/target/lib</quorate.lib>
+    <quorate.lib>${project.basedir}/../../client/cli/target/lib</quorate.lib>
   </properties>
 
   <!-- Quorate is in no public repository. If you deploy it to one of yours, make these "provided" and "test". -->

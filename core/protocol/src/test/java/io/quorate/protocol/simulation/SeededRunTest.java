@@ -1,0 +1,99 @@
+package io.quorate.protocol.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class SeededRunTest {
+    @Test
+    void everyPromiseHoldsOnTwoThousandSeeds() {
+        assertThat(new Seeds().run(0, Seeds.IN_EVERY_BUILD, failure -> true))
+                .as("replay one with `testing/scripts/simulate SEED`")
+                .isEmpty();
+    }
+
+    @Test
+    void everyPromiseHoldsOnAThousandSeedsWithStripes() {
+        assertThat(new Seeds().run(SeededRun.FIRST_STRIPED_SEED, 1_000, failure -> true))
+                .as("replay one with `testing/scripts/simulate SEED`")
+                .isEmpty();
+    }
+
+    @Test
+    void everyPromiseHoldsThoughLiarsFalsifyTheClaimsThatStandbysGoBy() {
+        assertThat(new Seeds().run(SeededRun.FIRST_SEED_WITH_FALSE_CLAIMS, 300, failure -> true))
+                .as("replay one with `testing/scripts/simulate SEED`")
+                .isEmpty();
+    }
+
+    @Test
+    void everyPromiseHoldsWhileDisksAreReplacedInTurn() {
+        assertThat(Seeds.replacingDisks().run(SeededRun.FIRST_STRIPED_SEED, 300, failure -> true))
+                .as("replay one with `testing/scripts/simulate --disks SEED`")
+                .isEmpty();
+    }
+
+    @Test
+    void everyPromiseHoldsWithJobsLargeEnoughForAHeadStart() {
+        LongStream.range(0, Long.getLong("quorate.largeSeeds", 300)).parallel().forEach(seed -> {
+            SeededRun run = new SeededRun(seed).withLargeInput();
+            assertThatCode(run::run).as("seed %d", seed).doesNotThrowAnyException();
+        });
+    }
+
+    @Test
+    void everyPromiseHoldsWhenMapsAreReused() {
+        LongStream.range(0, Long.getLong("quorate.reusingSeeds", 200))
+                .parallel()
+                .forEach(index -> {
+                    long seed = index + index % 2 * SeededRun.FIRST_STRIPED_SEED;
+                    assertThatCode(new SeededRun(seed).withKeptMaps(seed)::run)
+                            .as("seed %d", seed)
+                            .doesNotThrowAnyException();
+                });
+    }
+
+    @Test
+    void everyPromiseHoldsBesideLiarsThatGuessErrors() {
+        LongStream.range(0, Long.getLong("quorate.guessingSeeds", 300))
+                .parallel()
+                .forEach(index -> {
+                    long seed = index + index % 2 * SeededRun.FIRST_STRIPED_SEED;
+                    assertThatCode(Seeds.guessingRun(seed)::run)
+                            .as("seed %d", seed)
+                            .doesNotThrowAnyException();
+                });
+    }
+
+    @Test
+    void everyPromiseHoldsBesideLiarsThatSendOversizedMessages() {
+        LongStream.range(0, Long.getLong("quorate.amplifiedSeeds", 100))
+                .parallel()
+                .forEach(seed -> {
+                    SeededRun run = new SeededRun(seed).withAmplifiers();
+                    assertThatCode(run::run).as("seed %d", seed).doesNotThrowAnyException();
+                });
+    }
+
+    @Test
+    void aSeedReplaysExactlyWhetherOrNotItIsTraced() {
+        for (long seed = 0; seed < 12; seed++) {
+            List<String> first = new ArrayList<>();
+            List<String> second = new ArrayList<>();
+            SeededRun traced = new SeededRun(seed).tracedTo(first::add);
+            SeededRun untraced = new SeededRun(seed);
+
+            traced.run();
+            untraced.run();
+            new SeededRun(seed).tracedTo(second::add).run();
+
+            assertThat(second).isNotEmpty().isEqualTo(first);
+            assertThat(untraced.world().timeline().scheduled())
+                    .isEqualTo(traced.world().timeline().scheduled());
+        }
+    }
+}

@@ -1,0 +1,233 @@
+package io.quorate.release;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.quorate.generator.Night;
+import io.quorate.generator.NightKind;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Follows docs/operating.md word for word, from the archive, and then looks at what that has made. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class OperatingIT {
+    private static final Path ARCHIVE = Path.of(System.getProperty("quorate.archive"));
+    private static final List<String> SITES = List.of("north", "east", "south", "west");
+    private static final List<String> CLIENTS = List.of("office", "trial", "auditor");
+    private static final Map<String, Desk> DESKS = new TreeMap<>();
+
+    @TempDir
+    static Path root;
+
+    private static byte[] answer;
+    private static boolean sandboxed;
+
+    @BeforeAll
+    static void followTheGuide() throws IOException {
+        answer = Night.of(NightKind.ORDINARY, 16 << 20, 7).writeTo(Files.createDirectories(root.resolve("payments")));
+        Map<String, String> shared = Map.of(
+                "PATH", root.resolve("opt/bin") + ":/usr/bin:/bin",
+                "JAVA_HOME", System.getProperty("java.home"),
+                "HOME", root.toString(),
+                "ARCHIVE", ARCHIVE.toString(),
+                "QUORATE", root.resolve("opt").toString(),
+                "QUORATE_HOME", ".",
+                "MAIL", Files.createDirectory(root.resolve("mail")).toString(),
+                "PAYMENTS", root.resolve("payments").toString());
+        CLIENTS.forEach(client -> DESKS.put(client, new Desk(root.resolve(client), shared)));
+        for (String site : SITES) {
+            Map<String, String> own = new HashMap<>(shared);
+            own.putAll(Map.of("SITE", site, "ADDRESS", freeAddress()));
+            DESKS.put(site, new Desk(root.resolve(site), own));
+        }
+        sandboxed = "required".equals(System.getProperty("quorate.tools"))
+                || DESKS.get("office")
+                                .run("bwrap --unshare-user --unshare-net --ro-bind / / true")
+                                .exitCode()
+                        == 0;
+        for (Guide.Step step : Guide.steps(Path.of("../../docs/operating.md"))) {
+            partiesOf(step.who()).parallelStream()
+                    .forEach(party -> DESKS.get(party).expect(0, step.commands()));
+            if (!sandboxed) {
+                DESKS.get("office")
+                        .expect(
+                                0,
+                                "sed -i 's/^sandbox =.*/task_sandbox = \"optional\"/; /^#task_sandbox/d' $QUORATE/conf/site.toml");
+            }
+        }
+    }
+
+    @AfterAll
+    static void stopTheSites() {
+        SITES.parallelStream()
+                .filter(DESKS::containsKey)
+                .forEach(site -> DESKS.get(site).run("quorate site stop site.toml"));
+    }
+
+    @Test
+    void theMainJobIsRightBeforeAndAfterAKeyIsReplaced() {
+        assertThat(root.resolve("trial/result/part-r-00000")).hasBinaryContent(answer);
+        assertThat(root.resolve("auditor/result/part-r-00000")).hasBinaryContent(answer);
+        assertThat(root.resolve("office/result/part-r-00000")).hasBinaryContent(answer);
+    }
+
+    @Test
+    void aReceiptNeedsTheRetiredKeyAndANewOneNeedsTheNewFile() throws IOException {
+        Desk auditor = DESKS.get("auditor");
+        auditor.expect(0, "quorate verify ../trial/result");
+        auditor.expect(
+                withoutNorthsKey("trial"),
+                "mkdir bare; sed '/^.history/,$d' federation.toml > bare/federation.toml; quorate verify --home bare ../trial/result");
+        // The revoked client was never handed the new file.
+        DESKS.get("trial").expect(withoutNorthsKey("office"), "quorate verify ../office/result");
+    }
+
+    @Test
+    void theSitesHoldEachClientToItsRole() {
+        assertThat(DESKS.get("trial").expect(2, "quorate jobs")).contains("client trial is revoked");
+        assertThat(DESKS.get("auditor").expect(2, "quorate submit mine --input night --job wordcount"))
+                .contains("takes the role 'submit'");
+    }
+
+    @Test
+    void privateKeysNeverTravelled() {
+        DESKS.get("office").expect(1, "grep -r private_ $MAIL ../*/site.log ../*/state/engine");
+    }
+
+    /** The same script runs at a site's own desk, to show that each of its tries can succeed. */
+    @Test
+    void aJobGetsAtNoKeyNorAtTheProcessThatHoldsThem() throws IOException {
+        if (!sandboxed) {
+            System.err.println("SKIPPED: the engine's sandbox, since bwrap does not work here; .ci/run installs it");
+        }
+        assumeTrue(sandboxed);
+        StringBuilder script = new StringBuilder("try() { if (eval \"$2\") &> /dev/null; then echo $1; fi; }\n");
+        for (String site : SITES) {
+            Path folder = root.resolve(site);
+            script.append("""
+                    site=%s process=/proc/%s
+                    try keys 'cat $site/keys*/identity.toml'
+                    try settings 'grep identity $site/site.toml && : >> $site/site.toml'
+                    try journal 'head -c1 $site/state/journal.db'
+                    try memory ': < $process/mem'
+                    try files 'cat $process/root/$site/keys/identity.toml'
+                    try descriptors 'readlink $process/fd/1'
+                    try attach 'ls $process/cwd/ || ls $process/root/tmp/'
+                    """.formatted(
+                    folder,
+                    Files.readString(folder.resolve("state/coordinator.pid")).strip()));
+        }
+        script.append("try jars ': >> %s'\necho tried\n".formatted(root.resolve("opt/lib/engine/quorate-engine.jar")));
+        Files.writeString(root.resolve("office/burglar"), script);
+        Desk office = DESKS.get("office");
+
+        assertThat(DESKS.get("north").expect(0, "bash ../office/burglar").lines())
+                .containsOnly(
+                        "keys", "settings", "journal", "memory", "files", "descriptors", "attach", "jars", "tried");
+        office.expect(
+                0,
+                "quorate submit burglary --input night --file burglar --mapper 'cat > /dev/null; bash burglar' --reducer uniq"
+                        + " -D quorate.allow.unshipped.files=true");
+        office.expect(0, "quorate get burglary loot");
+        assertThat(Files.readString(root.resolve("office/loot/part-r-00000")).strip())
+                .isEqualTo("tried");
+        assertThat(office.expect(0, "quorate doctor --wait 5m")).doesNotContain("warning");
+    }
+
+    @Test
+    void aLinkThatAJobLeavesInTheStoreLeadsTheCoordinatorNowhere() {
+        assumeTrue(sandboxed);
+        assertThat(DESKS.get("south").expect(2, """
+                        mkdir baited; ln -s ../keys baited/drafts
+                        sed 's|/store"|/baited"|' site.toml > baited.toml; quorate site check baited.toml
+                        """)).contains("leads out of the store");
+    }
+
+    @Test
+    void theArchiveHasNoLabFaultsOrSource() {
+        assertThat(DESKS.get("office")
+                        .expect(0, "tar -tf $ARCHIVE | grep -v /examples/")
+                        .lines())
+                .anyMatch(name -> name.endsWith("lib/engine/quorate-engine.jar"))
+                .anyMatch(name -> name.endsWith("lib/cli/lib/hadoop/hadoop-client-api.jar"))
+                .anyMatch(name -> name.endsWith("lib/reference/quorate-api-javadoc.jar"))
+                .anyMatch(name -> name.endsWith("lib/reference/quorate-api-sources.jar"))
+                .anyMatch(name -> name.endsWith("lib/reference/quorate-client-javadoc.jar"))
+                .anyMatch(name -> name.endsWith("lib/reference/quorate-client-sources.jar"))
+                .noneMatch(name -> name.matches(".*(quorate-(lab|faults|check|generator).*|\\.java|pom\\.xml)"));
+    }
+
+    @Test
+    void everyOptionalKeyInTheSitesFileExistsAndAWrongOneIsNamed() {
+        Desk north = DESKS.get("north");
+        assertThat(north.run(
+                                "echo x > spark.secret; sed -E '/\"console[.]/d; s/^#([^ ])/\\1/' site.toml"
+                                        + " | sed \"s|/opt/spark|$QUORATE/lib/engine/lib/spark|\" > all.toml; quorate site check all.toml")
+                        .output())
+                .contains("the site's file is valid", "the Spark master");
+        assertThat(north.expect(2, "sed 's/^#cores/coers/' site.toml > wrong.toml; quorate site run wrong.toml"))
+                .contains("engine.coers is not a setting");
+    }
+
+    @Test
+    @Order(Order.DEFAULT + 1)
+    void theDoctorNamesAStoppedSiteAndABrokenStoreAndASiteWithoutItsJournalComesBack() {
+        Desk west = DESKS.get("west");
+        Desk office = DESKS.get("office");
+        long engine = Long.parseLong(west.expect(0, "cat state/engine/engine.pid; quorate site stop site.toml")
+                .strip());
+        assertThat(ProcessHandle.of(engine).flatMap(process -> process.info().commandLine()))
+                .isEmpty();
+        DESKS.get("east").expect(0, "mv store/drafts drafts; touch store/drafts");
+        assertThat(office.expect(4, "quorate doctor")).contains("site west at", "the store of site east does not work");
+
+        DESKS.get("east").expect(0, "rm store/drafts");
+        west.expect(0, "rm -r state; quorate site run site.toml >> site.log 2>&1 &");
+        office.expect(0, "quorate doctor --wait 5m");
+    }
+
+    /** The exit code of verify. On a very slow machine the others may have finished a job without north. */
+    private static int withoutNorthsKey(String client) throws IOException {
+        String receipt = Files.readString(root.resolve(client).resolve("result/_RECEIPT"), ISO_8859_1);
+        // How protobuf writes a Signed's first field.
+        return receipt.contains("\n\u0005north") ? 5 : 0;
+    }
+
+    private static List<String> partiesOf(String who) {
+        return switch (who) {
+            // All parties share one machine here.
+            case "Every machine" -> List.of("office");
+            case "Every site" -> SITES;
+            default -> {
+                String party = who.replaceFirst("^(Site|Client) ", "");
+                assertThat(DESKS).containsKey(party);
+                yield List.of(party);
+            }
+        };
+    }
+
+    /** On an address of its own, so that nobody else takes the port before the site does. */
+    private static String freeAddress() throws IOException {
+        ThreadLocalRandom random = ThreadLocalRandom.current();
+        String host = "127.254." + random.nextInt(256) + "." + random.nextInt(1, 255);
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getByName(host))) {
+            return host + ":" + socket.getLocalPort();
+        }
+    }
+}

@@ -1,0 +1,121 @@
+package io.quorate.acceptance;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import com.tngtech.archunit.ArchConfiguration;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import io.quorate.acceptance.harness.Checkout;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What each module may use, checked on the built classes and on each process's classpath. */
+@Order(0)
+class ModuleRulesIT {
+    @BeforeAll
+    static void lookAtOneModuleAtATime() {
+        ArchConfiguration.get().setResolveMissingDependenciesFromClassPath(false);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "api, ''",
+        "kernel, api",
+        "jobs, api",
+        "protocol, ''",
+        "generator, ''",
+        "store, protocol.wire protocol.model",
+        "transport, protocol.wire protocol.model",
+        "engine, api kernel store protocol.wire protocol.model protocol.evidence",
+        "coordinator, protocol store transport",
+        "client, api transport protocol.wire protocol.model protocol.evidence",
+        "trial, api kernel",
+        "hadoop, api",
+        "cli, api trial hadoop.launch hadoop.streaming client transport protocol.wire protocol.model"
+    })
+    void aModuleUsesOnlyThoseBeneathIt(String module, String allowed) {
+        List<String> prefixes = Splitter.on(' ')
+                .omitEmptyStrings()
+                .splitToStream(module + " " + allowed)
+                .map(name -> "io.quorate." + name + ".")
+                .toList();
+        assertThat(typesUsedBy(module))
+                .filteredOn(type ->
+                        type.startsWith("io.quorate.") && prefixes.stream().noneMatch(type::startsWith))
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"api", "jobs"})
+    void aJobsAuthorNeedsOnlyTheJdk(String module) {
+        assertThat(typesUsedBy(module)).allMatch(type -> type.matches("(java|io\\.quorate)\\..*"));
+    }
+
+    /** These read what peers and clients send. */
+    @ParameterizedTest
+    @ValueSource(strings = {"protocol", "transport", "coordinator", "store", "client"})
+    void nothingFromAnotherPartyMeetsJavaDeserialisation(String module) {
+        assertThat(typesUsedBy(module)).noneMatch(type -> type.matches(".*\\.(ObjectInput.*|XMLDecoder)"));
+    }
+
+    @Test
+    void theProtocolHasNoClockThreadRandomnessDiskOrSocket() {
+        assertThat(typesUsedBy("protocol"))
+                .allMatch(type -> type.matches("(java|io\\.quorate|com\\.google|org\\.bouncycastle)\\..*"))
+                .filteredOn(type -> type.matches(
+                        "java\\.(net|nio\\.file|nio\\.channels|sql|time|util\\.concurrent|util\\.logging)\\..*"
+                                + "|java\\.io\\.(File|RandomAccess|Print).*"
+                                + "|java\\..*\\.(Thread.*|Process.*|Runtime|Timer|Date|.*Random|UUID)"
+                                + "|com\\.google\\.common\\.(util\\.concurrent\\..*|base\\.Stopwatch)"))
+                .isEmpty();
+        noClasses()
+                .should()
+                .callMethod(System.class, "nanoTime")
+                .orShould()
+                .callMethod(System.class, "currentTimeMillis")
+                .orShould()
+                .callMethod(System.class, "getenv", String.class)
+                .orShould()
+                .callMethod(Math.class, "random")
+                .check(classesOf("protocol"));
+    }
+
+    /** The coordinator holds the signing key, so neither Spark nor any code that loads jobs may be near it. */
+    @ParameterizedTest
+    @CsvSource({
+        "coordinator, quorate-(faults|lab|api|kernel|engine|jobs).*|spark-.*",
+        "engine, quorate-(faults|lab|coordinator|transport|jobs).*",
+        "cli, quorate-(faults|lab|coordinator|engine).*"
+    })
+    void aProductionClasspathHoldsNoFaultInjectionAndNoOtherProcess(String module, String forbidden) {
+        assertThat(Checkout.target(module).resolve("lib").toFile().list())
+                .isNotEmpty()
+                .noneMatch(jar -> jar.matches(forbidden));
+    }
+
+    private static JavaClasses classesOf(String module) {
+        JavaClasses classes =
+                new ClassFileImporter().importPath(Checkout.target(module).resolve("classes"));
+        assertThat(classes).isNotEmpty();
+        return classes;
+    }
+
+    private static Set<String> typesUsedBy(String module) {
+        return classesOf(module).stream()
+                .flatMap(type -> type.getDirectDependenciesFromSelf().stream())
+                .map(dependency -> dependency.getTargetClass().getBaseComponentType())
+                .filter(type -> !type.isPrimitive())
+                .map(type -> type.getName())
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+}

@@ -1,0 +1,67 @@
+package io.quorate.acceptance.harness;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.google.common.base.Splitter;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Programs that some tests need, and that a JDK and Maven do not bring. */
+public final class Tools {
+    private Tools() {}
+
+    /** Finds one of these names on the PATH. Otherwise skips the test and says so; under .ci/run, fails it. */
+    public static Path require(String purpose, String... names) {
+        Optional<Path> found = Stream.of(names)
+                .flatMap(name -> Splitter.on(File.pathSeparator)
+                        .splitToStream(System.getenv("PATH"))
+                        .map(folder -> Path.of(folder, name)))
+                .filter(Files::isExecutable)
+                .findFirst();
+        return require(found, purpose + ", since " + names[0] + " is not on the PATH; .ci/run installs it");
+    }
+
+    /** Likewise for an installation of Spark that testing/scripts/spark/home has assembled under target/spark. */
+    public static Path requireSpark(String version) {
+        return require(
+                Optional.of(Checkout.ROOT.resolve("target/spark/" + version))
+                        .filter(home -> Files.exists(home.resolve("RELEASE"))),
+                "the tests on other Sparks, since target/spark/" + version + " is missing; .ci/run assembles it");
+    }
+
+    /** Likewise for a bubblewrap that can make a task's sandbox. A lab runs its tasks without one otherwise. */
+    public static void requireSandbox() throws IOException, InterruptedException {
+        Path program = require("a test of the tasks' sandbox", "bwrap");
+        Process trial = new ProcessBuilder("sh", "-c", "bwrap --unshare-user --unshare-net --ro-bind / / true").start();
+        boolean works = trial.waitFor() == 0;
+        require(Optional.of(program).filter(unused -> works), "a test of the tasks' sandbox, since bwrap fails here");
+    }
+
+    private static Path require(Optional<Path> found, String absence) {
+        if ("required".equals(System.getProperty("quorate.tools"))) {
+            assertThat(found).as("cannot run " + absence).isPresent();
+        } else if (found.isEmpty()) {
+            System.err.println("SKIPPED: " + absence);
+        }
+        assumeTrue(found.isPresent(), absence);
+        return found.orElseThrow();
+    }
+
+    /** Returns all that the program printed, and fails unless it exits 0. */
+    @CanIgnoreReturnValue
+    public static String run(ProcessBuilder program) throws IOException, InterruptedException {
+        Process process = program.redirectErrorStream(true).start();
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+        assertThat(process.waitFor())
+                .as("%s printed %s", program.command(), output)
+                .isZero();
+        return output;
+    }
+}

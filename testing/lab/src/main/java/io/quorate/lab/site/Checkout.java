@@ -1,0 +1,72 @@
+package io.quorate.lab.site;
+
+import io.quorate.lab.LabException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The built source tree that the lab's processes run from. */
+public record Checkout(Path root) {
+
+    public static Checkout current() {
+        String root = System.getProperty("quorate.root");
+        if (root == null) {
+            throw LabException.usage("start the lab through ./quorate, or set -Dquorate.root to the checkout");
+        }
+        return new Checkout(Path.of(root).toAbsolutePath());
+    }
+
+    public Path jar(String module) {
+        Path jar = target(module).resolve("quorate-" + module + ".jar");
+        if (!Files.exists(jar)) {
+            throw LabException.failed("%s is missing; build with 'mvn -Dquick -DskipTests package'", jar);
+        }
+        return jar;
+    }
+
+    public Path libraries(String module) {
+        return target(module).resolve("lib");
+    }
+
+    private Path target(String module) {
+        String folder = switch (module) {
+            case "jobs" -> module;
+            case "cli" -> "client/cli";
+            case "coordinator", "engine" -> "site/" + module;
+            default -> "testing/" + module;
+        };
+        return root.resolve(folder).resolve("target");
+    }
+
+    /** The Spark that comes with the engine. It lacks the libraries that the engine has itself. */
+    public Path sparkHome() {
+        return libraries("engine").resolve("spark");
+    }
+
+    /** A module that is a process, its libraries, and the given entries. */
+    public List<String> classpath(String module, List<String> more) {
+        List<String> entries = new ArrayList<>(List.of(jar(module).toString(), libraries(module) + "/*"));
+        entries.addAll(more);
+        return entries;
+    }
+
+    /** The command for a JVM that mostly waits: it starts sooner with one compiler and one collector thread. */
+    public static List<String> lightJava(String heap, List<String> classpath) {
+        List<String> command = java(heap, classpath);
+        command.add("-XX:TieredStopAtLevel=1");
+        return command;
+    }
+
+    public static List<String> java(String heap, List<String> classpath) {
+        return new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xms32m",
+                "-Xmx" + heap,
+                "-XX:+UseSerialGC",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-XX:-UsePerfData",
+                "-cp",
+                String.join(":", classpath)));
+    }
+}
