@@ -23,6 +23,7 @@
     <module>jobs</module>
     <module>client/trial</module>
     <module>adapters/hadoop</module>
+    <module>core/receipt</module>
     <module>core/protocol</module>
     <module>testing/powercut</module>
     <module>site/store</module>
@@ -76,6 +77,11 @@
       <dependency>
         <groupId>io.quorate</groupId>
         <artifactId>quorate-hadoop</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.quorate</groupId>
+        <artifactId>quorate-receipt</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

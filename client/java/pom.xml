@@ -20,7 +20,7 @@
     </dependency>
     <dependency>
       <groupId>io.quorate</groupId>
-      <artifactId>quorate-protocol</artifactId>
+      <artifactId>quorate-receipt</artifactId>
     </dependency>
     <dependency>
       <groupId>io.quorate</groupId>

@@ -16,7 +16,7 @@
   <dependencies>
     <dependency>
       <groupId>io.quorate</groupId>
-      <artifactId>quorate-protocol</artifactId>
+      <artifactId>quorate-receipt</artifactId>
     </dependency>
     <dependency>
       <groupId>io.grpc</groupId>
@@ -55,7 +55,7 @@
         <artifactId>protobuf-maven-plugin</artifactId>
         <configuration>
           <importPaths>
-            <importPath>${project.basedir}/../../core/protocol/src/main/protobuf</importPath>
+            <importPath>${project.basedir}/../../core/receipt/src/main/protobuf</importPath>
           </importPaths>
           <binaryMavenPlugins>
             <binaryMavenPlugin>

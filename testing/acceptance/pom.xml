@@ -21,7 +21,7 @@
     </dependency>
     <dependency>
       <groupId>io.quorate</groupId>
-      <artifactId>quorate-protocol</artifactId>
+      <artifactId>quorate-receipt</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>

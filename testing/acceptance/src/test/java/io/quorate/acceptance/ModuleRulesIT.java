@@ -14,7 +14,6 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Order;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,6 +31,7 @@ class ModuleRulesIT {
         "api, ''",
         "kernel, api",
         "jobs, api",
+        "receipt, protocol.wire protocol.model protocol.evidence",
         "protocol, ''",
         "generator, ''",
         "store, protocol.wire protocol.model",
@@ -63,14 +63,15 @@ class ModuleRulesIT {
 
     /** These read what peers and clients send. */
     @ParameterizedTest
-    @ValueSource(strings = {"protocol", "transport", "coordinator", "store", "client"})
+    @ValueSource(strings = {"receipt", "protocol", "transport", "coordinator", "store", "client"})
     void nothingFromAnotherPartyMeetsJavaDeserialisation(String module) {
         assertThat(typesUsedBy(module)).noneMatch(type -> type.matches(".*\\.(ObjectInput.*|XMLDecoder)"));
     }
 
-    @Test
-    void theProtocolHasNoClockThreadRandomnessDiskOrSocket() {
-        assertThat(typesUsedBy("protocol"))
+    @ParameterizedTest
+    @ValueSource(strings = {"receipt", "protocol"})
+    void theProtocolHasNoClockThreadRandomnessDiskOrSocket(String module) {
+        assertThat(typesUsedBy(module))
                 .allMatch(type -> type.matches("(java|io\\.quorate|com\\.google|org\\.bouncycastle)\\..*"))
                 .filteredOn(type -> type.matches(
                         "java\\.(net|nio\\.file|nio\\.channels|sql|time|util\\.concurrent|util\\.logging)\\..*"
@@ -87,15 +88,15 @@ class ModuleRulesIT {
                 .callMethod(System.class, "getenv", String.class)
                 .orShould()
                 .callMethod(Math.class, "random")
-                .check(classesOf("protocol"));
+                .check(classesOf(module));
     }
 
     /** The coordinator holds the signing key, so neither Spark nor any code that loads jobs may be near it. */
     @ParameterizedTest
     @CsvSource({
         "coordinator, quorate-(faults|lab|api|kernel|engine|jobs).*|spark-.*",
-        "engine, quorate-(faults|lab|coordinator|transport|jobs).*",
-        "cli, quorate-(faults|lab|coordinator|engine).*"
+        "engine, quorate-(faults|lab|coordinator|protocol|transport|jobs).*",
+        "cli, quorate-(faults|lab|coordinator|protocol|engine).*"
     })
     void aProductionClasspathHoldsNoFaultInjectionAndNoOtherProcess(String module, String forbidden) {
         assertThat(Checkout.target(module).resolve("lib").toFile().list())

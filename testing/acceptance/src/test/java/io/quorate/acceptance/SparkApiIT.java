@@ -105,7 +105,7 @@ class SparkApiIT {
         for (String jar : libraries.toFile().list((folder, name) -> name.endsWith(".jar"))) {
             own.add(libraries.resolve(jar).toUri().toURL());
         }
-        Stream<JavaClass> beneath = Stream.of("kernel", "protocol", "store")
+        Stream<JavaClass> beneath = Stream.of("kernel", "receipt", "store")
                 .flatMap(module -> new ClassFileImporter()
                         .importPath(Checkout.target(module).resolve("classes")).stream());
 
