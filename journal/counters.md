@@ -1,7 +1,7 @@
 # Counters that a driver can believe
 
-This is the first design. Three bugs have changed it since: [lost totals](counters-lost-with-their-signers.md),
-[a flipped counter](flipped-counter.md) and [too many counters](too-many-counters.md).
+This is the first design. Three bugs have changed it since: [lost totals](bugs/counters-lost-with-their-signers.md),
+[a flipped counter](bugs/flipped-counter.md) and [too many counters](bugs/too-many-counters.md).
 
 ## The problem
 

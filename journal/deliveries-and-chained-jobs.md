@@ -1,6 +1,6 @@
 # Deliveries, and one job's output as the next one's input
 
-The rules are in [docs/datasets.md](../docs/datasets.md). Times are from a 32-core machine whose load was 30 to 80.
+The rules are in [docs/datasets.md](../docs/guide/datasets.md). Times are from a 32-core machine whose load was 30 to 80.
 
 ## Output as input
 

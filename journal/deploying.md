@@ -16,7 +16,7 @@ fixed times. I guessed that only the manifest's line about the JDK differed, and
 | **Ship one archive, and tell the user when the jar is all that differs** | Chosen |
 
 So all users of one archive agree, on any Java. Source builds by different JDKs still do not; `quorate --version` shows the digest.
-A client's repeat of its own built-in job [has since been allowed another jar](repeat-after-an-upgrade.md).
+A client's repeat of its own built-in job [has since been allowed another jar](bugs/repeat-after-an-upgrade.md).
 
 ## The archive
 

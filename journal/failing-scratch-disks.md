@@ -33,6 +33,6 @@ A machine whose disk was emptied was back within 6 s. One whose broken disk was 
 
 ## Not mended
 
-- A script that fills a disk, ignores the error, and whose file is gone when it ends, gave a wrong output. That was [mended later](a-full-disk-was-voted-on.md).
+- A script that fills a disk, ignores the error, and whose file is gone when it ends, gave a wrong output. That was [mended later](bugs/a-full-disk-was-voted-on.md).
 - A disk that hangs without an error is found only by an unanswered probe, after 40 s, and its executor is ended after 70 s. A standby may start before that.
 - An executor that cannot start at all is not listed, since it never speaks. The engine's log has Spark's exit code, 53.

@@ -23,7 +23,7 @@ The options were weighed by reasoning; only the last was built.
 | A SecurityManager | It sees all of the JDK, but is gone in JDK 24, and cannot give a thread a working directory |
 | An agent that changes the JDK's classes | It sees all of the JDK, but depends on its internals, and needs a flag on every JVM, a unit test's included |
 | A mount namespace for each task | A missing file is then missing quietly, which is the defect itself |
-| Rewriting classes as they load | The same code runs at a site and in `try`. It cannot see native code. For reflection, see [unshipped-files.md](unshipped-files.md) |
+| Rewriting classes as they load | The same code runs at a site and in `try`. It cannot see native code. For reflection, see [unshipped-files.md](bugs/unshipped-files.md) |
 
 The job's classes are rewritten where a `File`, `Path` or `URL` passes to the JDK or Hadoop. The check is at the use and not at
 `new File`, since `new File(splitPath).getName()` is common and harmless. The rule is by type with a list of exceptions, so a method
@@ -59,5 +59,5 @@ to ask, and runs none of its library, so there the rule is by prefix.
 
 ## What stays open
 
-The list is in [docs/hadoop.md](../docs/hadoop.md#files-that-a-task-uses). A streaming command is
-[traced](name-computed-by-a-command.md) instead.
+The list is in [docs/hadoop.md](../docs/guide/hadoop.md#files-that-a-task-uses). A streaming command is
+[traced](bugs/name-computed-by-a-command.md) instead.

@@ -21,7 +21,7 @@ The stripes' starts need f+1 equal samples, but sites receive files at different
 The client takes the 2f+1 sites that are best supplied, and has everyone sample the bytes that those all have. A first version tried every set of 2f+1 sites, which does not end for a large federation.
 If the first files are unlike the rest, the stripes are uneven. That costs time only.
 A first file of ten bytes once put the whole night in one stripe, so cuts that leave a stripe empty are not taken from under 1 MiB.
-While a correct site has no files or answers late, a liar is among the 2f+1, and can shrink the sample, though [no longer to a few lines](liar-shrank-the-sample.md).
+While a correct site has no files or answers late, a liar is among the 2f+1, and can shrink the sample, though [no longer to a few lines](bugs/liar-shrank-the-sample.md).
 
 The size of the night is a guess: four times what has arrived, and 4 GiB at least, unless `--expect-size` says it. No default suits both 4 GiB and 60 TB.
 

@@ -132,7 +132,7 @@ two sites would carry the change into the next job alike, and the vote would cer
 
 The earlier tables let the runner's threads use the whole host. `scripts/compare-hadoop` now gives it four cores, and the whole lab, with its two active
 sites, its links and the client, eight. Those were kept free, but the host's load was 9 to 209, and its disk and memory were shared.
-[docs/hadoop.md](../docs/hadoop.md#against-hadoops-local-runner) has the tables. The sums of the medians, in seconds:
+[docs/hadoop.md](../docs/guide/hadoop.md#against-hadoops-local-runner) has the tables. The sums of the medians, in seconds:
 
 | | Local runner | Near | Far |
 |---|---|---|---|

@@ -12,7 +12,7 @@ price is that each start replays all edits, which suits a stand-in and not a sto
 
 The regression test is the outside check's run on separate machines with power cuts: one host cannot drop unsynced writes.
 A provider's own HDFS needs the same care, and Quorate cannot give it: no call of an HDFS client syncs the NameNode's image, or a file that someone else has closed.
-The review of commit 4742309 found that only this file said so. [The operating guide](../docs/operating.md#hdfs-and-power-cuts) now says what to set.
+The review of commit 4742309 found that only this file said so. [The operating guide](../docs/operating/operating.md#hdfs-and-power-cuts) now says what to set.
 `site check` verifies what a client can see: `dfs.datanode.synconclose`, on the web pages of the DataNodes that take a trial file (`HdfsAnswersIT`).
 It cannot verify the NameNode. Whether an image survives depends on a mount option or a power supply, which HDFS reports nowhere. Only a superuser can have an image saved, and that one is not synced either.
 That advice has not been tried with real power cuts.

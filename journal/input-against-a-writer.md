@@ -62,7 +62,7 @@ The key is derived from the site's signing key by an HMAC, so there is no new se
 
 ## The price
 
-- The engine and its executors hold the key, so a job's code can read it. Such a job can already change the executors themselves: see [what must be trusted](../docs/trusted-base.md).
+- The engine and its executors hold the key, so a job's code can read it. Such a job can already change the executors themselves: see [what must be trusted](../docs/internals/trusted-base.md).
 - After an upgrade from 0.1.0, or when a site's keys are replaced, no index is believed. The first task that reads each file hashes all of it again. Repeating `adopt` does that ahead of time, on all machines.
 - An index takes 48 bytes a chunk in place of 40.
 

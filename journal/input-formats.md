@@ -49,5 +49,5 @@ classpath already, and add 10 MB to the client's. They are loaded only when a fi
 
 ## What remains
 
-An unknown binary format, or compressed bytes that [begin in the middle of a line](gzip-appended-to-text.md), are read as lines. A Hadoop reader counts as one of lines if it
+An unknown binary format, or compressed bytes that [begin in the middle of a line](bugs/gzip-appended-to-text.md), are read as lines. A Hadoop reader counts as one of lines if it
 holds a `LineReader` or a `java.io.Reader`; any other is trusted to know its format. A large compressed file makes one long map.

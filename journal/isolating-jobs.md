@@ -93,7 +93,7 @@ A class-data archive gave 4.0, 4.1 and 3.6 on 1 MiB, against 4.2, 4.3 and 4.1 ju
 
 ## What remains
 
-- Jobs in children could still meet at an absolute path or on the network, and change any file of their user. They have since been given [a sandbox](a-job-could-delete-the-store.md).
+- Jobs in children could still meet at an absolute path or on the network, and change any file of their user. They have since been given [a sandbox](bugs/a-job-could-delete-the-store.md).
 - A task that hangs while it holds the monitor of a JDK class or of a string can make a neighbour wait for the task limit, before that moves to children.
 - A class that names a sibling in its nest is judged with that sibling, and so may run in children without need.
 - A client calls a job's `plan` in its own JVM, to learn its rounds. A program that submits several jobs is not protected from them. Coordinators run no job's code.

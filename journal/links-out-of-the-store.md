@@ -31,4 +31,4 @@ None was timed.
 
 ## What remains
 
-Writes and deletions were still checked and then made by path. [That race is closed too](link-swapped-into-a-deletion.md).
+Writes and deletions were still checked and then made by path. [That race is closed too](bugs/link-swapped-into-a-deletion.md).

@@ -93,7 +93,7 @@ within f. Traffic and messages were not observed on these machines.
 Where the documents fell short: none says what `wordcount` takes for a word, or what the built-in jobs' output looks like, so the
 oracle follows an example and the data has only spaces. None said when a wiped site stops counting among the f for its *output*; the
 check waits for f+1 copies on disk, and "ready" has since been defined to mean that. A refusal beyond f named the healthy sites as
-silent too; that is mended. The verifier, written from [receipts.md](../docs/receipts.md) alone, accepted real receipts at its first try.
+silent too; that is mended. The verifier, written from [receipts.md](../docs/reference/receipts.md) alone, accepted real receipts at its first try.
 
 ## Errands
 
@@ -147,7 +147,7 @@ could have forgotten everything unseen. Stopping three sites for each question w
 Instead the historian has four homes, whose files give a dead address for all sites but one. That also works on a federation elsewhere.
 
 **The last wipe follows the change of keys**, so the empty site must learn the whole run from decisions that a retired key has signed.
-The checker's reader of receipts learned the rule for retired keys from [receipts.md](../docs/receipts.md).
+The checker's reader of receipts learned the rule for retired keys from [receipts.md](../docs/reference/receipts.md).
 
 **Lies have a deck of their own, on request.** A run of a few minutes deals only a handful of the 43 cards within f, of which 11 are lies, and five such runs
 had told one lie between them. Weighting the one deck would have changed what every earlier seed means. `--lies` leaves those as they were.

@@ -6,7 +6,7 @@ Problem: a machine counted as alive, and its site as ready, while it could not r
 Options: a test job sent by the coordinator; a check that each executor makes of itself; a probe sent by the engine's driver.
 Result: the driver probes each machine with a tiny job, avoids those that fail, and restarts those that stay broken.
 
-The rules are in [docs/engine.md](../docs/engine.md#probes). The host was busy during all runs below, with a load average of 30 to 90 on 32 cores.
+The rules are in [docs/engine.md](../docs/internals/engine.md#probes). The host was busy during all runs below, with a load average of 30 to 90 on 32 cores.
 
 ## Two ways to be alive and useless
 

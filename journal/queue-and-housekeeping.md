@@ -1,6 +1,6 @@
 # The queue, and deleting things
 
-The rules are in [docs/datasets.md](../docs/datasets.md).
+The rules are in [docs/datasets.md](../docs/guide/datasets.md).
 
 ## A queue without an order
 

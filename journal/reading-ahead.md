@@ -6,7 +6,7 @@ Problem: On a disk capped at 60 MiB/s, maps read at 50 MiB/s, because a core eit
 Options: More tasks than cores; warming the page cache; a buffer in the heap. No compression, LZ4, zstd, or a choice by each machine.
 Result: A buffer that is handed from task to task, and LZ4, both only while input arrives at under 200 MB/s. Maps read at 60 MiB/s. With slices and stripes, the night takes 286 s instead of 466 s.
 
-All figures on capped disks are from [the target-shaped setting](../docs/target-shaped.md), on virtual machines whose speeds differ by a factor of three and whose traffic
+All figures on capped disks are from [the target-shaped setting](../docs/internals/target-shaped.md), on virtual machines whose speeds differ by a factor of three and whose traffic
 goes through tunnels that use their cores.
 
 ## Where the disk idled
@@ -35,7 +35,7 @@ the check is read again from the store. It lives wherever the task runs, so a ch
   512 windows took 20 s on a cold machine. Small reads are now positioned ones, and each sample has about 128 windows. The two together still take 10 to 12 s on a warm machine.
   Taking them once for a site, or many windows at once, would save most of that.
 - **A takeover's scan starved the site's own reduces.** A reduce's small reads queued behind the scan on half of the disks, and the other half idled. With a site cut off at the end of its maps, the job
-  was not done after 530 s, and we cancelled it. A smaller read-ahead in the kernel helped little. A standby now [runs its own stripes first](../docs/protocol.md#when-a-standby-starts). Two jobs at one site can still meet this way.
+  was not done after 530 s, and we cancelled it. A smaller read-ahead in the kernel helped little. A standby now [runs its own stripes first](../docs/internals/protocol.md#when-a-standby-starts). Two jobs at one site can still meet this way.
 
 - **A busy disk passed for a dead machine.** With blocks of under 10 KB, one fetch named so many that their holder was silent for 8 s, presumably reading their indexes. Spark then made all its outputs again.
   A reduce now asks a machine for at most 256 blocks at once. The next run, on three sites, had no failed fetch.

@@ -56,7 +56,7 @@ few waves for several runs; it was not built. Preferring local splits also reord
 
 ## Standing a federation up
 
-[The bundle](../docs/separate-machines.md) has no agent and no remote shell: each host runs one command, by whatever means its operator has.
+[The bundle](../docs/internals/separate-machines.md) has no agent and no remote shell: each host runs one command, by whatever means its operator has.
 
 - An empty disk cannot tell a new federation from a replaced machine. So the first journal has a command of its own, and `start` never writes one.
 - A Spark master turns away a worker that comes from the port of one that it still thinks alive, as after a loss of power. A worker's port

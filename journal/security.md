@@ -2,7 +2,7 @@
 
 Status: The filter on Spark's ports went with our scheduler ([spark-stages](spark-stages.md)). The rest holds. The code is in the history, at `d44eaab`.
 
-Figures are from single runs on a shared, busy 32-core machine, over loopback. The result is in [docs/security.md](../docs/security.md).
+Figures are from single runs on a shared, busy 32-core machine, over loopback. The result is in [docs/security.md](../docs/operating/security.md).
 
 ## What was open
 

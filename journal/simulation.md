@@ -4,7 +4,7 @@
 
 The rules had been attacked on paper twice, and holes were found both times. Real processes take seconds for one fault, and never
 repeat a race. The core reads no clock, disk or socket, so a federation of real cores can run on one thread, from a seed.
-[docs/simulation.md](../docs/simulation.md) says how to run it. All times of real work here are from a busy, shared 32-core machine.
+[docs/simulation.md](../docs/internals/simulation.md) says how to run it. All times of real work here are from a busy, shared 32-core machine.
 
 ## Choices
 
@@ -140,6 +140,6 @@ At `697ec26`, with ended jobs on disk, counters in statements and the excuse for
 200,000 with `--full`. A million were planned; the run was stopped to free the host.
 
 At `ed36ff6e`, with stripes and version 6 of the protocol, **30,000 new runs broke no rule of safety, and four failed**: 291 million events in 240 simulated hours, for 12,400 core-seconds of a busy host.
-They were seeds from 900,000 and from 1,000,000, in all five modes. `--memory 902968` [lost a job's jar](an-open-job-lost-its-code.md), which is mended.
-`--full 901110` [passed the traffic floor](lost-messages-passed-the-floor.md), and so did `--disks 902758` and `903486`, in which 11 and 24 disks are replaced. Both kinds are known issues.
+They were seeds from 900,000 and from 1,000,000, in all five modes. `--memory 902968` [lost a job's jar](bugs/an-open-job-lost-its-code.md), which is mended.
+`--full 901110` [passed the traffic floor](bugs/lost-messages-passed-the-floor.md), and so did `--disks 902758` and `903486`, in which 11 and 24 disks are replaced. Both kinds are known issues.
 The unit tests behind `quorate.thorough` passed at that commit too. `EnduranceIT` and the thorough tests of dark sites were not run.

@@ -9,7 +9,7 @@ Result: The sample, and a task's own quantiles where there is none. Workers writ
 ## The design
 
 Each slice of a partition is a partition of Spark's shuffle. One reduce fetches them in turn, and its reducer sees one sorted stream.
-[engine.md](../docs/engine.md#slices) has the rules. Three choices keep the cuts out of the trusted base, and spare the tasks any agreement:
+[engine.md](../docs/internals/engine.md#slices) has the rules. Three choices keep the cuts out of the trusted base, and spare the tasks any agreement:
 
 - **A slice ends with the first record of a later one.** The reduce therefore knows a lower bound of all that each segment still holds, from bytes that
   the segment's digest covers. No format of a piece changed.
@@ -81,7 +81,7 @@ A map also spilled at 256 MiB, which is all that one buffer can address. It now 
 
 ## Left
 
-- The sample has at most 4,096 windows, and [none for a Hadoop or streaming mapper](the-sample-failed-a-map.md). Input that is sorted needs a few for each slice, so with thousands of partitions it still spills.
+- The sample has at most 4,096 windows, and [none for a Hadoop or streaming mapper](bugs/the-sample-failed-a-map.md). Input that is sorted needs a few for each slice, so with thousands of partitions it still spills.
 - So does input that cannot be sampled, such as compressed files, if it is sorted or has tens of thousands of maps.
 - At 4,000 partitions there are at most 32 slices. Of a partition beyond about 28 GB, the part of each slice that does not fit is spilled.
 - A Hadoop job with its own key class or comparator, and a streaming job that sorts by fields, sort again in the reduce, and spill there. With one partition of 536 MB and

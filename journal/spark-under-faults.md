@@ -41,7 +41,7 @@ cluster's driver collects its garbage when its last job closes, so that broadcas
 
 ## Ports
 
-Spark's public settings cannot make a port hang up on a stranger, so [security.md](../docs/security.md#what-a-stranger-gets-from-sparks-ports) says what one gets.
+Spark's public settings cannot make a port hang up on a stranger, so [security.md](../docs/operating/security.md#what-a-stranger-gets-from-sparks-ports) says what one gets.
 We expected Spark 3.5 and 4.0 to serve a block to whoever guessed its transfer's number. The code of 3.5.10 and 4.0.5 refuses that, as 4.3.0 does.
 During a job, a stranger's long frame made the driver buffer 968 MiB and an executor 705 MiB before Spark closed the connections. The job was right and no slower.
 The firewall rule was tried between two network namespaces.
@@ -59,5 +59,5 @@ Settlement on 4 GiB, three machines of one core a site, one machine paused durin
 
 - A driver that is paused for over 8 s takes all its executors for dead, and the site's intermediate data is computed again. In a lab they were back after 4 s.
 - The shuffle files of replaced outputs stay until the job closes. A job that is stalled for days adds a small shuffle with each retry.
-- By Spark's code, a reduce fetches from all its shuffles at once, with 16 MiB in flight for each. Many large shuffles in one round were [tried later](doubts-that-were-tried.md).
-- Spark gives a silent executor up only after asking the master to end it. A master that is silent at the same time was [tried later](doubts-that-were-tried.md).
+- By Spark's code, a reduce fetches from all its shuffles at once, with 16 MiB in flight for each. Many large shuffles in one round were [tried later](bugs/doubts-that-were-tried.md).
+- Spark gives a silent executor up only after asking the master to end it. A master that is silent at the same time was [tried later](bugs/doubts-that-were-tried.md).

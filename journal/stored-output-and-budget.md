@@ -1,6 +1,6 @@
 # Stored output and the traffic budget
 
-The rules are in [docs/storage.md](../docs/storage.md). These are the reasons. Times are from single runs in the lab on a
+The rules are in [docs/storage.md](../docs/internals/storage.md). These are the reasons. Times are from single runs in the lab on a
 busy machine: 256 MB of input, 2 cores a site, 80 ms, 200 Mbit/s, f = 1.
 
 ## The problem

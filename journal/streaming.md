@@ -46,4 +46,4 @@ the shell reads, since a JVM in the C locale garbles arguments that are not ASCI
 session of its own, and a second shell holds a pipe from the JVM and kills the group when it closes. On a lab with Spark clusters,
 eight sleeping processes, half of them orphans, were gone after a cancel, and again after their sites were killed. That missed
 `timeout`, which makes a group of its own: what it ran outlived a finished job, and a killed site. So the shell now kills every group
-of the session. A daemon is [known by its environment](daemon-outlived-its-task.md).
+of the session. A daemon is [known by its environment](bugs/daemon-outlived-its-task.md).

@@ -11,7 +11,7 @@ Result: B is the default, and A is `--sharing-sites 2`. Measured, the worst faul
 On 16 GiB a job took 8.0 s, and 16.6 s when a site went dark just before its statement. On machines with slow disks it took 466 s and 882 s. No timer can help, since
 the standby must run every map before it can run one reduce. Two standbys cannot simply divide the reduces either: the next round would need both halves in one place, and
 intermediate data may not cross sites. What they can divide is a part of the job that is independent from its maps to its output. We call that a stripe.
-[docs/protocol.md](../docs/protocol.md#stripes) has the rules.
+[docs/protocol.md](../docs/internals/protocol.md#stripes) has the rules.
 
 ## Who owns a stripe
 
@@ -111,7 +111,7 @@ Seeds from 20,000 on give six jobs in seven between two and seven stripes. Their
 
 ## Why stripes stay
 
-B is the best that we have by the main number without an extra replica: 14.2 s against 15.7 in the standard setting, and 508 s against 882 [where disks set the pace](../docs/target-shaped.md).
+B is the best that we have by the main number without an extra replica: 14.2 s against 15.7 in the standard setting, and 508 s against 882 [where disks set the pace](../docs/internals/target-shaped.md).
 The second gain is mostly that of reading ahead and of slices, and one stripe has not been timed there since. B misses our threshold: it takes 0.88 of the former worst case, not 0.8. These attempts were not made, and none is planned:
 
 | Attempt | What it could save, estimated |

@@ -10,7 +10,7 @@ Result: The third. No false start in the cases that had them, garbage in a long 
 
 Only the last moment decides what a liar costs: one run, the wait, and the standby's run. So one timer is enough for the bound and for completion. It starts when
 a correct site says that it has run the job, which needs no peer's vote. Every earlier rule only saves time in cases that are not the worst, so it need not be
-certain, and can start a head start that stops when the suspicion passes. [docs/protocol.md](../docs/protocol.md#when-a-standby-starts) has the table.
+certain, and can start a head start that stops when the suspicion passes. [docs/protocol.md](../docs/internals/protocol.md#when-a-standby-starts) has the table.
 
 ## Figures
 

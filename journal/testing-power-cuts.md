@@ -51,4 +51,4 @@ The archive and the rollback detector are entries of the journal, and have no sy
 - Real HDFS, or a whole site under load. [hdfs-and-power-cuts](hdfs-and-power-cuts.md) has that. The syncs of `lab-hdfs` and `bench` are not shipped, and have no test.
 - The store's deletions and the engine's files are not synced, on purpose: a deleted file that comes back is only garbage, and the engine's files are written at each start.
 
-Two more syncs were added later: [behind a delivered link](link-whose-target-was-not-synced.md), and [in a scrub](part-counted-before-its-sync.md).
+Two more syncs were added later: [behind a delivered link](bugs/link-whose-target-was-not-synced.md), and [in a scrub](bugs/part-counted-before-its-sync.md).

@@ -1,6 +1,6 @@
 # When a site is ready
 
-The rule is in [docs/storage.md](../docs/storage.md).
+The rule is in [docs/storage.md](../docs/internals/storage.md).
 
 ## The problem
 

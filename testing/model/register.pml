@@ -1,6 +1,6 @@
 /*
  * The register's safety, for one name, four sites (f = 1, q = 3) and two values.
- * docs/register.md has the rules; testing/model/check runs the cases and the planted bugs.
+ * docs/internals/register.md has the rules; testing/model/check runs the cases and the planted bugs.
  *
  * The model allows all that the code can do, and more:
  *  - A message, once sent, can arrive anywhere at any later time, or never. So the state holds

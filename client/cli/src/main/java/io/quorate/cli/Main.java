@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 
-/** The {@code quorate} command. docs/cli.md describes it; scripts rely on its names, fields and exit codes. */
+/** The {@code quorate} command. docs/reference/cli.md describes it; scripts rely on its names, fields and exit codes. */
 @Command(
         name = "quorate",
         description = "Runs map-reduce jobs at several providers, and returns only what f+1 of them computed alike.",

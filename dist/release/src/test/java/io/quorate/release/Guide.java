@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
 
-/** The commands of docs/operating.md: each block marked "sh", whose first line says who types it. */
+/** The commands of docs/operating/operating.md: each block marked "sh", whose first line says who types it. */
 final class Guide {
     private static final Pattern BLOCK = Pattern.compile("(?s)```sh\n# ([^\n]+)\n(.*?)```");
 

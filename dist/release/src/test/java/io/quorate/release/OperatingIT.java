@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Follows docs/operating.md word for word, from the archive, and then looks at what that has made. */
+/** Follows docs/operating/operating.md word for word, from the archive, and then looks at what that has made. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class OperatingIT {
     private static final Path ARCHIVE = Path.of(System.getProperty("quorate.archive"));
@@ -61,7 +61,7 @@ class OperatingIT {
                                 .run("bwrap --unshare-user --unshare-net --ro-bind / / true")
                                 .exitCode()
                         == 0;
-        for (Guide.Step step : Guide.steps(Path.of("../../docs/operating.md"))) {
+        for (Guide.Step step : Guide.steps(Path.of("../../docs/operating/operating.md"))) {
             partiesOf(step.who()).parallelStream()
                     .forEach(party -> DESKS.get(party).expect(0, step.commands()));
             if (!sandboxed) {

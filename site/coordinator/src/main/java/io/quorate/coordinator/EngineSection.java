@@ -166,7 +166,7 @@ final class EngineSection {
                 .ifPresent(millis -> properties.put("task.limit.seconds", String.valueOf((millis + 999) / 1_000)));
         // "optional" lets a machine without bubblewrap or namespaces run Hadoop and streaming jobs. It is off,
         // since one such job could then delete all output. Turn it on only where the store may be lost, as in the lab,
-        // or where every submitter is trusted with it. See journal/a-host-without-a-sandbox.md.
+        // or where every submitter is trusted with it. See journal/bugs/a-host-without-a-sandbox.md.
         engine.optional("task_sandbox", EngineSection::taskSandbox)
                 .ifPresent(name -> properties.put("task.sandbox", name));
         engine.optional("keep_size", text -> text.equals("0") ? 0 : Units.bytes(text))

@@ -24,7 +24,7 @@ public final class Main {
     private static final int EXIT_CANNOT_START = 2;
     private static final String USAGE = """
             Usage: quorate site COMMAND SITE.toml
-            Runs one provider's site. docs/operating.md has the steps.
+            Runs one provider's site. docs/operating/operating.md has the steps.
               init   Writes the first journal. Only when the federation is founded, and never again.
               check  Tries the file, the keys, the journal, the sandbox, the store, the Spark master and the peers' ports.
               run    Runs the coordinator and its engine, until SIGTERM or Ctrl-C.

@@ -135,12 +135,13 @@ final class SiteCheck {
             out.println("note     no DataNode could be asked whether " + DataNodeSync.SETTING + " is true (" + e + ")");
         }
         out.println("note     a default NameNode can lose its image in a power cut, and no client can see whether this"
-                + " one is safe; see \"HDFS and power cuts\" in docs/operating.md");
+                + " one is safe; see \"HDFS and power cuts\" in docs/operating/operating.md");
     }
 
     /** Notes only: a cluster's executors may have a user of their own, and nothing here tells it from a bank's. */
     private void checkStoreWriters() {
-        String advice = "a bank must be able to write only its deliveries: see \"The store\" in docs/operating.md";
+        String advice =
+                "a bank must be able to write only its deliveries: see \"The store\" in docs/operating/operating.md";
         if (!site.store().getScheme().equals("file")) {
             out.println("note     who may write to a store of this kind is not checked; " + advice);
             return;

@@ -56,7 +56,7 @@ final class StateCheck {
         if (objection.isPresent()) {
             throw new ConfigurationException("the federation's file cannot follow from " + formerFile
                     + ", which this site last ran with: " + objection.get()
-                    + ". Take that for an attack and tell the other operators; see docs/security.md");
+                    + ". Take that for an attack and tell the other operators; see docs/operating/security.md");
         }
     }
 

@@ -48,7 +48,8 @@ final class HadoopVolume implements Volume {
         configuration.setInt("dfs.client.block.write.locateFollowingBlock.initial.delay.ms", 5);
         configuration.setInt("dfs.client.block.write.locateFollowingBlock.retries", 12);
         // Deleting many objects in one request saves requests, by how much was not measured. It is off since some
-        // servers refuse it, and nothing is then deleted. Turn it on for Amazon S3. See journal/s3-deleted-nothing.md.
+        // servers refuse it, and nothing is then deleted. Turn it on for Amazon S3. See
+        // journal/bugs/s3-deleted-nothing.md.
         configuration.setBoolean("fs.s3a.multiobjectdelete.enable", false);
         settings.forEach(configuration::set);
         // An instance of its own: Hadoop's shared ones are closed by whoever closes first.

@@ -45,7 +45,17 @@ class DocumentsIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {".", "docs", "journal"})
+    @ValueSource(
+            strings = {
+                ".",
+                "docs",
+                "docs/guide",
+                "docs/operating",
+                "docs/reference",
+                "docs/internals",
+                "journal",
+                "journal/bugs"
+            })
     void everyLinkLeadsToAFile(String folder) throws IOException {
         List<String> broken = new ArrayList<>();
         try (var documents = Files.newDirectoryStream(Checkout.ROOT.resolve(folder), "*.md")) {

@@ -795,7 +795,7 @@ class HadoopIT {
         assertSoftly(softly -> IntStream.range(0, names.size())
                 .forEach(job -> softly.assertThat(lines.get(job))
                         .startsWith(names.get(job) + " failed")
-                        .contains(SideFiles.caseOf(names.get(job)).shown(), "docs/hadoop.md")));
+                        .contains(SideFiles.caseOf(names.get(job)).shown(), "docs/guide/hadoop.md")));
     }
 
     @Test

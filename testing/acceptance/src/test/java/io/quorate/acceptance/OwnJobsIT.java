@@ -52,7 +52,7 @@ class OwnJobsIT {
             Files.createSymbolicLink(top.resolve(name), Checkout.ROOT.resolve(name));
         }
         Files.writeString(top.resolve("docs/not-utf-8.md"), "café\r\ncafè cafè\n", ISO_8859_1);
-        String guide = Files.readString(top.resolve("docs/writing-jobs.md"));
+        String guide = Files.readString(top.resolve("docs/guide/writing-jobs.md"));
         String commands = SHELL_BLOCK
                 .matcher(guide)
                 .results()

@@ -65,7 +65,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 
-/** Attacks site a of a running lab. docs/security.md says what each test stands for. */
+/** Attacks site a of a running lab. docs/operating/security.md says what each test stands for. */
 @Order(32)
 class SecurityIT {
     private static final int PATIENCE_MILLIS = 60_000;

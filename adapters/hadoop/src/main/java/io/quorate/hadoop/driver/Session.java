@@ -92,7 +92,7 @@ public final class Session {
     }
 
     IOException refuse(String what) {
-        String reason = what + " is not supported; see docs/hadoop.md";
+        String reason = what + " is not supported; see docs/guide/hadoop.md";
         backend.refuse(reason);
         return new IOException(reason);
     }

@@ -34,7 +34,7 @@ import java.util.function.Consumer;
 
 /**
  * Decides everything about one site's files: which blobs, datasets and output it holds, how it gets
- * back what it lost, and what it sends to its peers. docs/storage.md has the rules.
+ * back what it lost, and what it sends to its peers. docs/internals/storage.md has the rules.
  *
  * <p>Not thread-safe; reads no clock or socket, and of the disk only the archive.
  * Its journal keys start with {@code custody/}.

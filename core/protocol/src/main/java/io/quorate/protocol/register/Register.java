@@ -29,7 +29,7 @@ import java.util.TreeMap;
 
 /**
  * Names that are bound once: one instance of Byzantine consensus for each, and the catch-up that
- * lets a site take part again after a restart. docs/register.md has the rules and their reasons.
+ * lets a site take part again after a restart. docs/internals/register.md has the rules and their reasons.
  *
  * <p>Not thread-safe; reads no clock or socket, and of the disk only the archive. Its effects go to the context's
  * outbox, and the journal's changes must be synced before the messages are sent.

@@ -10,7 +10,7 @@ final class JobClock {
      */
     private static final double ALLOWANCE_SHARE = 0.4;
 
-    /** With the least allowance on top, this is all that 2.5 runs and 10 s leave: see journal/standby-beside-a-slow-site.md. */
+    /** With the least allowance on top, this is all that 2.5 runs and 10 s leave: see journal/bugs/standby-beside-a-slow-site.md. */
     private static final double LONGEST_ALLOWANCE_SHARE = 0.5;
 
     /** Saving less than this share of a job's time is not worth the risk of a false alarm. */

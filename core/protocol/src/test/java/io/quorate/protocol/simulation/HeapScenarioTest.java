@@ -121,7 +121,7 @@ class HeapScenarioTest {
                 .isLessThan(QueueLimits.DEFAULT.heapBytes());
     }
 
-    /** Arithmetic only, by the figures of docs/security.md. It leaves out the quarter that clients' calls may take. */
+    /** Arithmetic only, by the figures of docs/operating/security.md. It leaves out the quarter that clients' calls may take. */
     @Test
     @ExpectedToFail(value = "each limit is a share of the whole heap", withExceptions = AssertionError.class)
     void allLimitsTogetherLeaveRoomForALiar() {

@@ -26,7 +26,7 @@ class TrafficScenarioTest {
         assertUnderOnePercent(scenario, job);
     }
 
-    /** The smallest jobs that docs/protocol.md says keep to 1%. */
+    /** The smallest jobs that docs/internals/protocol.md says keep to 1%. */
     @ParameterizedTest
     @CsvSource({"1,1,1,20", "63,1,1,20000", "500,1,1,100", "16,1,400,1000", "1,6,1,20", "43,6,16,20000", "1,64,1,1000"})
     void aJobOfTheStatedSizeSendsUnderOnePercent(int maps, int stripes, int parts, int taskMillis) {

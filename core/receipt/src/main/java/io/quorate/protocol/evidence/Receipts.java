@@ -11,7 +11,7 @@ import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Receipt;
 import io.quorate.protocol.wire.SubmitJob;
 
-/** Checks a receipt against a federation's keys, offline. docs/receipts.md states the same rules in prose. */
+/** Checks a receipt against a federation's keys, offline. docs/reference/receipts.md states the same rules in prose. */
 public final class Receipts {
     public static final int VERSION = 1;
 

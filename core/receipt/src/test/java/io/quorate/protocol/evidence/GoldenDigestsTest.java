@@ -19,7 +19,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /**
- * Changing any of these makes every old receipt invalid. The values are the examples in docs/receipts.md,
+ * Changing any of these makes every old receipt invalid. The values are the examples in docs/reference/receipts.md,
  * and were computed from the layouts by a separate program.
  */
 class GoldenDigestsTest {

@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * All that the console tells of one job. docs/console.md describes the fields.
+ * All that the console tells of one job. docs/operating/console.md describes the fields.
  *
  * @param rounds those of one stripe
  * @param stripes empty for a job with one stripe, or one that this site has not seen

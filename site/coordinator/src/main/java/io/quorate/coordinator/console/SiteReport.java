@@ -19,7 +19,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** This site's view of itself and of the federation. docs/console.md describes the fields. */
+/** This site's view of itself and of the federation. docs/operating/console.md describes the fields. */
 record SiteReport(
         String name,
         Instant now,

@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
-/** Made-up input on the client's disk, with its manifest digest as docs/receipts.md defines it. */
+/** Made-up input on the client's disk, with its manifest digest as docs/reference/receipts.md defines it. */
 public record Dataset(String name, Path folder, String manifestSha256) {
     private static final int CHUNK_BYTES = 65_536;
     private static final long CRC32C_POLYNOMIAL = 0x1_05EC_76F1L;

@@ -15,7 +15,7 @@ import java.io.InputStream;
 
 /**
  * Groups lines by their first two bytes, and sums their lengths and a weight for each. The weight comes from a shipped
- * file and is kept in a static field, as docs/writing-jobs.md allows. Sites that let two jobs share that field all
+ * file and is kept in a static field, as docs/guide/writing-jobs.md allows. Sites that let two jobs share that field all
  * compute the same wrong answer, which only an oracle can notice.
  */
 public final class TableJob implements Job {

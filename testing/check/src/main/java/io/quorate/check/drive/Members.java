@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 
-/** Changes the federation as docs/operating.md says, and has the new members try what their roles forbid. */
+/** Changes the federation as docs/operating/operating.md says, and has the new members try what their roles forbid. */
 final class Members {
     private static final String READER = "reader";
     private static final String GUEST = "guest";

@@ -14,7 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Looks for the marker in a tap, whose format is in docs/lab.md. */
+/** Looks for the marker in a tap, whose format is in docs/internals/lab.md. */
 final class TapSearch {
     private static final int BLOCK_BYTES = 1 << 20;
     private static final int MOST_SIGHTINGS = 20;

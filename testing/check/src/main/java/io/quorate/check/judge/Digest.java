@@ -6,7 +6,7 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.HexFormat;
 
-/** The function H of docs/receipts.md. */
+/** The function H of docs/reference/receipts.md. */
 final class Digest {
     private final Hasher hasher = Hashing.sha256().newHasher();
 

@@ -18,7 +18,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.stream.Stream;
 
-/** A receipt that has passed steps 1 to 6 of docs/receipts.md. Field numbers are those of that page. */
+/** A receipt that has passed steps 1 to 6 of docs/reference/receipts.md. Field numbers are those of that page. */
 record Receipt(
         String id,
         Wire specification,

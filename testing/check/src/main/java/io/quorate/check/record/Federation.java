@@ -12,7 +12,7 @@ import java.util.TreeMap;
 import org.tomlj.Toml;
 import org.tomlj.TomlTable;
 
-/** What docs/receipts.md says of federation.toml: the ID, f, and everyone's public keys; and where the sites are. */
+/** What docs/reference/receipts.md says of federation.toml: the ID, f, and everyone's public keys; and where the sites are. */
 public record Federation(
         ByteString id,
         int faults,

@@ -41,7 +41,8 @@ public final class Wishes {
     private Optional<Boolean> pin = Optional.empty();
 
     // Shows a leak that is too small for the bound on traffic: one that raised it from 0.08% to 0.38%. Off since its
-    // file only grows, by 25 MB a second under a flood (docs/lab.md). Turn it on to check what crosses between sites.
+    // file only grows, by 25 MB a second under a flood (docs/internals/lab.md). Turn it on to check what crosses
+    // between sites.
     // See journal/outside-check.md.
     @Option(names = "--tap", negatable = true, description = "Record every message that a site receives from a peer.")
     private Optional<Boolean> tap = Optional.empty();

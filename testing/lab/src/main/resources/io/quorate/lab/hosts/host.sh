@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs this machine's share of the federation. See docs/separate-machines.md, or --help.
+# Runs this machine's share of the federation. See docs/internals/separate-machines.md, or --help.
 set -euo pipefail
 bundle=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")
 case ${1:-} in

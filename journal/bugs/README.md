@@ -1,0 +1,188 @@
+# Bugs
+
+One file for each bug that was fixed: how it showed, who found it, the cause, the fix, the test, and what the fix costs. The open ones are in [the README](../README.md#known-issues).
+
+- [A file that expanded without end](a-file-that-expanded-without-end.md)
+- [A full scratch disk was voted on](a-full-disk-was-voted-on.md)
+- [A hang blamed the sites](a-hang-blamed-the-sites.md)
+- [A job that hangs took long to fail](a-hang-took-long-to-fail.md)
+- [A host without a sandbox](a-host-without-a-sandbox.md)
+- [A job could delete the store](a-job-could-delete-the-store.md)
+- [A job could fill a disk through an executor's log](a-job-filled-an-executors-log.md)
+- [A liar found a machine's error in one task, and seconded it in the next](a-machines-next-error.md)
+- [A mapper that fills the heap ended one embedded engine after another](a-mapper-ended-one-engine-after-another.md)
+- [A pledge told a liar which of its guesses was right](a-pledge-confirmed-a-guess.md)
+- [A write that a quota refused was voted on](a-quota-was-voted-on.md)
+- [A site's settings for Java's log failed a task](a-sites-log-failed-a-task.md)
+- [A task went on without a folder of the site](a-task-went-on-without-a-folder.md)
+- [A task went on without the network](a-task-went-on-without-the-network.md)
+- [A task went on without a folder that its sandbox hides](a-write-to-a-hidden-folder.md)
+- [`adopt` was answered by an earlier survey](adopt-answered-by-an-earlier-survey.md)
+- [`adopt` shared a survey that had listed other files](adopt-shared-another-listing.md)
+- [An accepted job lost its jar at every site](an-open-job-lost-its-code.md)
+- [A bank's file with a hidden name was left out](bank-file-with-a-hidden-name.md)
+- [A correction could not be refilled after every disk was replaced](base-manifest-was-not-restored.md)
+- [A test of a broken folder failed now and then](broken-folder-struck-nothing.md)
+- [A task could not open its cached file for writing](cached-file-opened-for-writing.md)
+- [Cancelling a streaming job left its background processes alive](cancel-left-processes.md)
+- [A pattern of `case` was taken for a pipeline](case-pattern-taken-for-a-pipeline.md)
+- [`site check` passed a journal that `site run` refused](check-passed-a-refused-journal.md)
+- [A restarted coordinator took a task's JVM for its engine](child-adopted-as-the-engine.md)
+- [A job could halt every engine with a made-up outcome](child-halted-the-engine.md)
+- [A job could report an attempt of another job](child-spoke-for-another-job.md)
+- [A jar's `classes/` was ignored](classes-folder-was-ignored.md)
+- [Closing a client now and then logged a stack trace](closing-a-client-logged-a-panic.md)
+- [A class that a Hadoop task loaded itself went on without a file](code-loaded-by-a-task.md)
+- [Netting sets that were chosen to collide](colliding-netting-sets.md)
+- [A combiner's lines were cut at the mapper's separator](combiner-cut-at-the-wrong-separator.md)
+- [A compressed file without a suffix left map numbers unused](compressed-file-without-a-suffix.md)
+- [Each window of confirmations waited for credit](confirmations-waited-for-credit.md)
+- [A copy of removed output could not be refilled](copy-of-removed-output-not-refilled.md)
+- [A driver's counters and settings were not Hadoop's](counters-and-settings-of-a-driver.md)
+- [Counters from before the upgrade](counters-from-before-the-upgrade.md)
+- [Counters filled an engine's heap](counters-in-the-engine.md)
+- [Counters that were lost with their signers' disks](counters-lost-with-their-signers.md)
+- [A daemon outlived its task](daemon-outlived-its-task.md)
+- [Three delays that stay](delays-that-stay.md)
+- [A digest was remembered for a file that had been swapped](digest-remembered-for-a-swapped-file.md)
+- [A distant client's `get` missed a removal](distant-get-missed-a-removal.md)
+- [Doubts that were tried](doubts-that-were-tried.md)
+- [A driver could not read its job's counters](driver-could-not-read-its-counters.md)
+- [A Hadoop driver left out a part of a dataset that it looked for by a bare name](driver-missed-a-part-of-a-dataset.md)
+- [A driver could delete what its repeat was reading](drivers-take-turns.md)
+- [Silence gave an empty log](empty-log-from-silence.md)
+- [Passing errors used up the tries that the right result needed](errors-used-up-the-tries.md)
+- [An executor could read the site's keys, and nothing said so](executors-that-can-read-the-keys.md)
+- [A command that exited with 255 was taken for killed](exit-255-was-no-signal.md)
+- [Failed runs outlived a rescue](failed-runs-outlived-a-rescue.md)
+- [A failed stage of an earlier pipeline passed](failed-stage-of-an-earlier-pipeline.md)
+- [A client with a file from before `replace-key` blamed correct sites](file-from-before-a-new-key.md)
+- [A Hadoop task went on without a file that only a document named](file-named-by-a-document.md)
+- [A Hadoop task went on without a file that it named by a URI](file-named-by-a-uri.md)
+- [A flipped counter was certified, or stalled its job](flipped-counter.md)
+- [`get` put the receipt among a running driver's data](get-beside-a-running-driver.md)
+- [`get` gave up beside a ready holder](get-gave-up-after-wrong-bytes.md)
+- [`get` gave up beside a ready holder](get-gave-up-beside-a-ready-holder.md)
+- [Going back to the older release gave a wrong result](going-back-with-an-open-job.md)
+- [A liar's guesses added up over the tasks that one fault spoiled](guesses-added-up.md)
+- [A liar seconded a peer's flipped bit](guessing-an-error.md)
+- [A gzip file that was appended to text was read as lines](gzip-appended-to-text.md)
+- [A holder that sends slowly](holder-that-sends-slowly.md)
+- [One huge file halted every engine](huge-file-halted-engines.md)
+- [A hung `prepare` held every core](hung-prepare-held-every-core.md)
+- [A mapper's input file was no URI](input-file-was-no-uri.md)
+- [On HDFS a dataset was lost at every site, while each said `ready`](input-lost-with-its-datanodes.md)
+- [Java code hid a refused write](java-code-hid-a-refused-write.md)
+- [A job was bound after its input was deleted](job-bound-after-its-input-was-deleted.md)
+- [A job that was open during an upgrade got a wrong result](job-open-during-an-upgrade.md)
+- [A job that had passed a waiting one was suspended](job-that-passed-was-suspended.md)
+- [Jobs filled the scratch disks together](jobs-filled-the-scratch-disks-together.md)
+- [The test of the limit on kept outputs failed now and then](kept-outputs-test-raced.md)
+- [Sites took a new federation file that voided a receipt](key-change-voided-a-receipt.md)
+- [A large part could not be fetched](large-part-could-not-be-fetched.md)
+- [Large parts were never restored](large-parts-were-never-restored.md)
+- [A link that a bank added later made every site give a dataset up](late-link-hid-a-dataset.md)
+- [A lazy output had empty parts](lazy-output-had-empty-parts.md)
+- [A mapper was told the decoded length of its compressed file](length-of-a-compressed-split.md)
+- [One liar exhausted a coordinator's heap](liar-fills-the-heap.md)
+- [A liar could have the stripes cut from a few lines](liar-shrank-the-sample.md)
+- [A liar stopped every submit by trickling a manifest](liar-that-trickles-a-manifest.md)
+- [A liar hung the client with colliding hash codes](liar-with-colliding-hash-codes.md)
+- [Very long lines ran out of memory](lines-longer-than-the-heap.md)
+- [Lines vanished in a skippable frame](lines-that-vanished-in-a-format.md)
+- [A link swapped into a deletion destroyed a file outside the store](link-swapped-into-a-deletion.md)
+- [A power cut could take the target of a delivered link](link-whose-target-was-not-synced.md)
+- [A listing could be raced with a link, and show files outside the store](listing-raced-with-a-link.md)
+- [A command listed its folder, and went on without a file](listing-that-missed-a-file.md)
+- [A long list was cut off](long-list-was-cut-off.md)
+- [A site whose HDFS had lost its blocks could not be refilled](lost-blocks-could-not-be-refilled.md)
+- [A small job passed its traffic floor while many messages were lost](lost-messages-passed-the-floor.md)
+- [A repair that was lost still filled its gap](lost-repair-filled-a-gap.md)
+- [A mapper took every file for the other side of a join](mapper-did-not-know-its-file.md)
+- [A correct mapper that ended in a loop failed](mapper-that-ended-in-a-loop.md)
+- [After its input came back, a site ran one map every two seconds](maps-crawled-after-input-came-back.md)
+- [A maze of links hung every listing](maze-of-links.md)
+- [A command went on without a file whose name it had computed](name-computed-by-a-command.md)
+- [A store refused the names of uploaded files](names-that-a-store-refused.md)
+- [Maps were not numbered as in Hadoop](numbers-of-maps.md)
+- [One dispute at a time kept every standby from starting](one-dispute-at-a-time.md)
+- [A site with one sound machine could not vote by itself](only-steady-machine.md)
+- [On HDFS one abandoned upload made a site lose a whole dataset](open-file-hid-a-dataset.md)
+- [On HDFS a file that its writer had not closed passed for lost](open-file-passed-for-lost.md)
+- [Output that was away for a moment passed for lost for an hour](output-was-lost-for-an-hour.md)
+- [A repeat took the parts from under a running driver](overlapping-drivers.md)
+- [A site that was handed its own statement never sent it](own-statement-handed-back.md)
+- [Bash replaced a parameter](parameter-that-bash-replaced.md)
+- [A scrub counted a part that a power cut could still take](part-counted-before-its-sync.md)
+- [A job committed with a part that no site held](part-lost-before-the-commit.md)
+- [A ready site had a part on one disk](part-on-one-disk.md)
+- [A client that was paused called a committed job stalled](paused-client-saw-a-stall.md)
+- [A named pipe in a file's place hung the hashing of its folder](pipe-swapped-for-a-file.md)
+- [A mapper's plug-in saw a shortened path](plug-in-saw-a-shortened-path.md)
+- [A prepared layout made the sites refuse the job](prepared-layout-refused.md)
+- [Probes were announced in the other stripes](probes-were-announced-in-other-stripes.md)
+- [A late purge deleted a dataset that had just been put](purge-of-a-reused-upload.md)
+- [A purge took the repairs of a dataset that stayed](purge-took-another-datasets-repairs.md)
+- [A sound machine stayed in quarantine beside machines that could not work](quarantine-outlasted-bad-machines.md)
+- [A quarantine outlasted the site's other machines](quarantine-outlasted-full-disks.md)
+- [A site that was rolled back was ready without its input](ready-after-a-rollback.md)
+- [An engine whose scheduler started nothing stayed ready](ready-but-starting-nothing.md)
+- [A site called itself ready because time had passed](ready-by-the-clock.md)
+- [A site with a new disk was ready without its input](ready-without-its-input.md)
+- [A Hadoop driver found the receipt among its output](receipt-among-a-drivers-output.md)
+- [A `hadoop` command that was refused had bound its input](refused-driver-bound-its-input.md)
+- [A refused job could be bound later](refused-job-offered-again.md)
+- [A refused removal was offered again](refused-removal-offered-again.md)
+- [A refused `output rm` had removed some outputs](refused-removal-removed-some.md)
+- [A command hid a refused write that no trial met](refused-write-of-a-command.md)
+- [A renamed output had no `part-m-` files](renamed-output-had-no-parts.md)
+- [A repeat after an upgrade was a conflict](repeat-after-an-upgrade.md)
+- [A Hadoop command could not be repeated without its upload](repeat-after-the-upload-was-removed.md)
+- [A repeated `adopt` was called a bad request](repeated-adopt-was-refused.md)
+- [A reserved word as a name or a pattern let a stage fail unseen](reserved-word-hid-a-stage.md)
+- [A job that resumed had forgotten its peers' claims](resumed-job-forgot-claims.md)
+- [Every retry left a shuffle on the disk](retries-left-their-shuffles.md)
+- [A class that was rewritten behaved otherwise than on Hadoop](rewritten-class-differed.md)
+- [On some S3 servers nothing was ever deleted](s3-deleted-nothing.md)
+- [An object whose key is no path was left out of a dataset](s3-key-that-is-no-path.md)
+- [An S3 object whose key leads to a folder was left out](s3-key-that-leads-to-a-folder.md)
+- [One object's key stopped every coordinator](s3-key-that-led-back-up.md)
+- [An object that was named as a folder's marker was left out of a dataset](s3-marker-that-held-data.md)
+- [The second of two corrections could not be refilled](second-correction-not-refilled.md)
+- [A Hadoop job's own setting was dropped](setting-dropped-by-its-prefix.md)
+- [Input that was away for seconds stayed lost for an hour](short-outage-lasted-an-hour.md)
+- [A site hung up on a slow download](site-hung-up-on-a-slow-download.md)
+- [Sites that could not recompute](sites-that-could-not-recompute.md)
+- [A slow answer was taken for "no"](slow-answer-taken-for-no.md)
+- [A slow link was taken for stalled sites](slow-link-taken-for-stalled-sites.md)
+- [A slow outcome was taken for a running job](slow-outcome-taken-for-a-running-job.md)
+- [A small correction was lost at every site, while each said `ready`](small-gap-counted-as-a-copy.md)
+- [A machine that was sound again stayed unheard](spent-guesses-stalled-a-job.md)
+- [A mapper could not unwrap its split](split-was-not-wrapped.md)
+- [A last stage failed unseen in an argument of a tested command, or in `eval` and `source`](stage-in-a-tested-argument.md)
+- [A stage failed unseen in the background, or in a subshell](stage-that-failed-unseen.md)
+- [A stale federation file looked like faulty sites](stale-federation-file.md)
+- [A job stood still, and said that it was running](stall-without-a-reason.md)
+- [A stalled job kept sending](stalled-job-kept-sending.md)
+- [Stalled jobs gave a liar time](stalled-jobs-gave-a-liar-time.md)
+- [A standby started beside a site that was only slow](standby-beside-a-slow-site.md)
+- [`site stop` left an engine running](stop-left-the-engine.md)
+- [A stranger at Spark's ports could fill the logs and 2 GB of buffers](strangers-at-sparks-ports.md)
+- [A streaming job cut files that Hadoop leaves whole](streaming-cut-whole-files.md)
+- [A stripe key that narrowed the line lost lines](stripe-key-narrowed-the-line.md)
+- [Stripes bypassed an overridden `map`](stripes-bypassed-map.md)
+- [Stripes changed a user's result](stripes-changed-a-users-result.md)
+- [A superseded result was called current](superseded-result-called-current.md)
+- [Takeovers made a striped job too large for its turn](takeovers-outgrew-a-turn.md)
+- [tar failed at a site that runs as root](tar-failed-for-root.md)
+- [The slices' sample failed a correct map](the-sample-failed-a-map.md)
+- [Three loops beside a stalled job](three-loops-beside-a-stall.md)
+- [A job with too many counters killed every coordinator](too-many-counters.md)
+- [Two sites restored an old job's counters for ever](too-many-old-counters.md)
+- [A command that made many files crawled](trace-was-read-in-quadratic-time.md)
+- [Transfers ignored the timeout](transfers-ignored-the-timeout.md)
+- [A task went on without a file that was not shipped](unshipped-files.md)
+- [Valid lines were taken for tar](valid-lines-taken-for-a-format.md)
+- [Votes outweighed small maps](votes-outweighed-small-maps.md)
+- [A wiped site was never ready beside a stalled job](wiped-site-beside-a-stalled-job.md)
+- [A write through a memory map kept a file's stamp](write-through-a-memory-map.md)
