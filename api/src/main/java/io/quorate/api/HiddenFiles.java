@@ -7,11 +7,12 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
- * Says which of a dataset's files no job reads. The rule is Hadoop's: a file is hidden if its name, or the name of a
+ * Says which of a dataset's files no job reads. The rule is Spark's: a file is hidden if its name, or the name of a
  * folder above it in the dataset, starts with {@code _} or {@code .}. Examples are {@code _RECEIPT} and {@code .a.crc}.
+ * A name that starts with {@code _} and holds {@code =}, such as {@code _day=1}, is a partition's, and hides nothing.
  */
 public final class HiddenFiles {
-    private static final Pattern HIDDEN = Pattern.compile("(^|/)[._]");
+    private static final Pattern HIDDEN = Pattern.compile("(^|/)(\\.|_(?![^/]*=))");
 
     /** So many names still fit one line of a terminal or a log. */
     private static final int MAX_NAMES_SHOWN = 10;
