@@ -1,5 +1,8 @@
 package io.quorate.store;
 
+import static org.apache.hadoop.fs.CommonConfigurationKeysPublic.IO_FILE_BUFFER_SIZE_DEFAULT;
+import static org.apache.hadoop.fs.CommonConfigurationKeysPublic.IO_FILE_BUFFER_SIZE_KEY;
+
 import com.google.common.base.Strings;
 import java.io.EOFException;
 import java.io.FileNotFoundException;
@@ -7,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -17,6 +21,8 @@ import java.util.stream.Collectors;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.BlockLocation;
 import org.apache.hadoop.fs.ChecksumException;
+import org.apache.hadoop.fs.CommonPathCapabilities;
+import org.apache.hadoop.fs.CreateFlag;
 import org.apache.hadoop.fs.EtagSource;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FSDataOutputStream;
@@ -25,8 +31,8 @@ import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.RemoteIterator;
 import org.apache.hadoop.fs.StreamCapabilities;
+import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hdfs.BlockMissingException;
-import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
@@ -40,8 +46,12 @@ final class HadoopVolume implements Volume {
 
     private final FileSystem fileSystem;
     private final URI base;
+    /** The file system keeps files as replicated blocks, and says what has become of them. */
+    private final boolean hasBlocks;
 
-    HadoopVolume(URI base, Map<String, String> settings) throws IOException {
+    private volatile boolean isFit;
+
+    HadoopVolume(URI location, Map<String, String> settings) throws IOException {
         Configuration configuration = new Configuration();
         // Closing a file on HDFS waits until the NameNode has heard of its last block, which takes milliseconds.
         // By default it sleeps 400 ms first. Twelve doublings of 5 ms are as patient in all as five of that.
@@ -52,9 +62,18 @@ final class HadoopVolume implements Volume {
         // journal/bugs/s3-deleted-nothing.md.
         configuration.setBoolean("fs.s3a.multiobjectdelete.enable", false);
         settings.forEach(configuration::set);
+        this.base = MountTable.resolve(location, configuration);
         // An instance of its own: Hadoop's shared ones are closed by whoever closes first.
         this.fileSystem = FileSystem.newInstance(base, configuration);
-        this.base = base;
+        this.hasBlocks = fileSystem.hasPathCapability(resolve("."), CommonPathCapabilities.FS_LIST_CORRUPT_FILE_BLOCKS);
+    }
+
+    /** Nothing is written or bound before the file system has passed its trial. */
+    private void requireFit() throws IOException {
+        if (!isFit) {
+            OpenFileTrial.run(this);
+            isFit = true;
+        }
     }
 
     /** Built from its parts, because {@code new Path(parent, child)} takes a colon in a name for a scheme. */
@@ -115,23 +134,39 @@ final class HadoopVolume implements Volume {
 
     @Override
     public Sink create(String path) throws IOException {
+        requireFit();
+        return new HadoopSink(createStream(path));
+    }
+
+    FSDataOutputStream createStream(String path) throws IOException {
         Path file = resolve(path);
-        // hsync() covers only the block that is being written; SYNC_BLOCK covers those before it.
-        if (fileSystem instanceof DistributedFileSystem hdfs) {
-            return new HadoopSink(hdfs.createFile(file)
-                    .recursive()
-                    .overwrite(true)
-                    .syncBlock()
-                    .build());
+        if (!hasBlocks) {
+            return fileSystem.create(file, true);
         }
-        return new HadoopSink(fileSystem.create(file, true));
+        // hsync() covers only the block that is being written; SYNC_BLOCK covers those before it.
+        return fileSystem.create(
+                file,
+                FsPermission.getFileDefault(),
+                EnumSet.of(CreateFlag.CREATE, CreateFlag.OVERWRITE, CreateFlag.SYNC_BLOCK),
+                fileSystem.getConf().getInt(IO_FILE_BUFFER_SIZE_KEY, IO_FILE_BUFFER_SIZE_DEFAULT),
+                fileSystem.getDefaultReplication(file),
+                fileSystem.getDefaultBlockSize(file),
+                /* progress= */ null,
+                /* checksumOpt= */ null);
     }
 
     @Override
     public void move(String from, String to) throws IOException {
         Path target = resolve(to);
         fileSystem.mkdirs(target.getParent());
-        if (rename(resolve(from), target) || (fileSystem.delete(target, false) && rename(resolve(from), target))) {
+        if (rename(resolve(from), target)) {
+            return;
+        }
+        // The rename may have taken effect though it failed, and the target is then the only copy.
+        if (!fileSystem.exists(resolve(from))) {
+            throw new FileNotFoundException(from + " is gone, and may not have become " + to);
+        }
+        if (fileSystem.delete(target, false) && rename(resolve(from), target)) {
             return;
         }
         try (InputStream in = fileSystem.open(resolve(from));
@@ -158,6 +193,7 @@ final class HadoopVolume implements Volume {
 
     @Override
     public List<StoredFile> listWithoutGaps(String folder, FileListLimit limit) throws IOException {
+        requireFit();
         return list(folder, limit, true);
     }
 
@@ -166,7 +202,7 @@ final class HadoopVolume implements Volume {
         try {
             if (fileSystem.getFileStatus(resolve(folder)).isDirectory()) {
                 list(resolve(folder), "", isEscaped(folder + "/"), isDelivery, limit, found);
-                if (isDelivery && !isEscaped(folder + "/") && !(fileSystem instanceof DistributedFileSystem)) {
+                if (isDelivery && !isEscaped(folder + "/") && !hasBlocks) {
                     new FolderMarkers(fileSystem, resolve(folder)).refuseAnyWithData();
                     new UnreachableObjects(fileSystem, resolve(folder))
                             .refuse(found.stream().map(StoredFile::path).collect(Collectors.toSet()));
@@ -239,9 +275,7 @@ final class HadoopVolume implements Volume {
     }
 
     private RemoteIterator<? extends FileStatus> entriesOf(Path folder) throws IOException {
-        return fileSystem instanceof DistributedFileSystem
-                ? fileSystem.listLocatedStatus(folder)
-                : fileSystem.listStatusIterator(folder);
+        return hasBlocks ? fileSystem.listLocatedStatus(folder) : fileSystem.listStatusIterator(folder);
     }
 
     /**
@@ -291,9 +325,7 @@ final class HadoopVolume implements Volume {
 
     @Override
     public SortedSet<String> foldersOnOneDisk(String folder) throws IOException {
-        return fileSystem instanceof DistributedFileSystem hdfs
-                ? HdfsReplicas.foldersOnOneDisk(hdfs, resolve(folder))
-                : new TreeSet<>();
+        return hasBlocks ? HdfsReplicas.foldersOnOneDisk(fileSystem, resolve(folder)) : new TreeSet<>();
     }
 
     @Override
@@ -305,7 +337,12 @@ final class HadoopVolume implements Volume {
 
     @Override
     public boolean lacksABlock(String path) throws IOException {
-        return fileSystem instanceof DistributedFileSystem hdfs && HdfsReplicas.lacksABlock(hdfs, resolve(path));
+        return hasBlocks && HdfsReplicas.lacksABlock(fileSystem, resolve(path));
+    }
+
+    @Override
+    public String toString() {
+        return base.toString();
     }
 
     @Override

@@ -10,10 +10,10 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.BlockLocation;
 import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.LocatedFileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.RemoteIterator;
-import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
 import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
 
@@ -44,7 +44,7 @@ final class HdfsReplicas {
     }
 
     /** See {@link Volume#foldersOnOneDisk}. A file that has lost a block is not among them: waiting would not mend it. */
-    static SortedSet<String> foldersOnOneDisk(DistributedFileSystem hdfs, Path folder) throws IOException {
+    static SortedSet<String> foldersOnOneDisk(FileSystem hdfs, Path folder) throws IOException {
         SortedSet<String> folders = new TreeSet<>();
         try {
             RemoteIterator<LocatedFileStatus> entries = hdfs.listLocatedStatus(folder);
@@ -63,7 +63,7 @@ final class HdfsReplicas {
     }
 
     /** Reading such a file would say the same, but only after many seconds of retries for each block. */
-    static boolean lacksABlock(DistributedFileSystem hdfs, Path file) throws IOException {
+    static boolean lacksABlock(FileSystem hdfs, Path file) throws IOException {
         try {
             return fewestReplicas(hdfs.getFileBlockLocations(file, 0, Long.MAX_VALUE)) == 0;
         } catch (FileNotFoundException deleted) {

@@ -15,7 +15,6 @@ import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.LocatedFileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.RemoteIterator;
-import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
@@ -40,7 +39,8 @@ class OpenHdfsFileTest {
     void aDeliveryWithSuchAFileIsRefused() throws IOException {
         try (Volume volume = volume()) {
             assertThatIOException()
-                    .isThrownBy(() -> volume.listWithoutGaps("late", new FileListLimit("late", Long.MAX_VALUE)));
+                    .isThrownBy(() -> volume.listWithoutGaps("late", new FileListLimit("late", Long.MAX_VALUE)))
+                    .withMessage("Cannot obtain block length");
         }
     }
 
@@ -59,11 +59,10 @@ class OpenHdfsFileTest {
     }
 
     /** One writer renames its file during the listing. Another has died, and its DataNode was restarted since. */
-    public static final class UnfinishedUploads extends DistributedFileSystem {
+    public static final class UnfinishedUploads extends FitHdfs {
         @Override
-        public FileStatus getFileStatus(Path path) {
-            boolean isFile = path.getName().equals("lost");
-            return new FileStatus(isFile ? 7 : 0, !isFile, 1, 0, 0, path);
+        public FileStatus getFileStatus(Path path) throws IOException {
+            return path.getName().equals("lost") ? new FileStatus(7, false, 1, 0, 0, path) : super.getFileStatus(path);
         }
 
         @Override
