@@ -53,6 +53,11 @@ final class DatasetCommand {
 
         abstract Holding bind(Client client);
 
+        /** The job whose result the files are, if they are. */
+        Optional<String> sourceJob() {
+            return Optional.empty();
+        }
+
         @Override
         int run(Client client, Terminal terminal) {
             Holding holding = bind(client);
@@ -60,6 +65,10 @@ final class DatasetCommand {
                     .forEach((site, why) -> terminal.warn("site " + site + " is not among the holders: " + why));
             JsonObject document = document(holding.dataset(), holding.holders());
             document.add("others", Json.of(holding.others()));
+            sourceJob().map(id -> StandingReport.ask(client, id)).ifPresent(standing -> {
+                document.add("job", standing.addTo(Json.object("id", standing.id())));
+                standing.warnUnlessCurrent(terminal);
+            });
             terminal.result(
                     document,
                     List.of("dataset " + name + ": "
@@ -96,7 +105,8 @@ final class DatasetCommand {
                 names = "--expect",
                 paramLabel = "FILE",
                 description =
-                        "Binds nothing unless each path or glob in FILE, one a line, matches a file that is not empty.")
+                        "Binds nothing unless each path or glob in FILE, one a line, matches a file that is not empty,"
+                                + " and each line of sha256sum's matches its file.")
         Optional<Path> expected = Optional.empty();
 
         @Override
@@ -178,6 +188,11 @@ final class DatasetCommand {
         Holding bind(Client client) {
             return folder.map(kept -> client.datasetFromJob(name, jobId, kept, timeout))
                     .orElseGet(() -> client.datasetFromJob(name, jobId, timeout));
+        }
+
+        @Override
+        Optional<String> sourceJob() {
+            return Optional.of(jobId);
         }
     }
 

@@ -1,7 +1,9 @@
 package io.quorate.cli;
 
 import io.quorate.client.Client;
+import io.quorate.client.Outcome;
 import java.nio.file.Path;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -18,7 +20,11 @@ final class GetCommand extends Subcommand {
 
     @Override
     int run(Client client, Terminal terminal) {
-        VerifyCommand.print(terminal, folder, client.get(id, folder));
+        Outcome outcome = client.get(id, folder);
+        // Asked last, since a correction can be committed during a long download.
+        StandingReport standing = StandingReport.ask(client, id);
+        terminal.result(standing.addTo(VerifyCommand.document(outcome)), List.of(VerifyCommand.line(folder, outcome)));
+        standing.warnUnlessCurrent(terminal);
         return DONE;
     }
 }

@@ -42,8 +42,8 @@ final class JobsCommand extends Subcommand {
                     summary.resultDigest()
                             .map(digest -> digest.substring(0, SHOWN_DIGEST_CHARACTERS))
                             .orElse(""),
-                    StatusCommand.describe(summary.job().getId(), standing).orElse(""));
-            documents.add(StatusCommand.with(
+                    StandingReport.describe(summary.job().getId(), standing).orElse(""));
+            documents.add(StandingReport.with(
                     standing,
                     Json.object(
                             "id", summary.job().getId(),

@@ -16,10 +16,6 @@ import java.util.stream.Collectors;
 final class StatusReport {
     private StatusReport() {}
 
-    static void print(Terminal terminal, JobStatus status) {
-        terminal.result(document(status), lines(status));
-    }
-
     static JsonObject document(JobStatus status) {
         return Json.object(
                 "id", status.id(),

@@ -1,5 +1,6 @@
 package io.quorate.cli;
 
+import com.google.gson.JsonObject;
 import io.quorate.client.Client;
 import io.quorate.client.Outcome;
 import io.quorate.client.ResultFolder;
@@ -24,36 +25,31 @@ final class VerifyCommand implements Runnable {
 
     @Override
     public void run() {
-        print(
-                main.terminal(),
-                folder,
-                ResultFolder.verify(Client.readFederation(main.home()).notary(), folder));
+        Outcome outcome = ResultFolder.verify(Client.readFederation(main.home()).notary(), folder);
+        main.terminal().result(document(outcome), List.of(line(folder, outcome)));
     }
 
-    static void print(Terminal terminal, Path folder, Outcome outcome) {
-        long bytes = outcome.parts().stream().mapToLong(Part::getLengthBytes).sum();
+    static JsonObject document(Outcome outcome) {
+        return Json.object(
+                "id", outcome.job().getId(),
+                "verified", true,
+                "supersedes", outcome.job().getSupersedesList(),
+                "resultDigest", outcome.resultDigest(),
+                "parts", outcome.parts().size(),
+                "bytes", bytesOf(outcome),
+                "witnesses", outcome.witnesses());
+    }
+
+    static String line(Path folder, Outcome outcome) {
         List<String> superseded = outcome.job().getSupersedesList();
-        terminal.result(
-                Json.object(
-                        "id",
-                        outcome.job().getId(),
-                        "verified",
-                        true,
-                        "supersedes",
-                        superseded,
-                        "resultDigest",
-                        outcome.resultDigest(),
-                        "parts",
-                        outcome.parts().size(),
-                        "bytes",
-                        bytes,
-                        "witnesses",
-                        outcome.witnesses()),
-                List.of(folder + " is verified: job " + outcome.job().getId() + ", "
-                        + Units.count(outcome.parts().size(), "part") + ", " + Units.describeBytes(bytes)
-                        + ", certified by "
-                        + String.join(", ", outcome.witnesses()) + ", result "
-                        + outcome.resultDigest().orElseThrow()
-                        + (superseded.isEmpty() ? "" : ", which supersedes job " + String.join(", ", superseded))));
+        return folder + " is verified: job " + outcome.job().getId() + ", "
+                + Units.count(outcome.parts().size(), "part") + ", " + Units.describeBytes(bytesOf(outcome))
+                + ", certified by " + String.join(", ", outcome.witnesses()) + ", result "
+                + outcome.resultDigest().orElseThrow()
+                + (superseded.isEmpty() ? "" : ", which supersedes job " + String.join(", ", superseded));
+    }
+
+    private static long bytesOf(Outcome outcome) {
+        return outcome.parts().stream().mapToLong(Part::getLengthBytes).sum();
     }
 }

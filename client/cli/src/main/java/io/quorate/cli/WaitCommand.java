@@ -37,8 +37,7 @@ final class WaitCommand extends Subcommand {
                 client.await(id, timeout, display::show);
             }
         }
-        JobStatus status = client.status(id);
-        StatusReport.print(terminal, status);
+        JobStatus status = StatusCommand.report(client, terminal, id);
         if (status.state().hasEnded()) {
             return explainEnd(terminal, status);
         }
