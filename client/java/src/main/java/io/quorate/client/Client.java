@@ -123,7 +123,10 @@ public final class Client implements AutoCloseable {
         return datasets.adopt(datasetName(name), root, Optional.empty(), Patience.after(timeout));
     }
 
-    /** The same, but it binds nothing unless every expected path or glob matches a file that is not empty or hidden. */
+    /**
+     * The same, but it binds nothing unless every expected path or glob matches a file that is not empty or hidden, and
+     * every line of {@code sha256sum}'s matches its file. The sites read the files with such a line once more.
+     */
     @CanIgnoreReturnValue
     public Holding adopt(String name, String root, List<String> expected, Duration timeout) {
         return datasets.adopt(

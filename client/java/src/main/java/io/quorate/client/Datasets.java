@@ -183,17 +183,26 @@ final class Datasets {
         String root = rootAt(path);
         Optional<BindDataset> bound = earlier(name, deadline).map(value -> Requests.datasetOf(value.getDataset()));
         if (bound.isPresent() && expected.isPresent()) {
-            expected.get()
-                    .requireAmong(manifestOf(bound.get(), deadline), "dataset " + name + " is bound already, and");
+            require(expected.get(), bound.get(), "dataset " + name + " is bound already, and", deadline);
         }
         Surveys surveys =
                 new Surveys(sites, root, bound.isPresent() ? Surveys.Reading.EVERY_FILE : Surveys.Reading.NEW_FILES);
         boolean repeat = bound.filter(dataset -> dataset.getRoot().equals(root)).isPresent();
         Surveys.Agreement agreement = surveys.collectDelivered("dataset " + name, repeat, deadline);
         BindDataset.Builder request = BindDataset.newBuilder().setName(name).setRoot(root);
-        expected.ifPresent(files -> files.requireAmong(
-                manifestOf(withFiles(request, agreement), deadline), "dataset " + name + " is refused: " + root));
+        if (bound.isEmpty() && expected.isPresent()) {
+            require(
+                    expected.get(),
+                    withFiles(request, agreement),
+                    "dataset " + name + " is refused: " + root,
+                    deadline);
+        }
         return bind(request, agreement, deadline);
+    }
+
+    private void require(ExpectedFiles expected, BindDataset dataset, String subject, Deadline deadline) {
+        expected.requireAmong(
+                manifestOf(dataset, deadline), subject, new SiteChecksums(sites, dataset.getRoot(), deadline)::of);
     }
 
     Hashing hash(String path, Deadline deadline) {

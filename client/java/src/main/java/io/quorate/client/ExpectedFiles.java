@@ -1,57 +1,97 @@
 package io.quorate.client;
 
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
 import io.quorate.api.HiddenFiles;
 import io.quorate.protocol.wire.Manifest;
+import io.quorate.protocol.wire.ManifestFile;
 import java.nio.file.FileSystems;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.nio.file.PathMatcher;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.PatternSyntaxException;
-import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
- * The files without which a dataset must not be bound. Each line is a path inside the dataset, or a glob such as
- * {@code bank-07/*.csv} that some file must match. Blank lines, and those that start with #, are skipped. An empty or
- * hidden file gives a job nothing to read, so it matches nothing.
+ * The files without which a dataset must not be bound. Each line is a path inside the dataset, a glob such as
+ * {@code bank-07/*.csv} that some file must match, or a {@link ChecksumLine}. Blank lines, and those that start with #, are
+ * skipped. An empty or hidden file gives a job nothing to read, so it matches no path or glob.
  */
 final class ExpectedFiles {
+    private static final String BYTE_ORDER_MARK = "\uFEFF";
+
     private final Map<String, PathMatcher> globs = new LinkedHashMap<>();
+    private final Map<String, ByteString> checksums = new LinkedHashMap<>();
 
     ExpectedFiles(List<String> lines) {
         for (String line : lines) {
-            String glob = line.strip();
-            if (glob.isEmpty() || glob.startsWith("#")) {
-                continue;
-            }
-            try {
-                globs.put(glob, FileSystems.getDefault().getPathMatcher("glob:" + glob));
-            } catch (PatternSyntaxException e) {
-                throw QuorateException.refused("the expected file '" + glob + "' is no glob: " + e.getDescription());
+            // Lists that were joined have a mark wherever one of them began.
+            String text = line.replace(BYTE_ORDER_MARK, "").strip();
+            if (!text.isEmpty() && !text.startsWith("#")) {
+                ChecksumLine.parse(text).ifPresentOrElse(this::addChecksum, () -> addGlob(text));
             }
         }
-        if (globs.isEmpty()) {
-            throw QuorateException.refused("the list of expected files is empty; write one path or glob on each line");
+        if (globs.isEmpty() && checksums.isEmpty()) {
+            throw QuorateException.refused(
+                    "the list of expected files is empty; write one path, glob or line of sha256sum's on each line");
         }
     }
 
-    /** @param subject begins the sentence that names what is missing */
-    void requireAmong(Manifest manifest, String subject) {
-        Set<String> delivered = manifest.getFilesList().stream()
-                .filter(file -> file.getLengthBytes() > 0 && !HiddenFiles.isHidden(file.getPath()))
-                .map(file -> file.getPath())
-                .collect(Collectors.toSet());
-        List<String> missing = globs.keySet().stream()
-                .filter(glob -> !delivered.contains(glob)
-                        && delivered.stream().noneMatch(path -> matches(globs.get(glob), path)))
-                .toList();
+    private void addGlob(String glob) {
+        try {
+            globs.put(glob, FileSystems.getDefault().getPathMatcher("glob:" + glob));
+        } catch (PatternSyntaxException e) {
+            throw QuorateException.refused("the expected file '" + glob + "' is no glob: " + e.getDescription());
+        }
+    }
+
+    private void addChecksum(ChecksumLine line) {
+        if (!checksums.computeIfAbsent(line.path(), path -> line.sha256()).equals(line.sha256())) {
+            throw QuorateException.refused("the list of expected files has two checksums for " + line.path());
+        }
+    }
+
+    /**
+     * @param subject begins the sentence that names what is missing
+     * @param sha256 gives the checksums of files, in their order
+     */
+    void requireAmong(Manifest manifest, String subject, Function<List<ManifestFile>, List<ByteString>> sha256) {
+        Map<String, ManifestFile> visible = Maps.filterKeys(
+                Maps.uniqueIndex(manifest.getFilesList(), ManifestFile::getPath), path -> !HiddenFiles.isHidden(path));
+        Map<String, ManifestFile> filled = Maps.filterValues(visible, file -> file.getLengthBytes() > 0);
+        List<String> missing = new ArrayList<>();
+        globs.forEach((glob, matcher) -> {
+            if (!filled.containsKey(glob) && filled.keySet().stream().noneMatch(path -> matches(matcher, path))) {
+                missing.add(glob);
+            }
+        });
+        checksums.keySet().stream().filter(path -> !visible.containsKey(path)).forEach(missing::add);
         if (!missing.isEmpty()) {
             throw QuorateException.refused(subject + " lacks " + String.join(", ", missing)
                     + " (an empty or hidden file does not count). Deliver what is missing to every site and repeat"
                     + " this, or add it to a bound dataset with `quorate dataset derive`");
+        }
+        requireChecksums(checksums.keySet().stream().map(visible::get).toList(), subject, sha256);
+    }
+
+    private void requireChecksums(
+            List<ManifestFile> files, String subject, Function<List<ManifestFile>, List<ByteString>> sha256) {
+        List<ByteString> found = sha256.apply(files);
+        List<String> wrong = IntStream.range(0, files.size())
+                .filter(index ->
+                        !found.get(index).equals(checksums.get(files.get(index).getPath())))
+                .mapToObj(files::get)
+                .map(file -> file.getPath() + " (" + file.getLengthBytes() + " bytes)")
+                .toList();
+        if (!wrong.isEmpty()) {
+            throw QuorateException.refused(subject + " has other bytes than the checksums say in "
+                    + String.join(", ", wrong) + ". Such a file was cut short or changed. Deliver it to every site"
+                    + " again and repeat this, or replace it in a bound dataset with `quorate dataset derive`");
         }
     }
 

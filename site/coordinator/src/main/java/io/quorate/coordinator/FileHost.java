@@ -117,6 +117,10 @@ final class FileHost implements SiteFiles.Host {
             take(preparations, from.event().getStripesCut().getRequest())
                     .ifPresent(call -> call.complete(from.event()));
         }
+        if (event instanceof Event.FromEngine from && from.event().hasChecksummed()) {
+            take(preparations, from.event().getChecksummed().getRequest())
+                    .ifPresent(call -> call.complete(from.event()));
+        }
         if (event instanceof Event.FromEngine from && from.event().hasKept()) {
             kept = Layouts.brief(from.event().getKept());
         }

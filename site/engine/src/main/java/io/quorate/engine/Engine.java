@@ -13,6 +13,7 @@ import io.quorate.engine.plan.Stage;
 import io.quorate.engine.spark.DynamicAllocation;
 import io.quorate.engine.spark.SparkDriver;
 import io.quorate.protocol.model.Stripes;
+import io.quorate.protocol.wire.ChecksumFiles;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.EngineEvent;
 import io.quorate.protocol.wire.RunTasks;
@@ -241,6 +242,7 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
                 closeJobs(Predicate.not(Set.copyOf(command.getKeepJobs().getIdsList())::contains));
             case QUARANTINE -> planner.quarantine(command.getQuarantine().getNamesList());
             case SURVEY -> survey(command.getSurvey());
+            case CHECKSUM -> checksum(command.getChecksum());
             case PREPARE -> preparer.prepare(command.getPrepare());
             case CUT_STRIPES -> preparer.cut(command.getCutStripes());
             case STOP_PREPARING -> preparer.stop(command.getStopPreparing());
@@ -261,6 +263,14 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
     void close(Preparation preparation) {
         planner.close(preparation.job());
         spark.close(preparation.job(), planner.keptShuffles());
+    }
+
+    private void checksum(ChecksumFiles request) {
+        planner.workArrived();
+        spark.checksum(
+                request,
+                answer -> act(() ->
+                        send(EngineEvent.newBuilder().setChecksummed(answer).build())));
     }
 
     private void survey(SurveyFiles request) {

@@ -5,11 +5,13 @@ import static io.quorate.protocol.model.Manifests.CHUNK_BYTES;
 
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.ManifestFile;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -114,6 +116,18 @@ public final class Inputs {
     /** The file's bytes from its start, each chunk checked before it is returned. */
     public InputStream stream(String root, ManifestFile file) throws IOException {
         return new InputFileStream(open(root, file));
+    }
+
+    /** What sha256sum prints for exactly the bytes that the manifest means. */
+    public ByteString sha256(String root, ManifestFile file) throws IOException {
+        MessageDigest sha256 = Hasher.newSha256();
+        byte[] chunk = new byte[CHUNK_BYTES];
+        try (InputStream in = stream(root, file)) {
+            for (int read = in.read(chunk); read >= 0; read = in.read(chunk)) {
+                sha256.update(chunk, 0, read);
+            }
+        }
+        return ByteString.copyFrom(sha256.digest());
     }
 
     /** Only the file's path and length count. */

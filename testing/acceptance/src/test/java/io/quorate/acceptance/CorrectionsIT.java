@@ -1,7 +1,9 @@
 package io.quorate.acceptance;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.hash.Hashing;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import io.quorate.acceptance.harness.Lab;
@@ -200,6 +202,26 @@ class CorrectionsIT {
     }
 
     @Test
+    void aFileThatWasCutShortAtEverySiteIsCaughtByItsChecksum() throws IOException {
+        // Several chunks, so that the manifest's digest is not the checksum.
+        String whole = "line\n".repeat(50_000);
+        String list = Hashing.sha256().hashString(whole, UTF_8) + "  07/a\n21/*\n";
+        Path expected = lab.write("checksums", Map.of("list", list)).resolve("list");
+        String adopt = "dataset adopt summed summed --expect %s";
+        lab.run("lab deliver %s summed", lab.write("cut", Map.of("07/a", whole.substring(5), "21/b", "b\n")))
+                .expect(0);
+        assertThat(lab.run(adopt, expected).expect(2).err()).contains("checksums say in 07/a (249995 bytes)");
+        lab.run("dataset show summed").expect(2);
+
+        for (Path store : STORES.values()) {
+            Files.delete(store.resolve("summed/07/a"));
+            Files.writeString(store.resolve("summed/07/a"), whole);
+        }
+        lab.run(adopt, expected).expect(0);
+        lab.run(adopt, expected).expect(0);
+    }
+
+    @Test
     void statusAndTheReceiptSayWhichResultIsCurrent() {
         lab.put("linked", Map.of("words", "word\n"));
         String job = "--input linked" + COUNT;
@@ -209,7 +231,15 @@ class CorrectionsIT {
 
         assertThat(lab.run("verify %s", lab.get("second")).expect(0).out()).contains("supersedes job first");
         assertThat(lab.run("status first").expect(0).out()).contains("superseded by second");
-        lab.run("submit second " + job).expect(0);
+        assertThat(lab.run("submit second " + job).expect(0).err()).doesNotContain("warning");
+        for (String command : List.of(
+                "submit first " + job,
+                "submit first --detach --json " + job,
+                "wait first",
+                "get first " + lab.file("superseded") + " --json",
+                "dataset from-job of-first first")) {
+            assertThat(lab.run(command).expect(0).err()).contains("warning: job first: superseded by second");
+        }
         lab.run("submit first --supersedes second " + job).expect(3);
 
         lab.commit("rival", "--supersedes first " + job);

@@ -8,6 +8,8 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.quorate.protocol.model.ClientRole;
 import io.quorate.protocol.model.Signer;
+import io.quorate.protocol.wire.ChecksumFiles;
+import io.quorate.protocol.wire.Checksummed;
 import io.quorate.protocol.wire.CutStripes;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.EngineCommand;
@@ -48,6 +50,7 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
     private final Executor syncing = StoreWorker.pool("store-upload", UploadCall.SYNCS_AT_ONCE);
     private final Surveys surveys;
     private final DerivedSurveys derivedSurveys;
+    private final FileChecksums checksums;
     private final Preparations preparations;
     private final Downloads downloads;
     private final BoundDatasets boundDatasets;
@@ -77,6 +80,7 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
         this.host = host;
         this.surveys = new Surveys(worker, signer, host, syncing);
         this.derivedSurveys = new DerivedSurveys(worker, signer, surveys);
+        this.checksums = new FileChecksums(host);
         this.preparations = new Preparations(worker, host, surveys, syncing);
         this.downloads = new Downloads(worker, host);
         this.boundDatasets = new BoundDatasets(worker, host);
@@ -153,6 +157,11 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
     @Override
     public void sampleFiles(SurveyRequest request, StreamObserver<FileSample> reply) {
         answer(reply, () -> CompletableFuture.completedFuture(preparations.sample(request.getRoot())));
+    }
+
+    @Override
+    public void checksum(ChecksumFiles request, StreamObserver<Checksummed> reply) {
+        answer(reply, () -> checksums.answer(request));
     }
 
     @Override

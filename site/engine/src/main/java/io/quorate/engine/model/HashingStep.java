@@ -1,6 +1,7 @@
 package io.quorate.engine.model;
 
 import io.quorate.protocol.wire.Manifest;
+import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.store.ChunkSums;
 import java.io.Serializable;
 import java.util.List;
@@ -17,6 +18,9 @@ public sealed interface HashingStep extends Serializable {
 
     /** The stamps are by path, of the files whose digests may be remembered. */
     record StoreManifest(String root, Manifest manifest, Map<String, String> stamps) implements HashingStep {}
+
+    /** Needs no other step, and stores nothing. */
+    record Checksum(String root, ManifestFile file) implements HashingStep {}
 
     record Range(String path, long fileBytes, long offsetBytes, long lengthBytes) implements Serializable {
         public boolean isWholeFile() {

@@ -3,6 +3,8 @@ package io.quorate.engine.spark;
 import io.quorate.engine.model.HashingResult;
 import io.quorate.engine.model.HashingStep;
 import io.quorate.engine.plan.HashingPlan;
+import io.quorate.protocol.wire.ChecksumFiles;
+import io.quorate.protocol.wire.Checksummed;
 import io.quorate.protocol.wire.SurveyFiles;
 import io.quorate.protocol.wire.Surveyed;
 import io.quorate.store.FileSums;
@@ -41,30 +43,53 @@ final class HashingJob {
         HashingPlan plan = new HashingPlan(request, answer);
         while (!plan.isAnswered()) {
             List<HashingStep> steps = plan.take(MOST_STEPS_AT_ONCE);
-            Map<Integer, List<String>> preferred = hosts.apply(steps);
-            List<String> executors = locations.get();
+            List<HashingResult> reports = perform(spark, steps, hosts.apply(steps), locations.get(), unfinishedJobs);
             try {
-                List<HashingResult> reports;
-                unfinishedJobs.incrementAndGet();
-                try {
-                    reports = new PlacedRdd<HashingStep, HashingResult>(
-                                    spark.parallelize(steps, steps.size()),
-                                    step -> executors.isEmpty() ? preferred.getOrDefault(step, List.of()) : executors,
-                                    (index, context, step) -> List.of(ExecutorAgent.services()
-                                                    .taskRunner()
-                                                    .hash(step.get().next()))
-                                            .iterator())
-                            .toJavaRDD()
-                            .collect();
-                } finally {
-                    unfinishedJobs.decrementAndGet();
-                }
                 reports.forEach(report -> plan.ended(
                         report instanceof HashingResult.Listed listed ? check(listed, afterListing) : report));
-            } catch (Exception e) {
-                String description = "Spark could not hash the files: " + SparkDriver.firstLineOf(e);
-                plan.ended(new HashingResult.Failed(description));
+            } catch (RuntimeException e) {
+                plan.ended(new HashingResult.Failed("the files could not be hashed: " + SparkDriver.firstLineOf(e)));
             }
+        }
+    }
+
+    static Checksummed checksum(
+            JavaSparkContext spark, ChecksumFiles request, List<String> executors, AtomicInteger unfinishedJobs) {
+        Checksummed.Builder answer = Checksummed.newBuilder().setRequest(request.getRequest());
+        List<HashingStep> steps = request.getFilesList().stream()
+                .<HashingStep>map(file -> new HashingStep.Checksum(request.getRoot(), file))
+                .toList();
+        for (HashingResult report : perform(spark, steps, Map.of(), executors, unfinishedJobs)) {
+            if (report instanceof HashingResult.Failed failed) {
+                return answer.clearSha256().setError(failed.description()).build();
+            }
+            answer.addSha256(((HashingResult.Sha256) report).checksum());
+        }
+        return answer.build();
+    }
+
+    /** One result for each step, in their order, or one failure for all. */
+    private static List<HashingResult> perform(
+            JavaSparkContext spark,
+            List<HashingStep> steps,
+            Map<Integer, List<String>> preferred,
+            List<String> executors,
+            AtomicInteger unfinishedJobs) {
+        unfinishedJobs.incrementAndGet();
+        try {
+            return new PlacedRdd<HashingStep, HashingResult>(
+                            spark.parallelize(steps, steps.size()),
+                            step -> executors.isEmpty() ? preferred.getOrDefault(step, List.of()) : executors,
+                            (index, context, step) -> List.of(ExecutorAgent.services()
+                                            .taskRunner()
+                                            .hash(step.get().next()))
+                                    .iterator())
+                    .toJavaRDD()
+                    .collect();
+        } catch (Exception e) {
+            return List.of(new HashingResult.Failed("Spark could not hash the files: " + SparkDriver.firstLineOf(e)));
+        } finally {
+            unfinishedJobs.decrementAndGet();
         }
     }
 

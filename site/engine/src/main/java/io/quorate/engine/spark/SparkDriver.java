@@ -16,6 +16,8 @@ import io.quorate.engine.plan.JobStages;
 import io.quorate.engine.plan.Planner;
 import io.quorate.engine.plan.Stage;
 import io.quorate.engine.task.MachineSettings;
+import io.quorate.protocol.wire.ChecksumFiles;
+import io.quorate.protocol.wire.Checksummed;
 import io.quorate.protocol.wire.SurveyFiles;
 import io.quorate.protocol.wire.Surveyed;
 import java.io.IOException;
@@ -327,21 +329,30 @@ public final class SparkDriver {
             Function<List<HashingStep>, Map<Integer, List<String>>> hosts,
             UnaryOperator<HashingResult.Listed> afterListing,
             Consumer<Surveyed> answer) {
+        hash(
+                request.getRoot(),
+                () -> HashingJob.run(spark, request, this::allowedExecutors, hosts, afterListing, hashingJobs, answer));
+    }
+
+    public void checksum(ChecksumFiles request, Consumer<Checksummed> answer) {
+        hash(
+                request.getRoot(),
+                () -> answer.accept(HashingJob.checksum(spark, request, allowedExecutors(), hashingJobs)));
+    }
+
+    private void hash(String root, Runnable work) {
         datasetsBeingHashed.incrementAndGet();
         // So that a small folder does not wait behind a large one.
         String pool = "hashing-" + Math.floorMod(surveys.incrementAndGet(), POOLS);
         threads.execute(() -> {
-            label("dataset " + request.getRoot(), "Hashing the files under " + request.getRoot(), pool);
-            HashingJob.run(
-                    spark,
-                    request,
-                    () -> locationsOf(owner.decide(Planner::restriction).orElse(List.of())),
-                    hosts,
-                    afterListing,
-                    hashingJobs,
-                    answer);
+            label("dataset " + root, "Hashing the files under " + root, pool);
+            work.run();
             datasetsBeingHashed.decrementAndGet();
         });
+    }
+
+    private List<String> allowedExecutors() {
+        return locationsOf(owner.decide(Planner::restriction).orElse(List.of()));
     }
 
     private void tell(Consumer<Planner> news) {

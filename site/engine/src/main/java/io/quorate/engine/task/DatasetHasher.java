@@ -40,6 +40,9 @@ final class DatasetHasher {
                 ManifestFile file = store.inputs().index(index.path(), index.lengthBytes(), index.ranges());
                 return new HashingResult.Hashed(List.of(file), Map.of(), Map.of());
             }
+            if (step instanceof HashingStep.Checksum checksum) {
+                return new HashingResult.Sha256(store.inputs().sha256(checksum.root(), checksum.file()));
+            }
             HashingStep.StoreManifest last = (HashingStep.StoreManifest) step;
             store.hashMemory().remember(last.root(), last.manifest(), last.stamps());
             return new HashingResult.ManifestStored(

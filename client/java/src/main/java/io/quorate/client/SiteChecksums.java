@@ -1,0 +1,45 @@
+package io.quorate.client;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import io.grpc.Deadline;
+import io.quorate.protocol.evidence.Limits;
+import io.quorate.protocol.wire.ChecksumFiles;
+import io.quorate.protocol.wire.ManifestFile;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Has the sites read files of a manifest and compute their plain SHA-256. An answer counts once f+1 sites give it. */
+record SiteChecksums(Sites sites, String root, Deadline deadline) {
+    /** Half of what a site takes in one message. */
+    private static final int MAX_REQUEST_BYTES = 512 << 10;
+
+    /** In the order of the files. */
+    List<ByteString> of(List<ManifestFile> files) {
+        int longest =
+                files.stream().mapToInt(ManifestFile::getSerializedSize).max().orElse(1);
+        List<ByteString> checksums = new ArrayList<>();
+        Lists.partition(files, Math.min(Limits.MAX_CHECKSUMMED_FILES, MAX_REQUEST_BYTES / longest))
+                .forEach(batch -> checksums.addAll(ofBatch(batch)));
+        return checksums;
+    }
+
+    private List<ByteString> ofBatch(List<ManifestFile> files) {
+        ChecksumFiles request =
+                ChecksumFiles.newBuilder().setRoot(root).addAllFiles(files).build();
+        String subject = "the checksums under " + root;
+        try (Canvass<List<ByteString>> canvass =
+                        sites.canvass(site -> site.files().checksum(request).getSha256List());
+                WaitReporter unused = WaitReporter.start(sites, subject, canvass, "still reading the files")) {
+            Replies<List<ByteString>> replies = canvass.await(so -> agreedIn(so).isPresent(), deadline);
+            return agreedIn(replies)
+                    .orElseThrow(() -> replies.unproven(
+                            subject, sites.federation().witnesses(), sites.federation(), replies.missing()));
+        }
+    }
+
+    private Optional<List<ByteString>> agreedIn(Replies<List<ByteString>> replies) {
+        return Claims.sharedBy(replies.answers(), sites.federation().witnesses());
+    }
+}
