@@ -1,7 +1,7 @@
 package io.quorate.protocol.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
@@ -23,7 +23,6 @@ import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * One fault spoils every task on machine a1. Site b lies: it says nothing until a1 has computed hundreds of tasks, and then
@@ -52,18 +51,14 @@ class SpreadGuessesScenarioTest {
         assertThat(messagesAfterVotes(guess -> guess >= MOST_GUESSES)).isEqualTo(messagesAfterVotes(guess -> false));
     }
 
+    /** The limit of the promise, which docs/internals/protocol.md proves: sites a and b are then both faulty, and alike. */
     @Test
-    @ExpectedToFail(
-            value = "a right guess looks like a correct peer's result, and only a second run of every task could tell",
-            withExceptions = AssertionError.class)
-    void aLiarThatFindsTheFaultWithItsFirstVoteGainsNothing() {
+    void aFirstGuessThatHitsLooksLikeACorrectPeersVote() {
         spoilManyTasks(1);
 
-        assertThatCode(() -> {
-                    voteOnEachError(guess -> true);
-                    assertCommits();
-                })
-                .doesNotThrowAnyException();
+        assertThatThrownBy(() -> voteOnEachError(guess -> guess == 0))
+                .hasMessageContaining(
+                        "holds a wrong result of task " + errors.get(0).getTask());
     }
 
     /** The liar learns from each answer whether it has hit, and never confirms a miss. */

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A peer has spent its guesses at a machine, and the job's first open task is refused. */
@@ -28,6 +30,25 @@ class GuessBudgetTest {
     void aLastingFaultIsExposedInSixTasksHoweverLongTheJobStandsStill() {
         assertThat(minutesWaitedForLostExemptions(20)).containsExactly(0, 0, 1, 4, 16, 64);
         assertThat(budget.isSpent()).isTrue();
+    }
+
+    /** The bound that docs/internals/protocol.md states. A liar takes every guess that it is allowed, and all miss. */
+    @ParameterizedTest
+    @CsvSource({"384, 96", "12000, 1064"})
+    void aLiarHasSoManyGuessesAtALastingFault(int results, int bound) {
+        GuessBudget fresh =
+                new GuessBudget("a1", () -> results, new Trust(Fixtures.context("a"), new Recovered(new TreeMap<>())));
+        int guesses = 0;
+        for (; fresh.allows(false); guesses++) {
+            fresh.addUnanswered(1);
+        }
+        for (; fresh.allows(true); guesses++) {
+            fresh.addMisses(1);
+        }
+        int pledgesAndVotesOfATask = 8;
+        guesses += pledgesAndVotesOfATask * minutesWaitedForLostExemptions(20).size();
+
+        assertThat(guesses).isEqualTo(bound);
     }
 
     @Test
