@@ -13,6 +13,10 @@
   <artifactId>quorate-protocol</artifactId>
   <description>The pure state machines that decide what a site does.</description>
 
+  <properties>
+    <tier2.tests>**/simulation/*Test</tier2.tests>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.quorate</groupId>
@@ -32,7 +36,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- Most scenarios use one core, and most other modules wait for this one. One JVM at least. -->
+          <!-- Most scenarios use one core, and the engine's tests wait for them. One JVM at least. -->
           <forkCount>0.16C</forkCount>
           <!-- Each would otherwise grow to a quarter of the machine's memory before it collects. -->
           <argLine>-Xmx8g</argLine>

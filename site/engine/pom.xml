@@ -14,6 +14,8 @@
   <description>The kernel hosted on Spark, in a process of its own.</description>
 
   <properties>
+    <!-- The tests of the top package start engines. -->
+    <tier2.tests>io/quorate/engine/*Test, PlannerPropertiesTest, MapOrderTest</tier2.tests>
     <!--
       The libraries that touch a task's bytes or the store, with those that they need. They stand ahead of any Spark's
       jars, so that a provider's versions of them can change no result. All else belongs to the Spark in use.
@@ -62,13 +64,6 @@
 
   <build>
     <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <!-- These tests mostly wait for Spark, and the tests on labs wait for them. One JVM at least. -->
-          <forkCount>0.1C</forkCount>
-        </configuration>
-      </plugin>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
         <executions>
