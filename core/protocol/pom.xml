@@ -36,7 +36,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- Most scenarios use one core, and the engine's tests wait for them. One JVM at least. -->
+          <!-- Most scenarios use one core. One JVM at least. -->
           <forkCount>0.16C</forkCount>
           <!-- Each would otherwise grow to a quarter of the machine's memory before it collects. -->
           <argLine>-Xmx8g</argLine>

@@ -15,7 +15,7 @@
 
   <properties>
     <!-- The tests of the top package start engines. -->
-    <tier2.tests>io/quorate/engine/*Test, PlannerPropertiesTest, MapOrderTest</tier2.tests>
+    <tier2.tests>io/quorate/engine/*Test, PlannerPropertiesTest</tier2.tests>
     <!--
       The libraries that touch a task's bytes or the store, with those that they need. They stand ahead of any Spark's
       jars, so that a provider's versions of them can change no result. All else belongs to the Spark in use.
@@ -55,11 +55,6 @@
       <artifactId>quorate-jobs</artifactId>
       <scope>test</scope>
     </dependency>
-    <dependency>
-      <groupId>io.quorate</groupId>
-      <artifactId>quorate-protocol</artifactId>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 
   <build>
@@ -91,4 +86,24 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- For MapOrderTest. In tier 2, this would make the engines' tests wait for the simulation. -->
+    <profile>
+      <id>tier1</id>
+      <activation>
+        <property>
+          <name>tier</name>
+          <value>!2</value>
+        </property>
+      </activation>
+      <dependencies>
+        <dependency>
+          <groupId>io.quorate</groupId>
+          <artifactId>quorate-protocol</artifactId>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+    </profile>
+  </profiles>
 </project>

@@ -14,10 +14,9 @@
   <description>Tests of the whole system, through its command line.</description>
 
   <properties>
-    <!-- Each of the README's promises on real processes (CONTRIBUTING.md says which shows which), and those that need no lab. -->
+    <!-- The first three show the README's five promises on real processes. Each takes two minutes at most. -->
     <tier1.its>
-      EmbeddedAnswersIT, EmbeddedOutvotingIT, EmbeddedDarkSitesIT, EmbeddedLostFilesIT, IdentityIT, EconomyIT, VerifyIT,
-      DocumentsIT, ModuleRulesIT
+      PromisesIT, IdentityIT, EconomyIT, EmbeddedAnswersIT, VerifyIT, DocumentsIT, ModuleRulesIT
     </tier1.its>
     <failsafe.failIfNoSpecifiedTests>true</failsafe.failIfNoSpecifiedTests>
   </properties>
@@ -86,9 +85,9 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
-          <!-- One lab for every five cores, and one at least. Much of a fault test's time is spent waiting. -->
-          <forkCount>0.22C</forkCount>
-          <!-- The longest classes, Cluster... and Embedded..., then start first. -->
+          <!-- One lab for every four cores, and one at least. Much of a fault test's time is spent waiting. -->
+          <forkCount>0.25C</forkCount>
+          <!-- The longest classes, Cluster... and Embedded..., then start first. One that starts late runs alone at the end. -->
           <runOrder>alphabetical</runOrder>
         </configuration>
       </plugin>
