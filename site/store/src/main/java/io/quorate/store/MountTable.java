@@ -2,6 +2,8 @@ package io.quorate.store;
 
 import java.io.IOException;
 import java.net.URI;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
@@ -11,24 +13,38 @@ import org.apache.hadoop.fs.viewfs.ViewFileSystem;
 final class MountTable {
     private MountTable() {}
 
-    /** Where the folder really is. Only a view's folder is looked up, and made if it is missing. */
+    /**
+     * Where the folder really is. This asks no server, since a site must start while its store is away. A folder that
+     * no plain link leads to stays in the view, which the {@link OpenFileTrial} then judges.
+     */
     static URI resolve(URI folder, Configuration configuration) throws IOException {
         try (FileSystem fileSystem = FileSystem.newInstance(folder, configuration)) {
             if (!(fileSystem instanceof ViewFileSystem view)) {
                 return folder;
             }
-            Path path = new Path(folder);
-            String inside = path.toUri().getPath().replaceFirst("/*$", "/");
+            String path = asFolder(new Path(folder));
+            NavigableMap<String, URI[]> above = new TreeMap<>();
             for (ViewFileSystem.MountPoint mount : view.getMountPoints()) {
-                String place = mount.getMountedOnPath().toUri().getPath();
-                if (place.startsWith(inside) && !place.equals(inside)) {
+                String place = asFolder(mount.getMountedOnPath());
+                if (path.startsWith(place)) {
+                    above.put(place, mount.getTargetFileSystemURIs());
+                } else if (place.startsWith(path)) {
                     throw new IOException(
                             "the store " + folder + " must lie in one file system, but another is mounted at " + place
                                     + "; set store.uri to a folder within one mount");
                 }
             }
-            view.mkdirs(path);
-            return view.resolvePath(path).toUri();
+            if (above.isEmpty() || above.lastEntry().getValue().length != 1) {
+                return folder;
+            }
+            URI target = above.lastEntry().getValue()[0];
+            String inside =
+                    asFolder(new Path(target)) + path.substring(above.lastKey().length());
+            return new Path(target.getScheme(), target.getAuthority(), inside).toUri();
         }
+    }
+
+    private static String asFolder(Path path) {
+        return path.toUri().getPath().replaceFirst("/*$", "/");
     }
 }

@@ -63,6 +63,14 @@ class UnfitStoreTest {
         }
     }
 
+    @Test
+    void aViewOpensWhileItsHdfsIsAway() throws IOException {
+        Map<String, String> mounts = Map.of("fs.viewfs.mounttable.default.link./data", "hdfs://127.0.0.1:1/top");
+        try (HadoopVolume volume = new HadoopVolume(URI.create("viewfs:///data/store"), mounts)) {
+            assertThat(volume).hasToString("hdfs://127.0.0.1:1/top/store");
+        }
+    }
+
     /** The file system beneath would not show that bank's files. */
     @Test
     void aViewWithAnotherMountInsideTheStoreIsRefused() {
