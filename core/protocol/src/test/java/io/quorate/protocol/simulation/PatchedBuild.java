@@ -14,12 +14,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 
 /** Loads a second copy of the module, with some sources edited. So no switch for a bug is in the real code. */
 final class PatchedBuild extends ClassLoader {
     private static final String PACKAGE = "io.quorate.protocol.";
-    private static final List<String> SOURCES = List.of("src/main/java", "src/test/java", "../receipt/src/main/java");
 
     /** @param text must occur once in the file, white space aside */
     @Immutable
@@ -41,11 +41,11 @@ final class PatchedBuild extends ClassLoader {
     }
 
     private Path apply(Edit edit) throws IOException {
-        Path original = SOURCES.stream()
+        Path original = Stream.of("src/main/java", "src/test/java", "../receipt/src/main/java")
                 .map(sources -> Path.of(sources, PACKAGE.replace('.', '/'), edit.file() + ".java"))
                 .filter(Files::exists)
                 .findFirst()
-                .orElseThrow(() -> new IllegalStateException("the file has moved; plant this bug anew: " + edit));
+                .orElseThrow();
         Path copy = folder.resolve(original.getFileName());
         Pattern text = Pattern.compile(edit.text()
                 .replace(" ", "")
