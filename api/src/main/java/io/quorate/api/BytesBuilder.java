@@ -62,6 +62,12 @@ public final class BytesBuilder extends Bytes {
         return this;
     }
 
+    /** The length of its UTF-8, and then that. {@link BytesReader#readText} reads it. */
+    public BytesBuilder appendText(String text) {
+        Bytes encoded = Bytes.of(text);
+        return appendVarint(encoded.length).append(encoded);
+    }
+
     /** ASCII digits, after a minus sign if the value is negative. */
     public BytesBuilder appendDecimal(long value) {
         if (value < 0) {

@@ -27,6 +27,12 @@ public final class BytesReader {
         return value;
     }
 
+    public String readText() {
+        int length = Math.toIntExact(readVarint());
+        position += length;
+        return new Bytes().viewPart(source, position - length, position).toString();
+    }
+
     public long readVarint() {
         long value = 0;
         for (int shift = 0; ; shift += 7) {

@@ -27,4 +27,22 @@ public interface Context {
 
     /** Where such a file lies, for code that needs a path. It differs between machines: never emit it. */
     Path pathOfFile(String name);
+
+    /**
+     * In a map: notes that the current line is bad, at most once for each line. The reason is a fixed phrase. The job
+     * gets the counts in {@link Mapper#finishSplit}.
+     */
+    default void rejectLine(Bytes line, String reason) {
+        throw new UnsupportedOperationException("this context has no lines to reject");
+    }
+
+    /** The same for a line that no {@link RejectLimit} counts, since nothing is lost with it. */
+    default void excuseLine(String reason) {
+        throw new UnsupportedOperationException("this context has no lines to reject");
+    }
+
+    /** In a reduce of a round that is {@linkplain Round#judgingFiles judging files}: the submitter's limit. */
+    default RejectLimit rejectLimit() {
+        return RejectLimit.DEFAULT;
+    }
 }

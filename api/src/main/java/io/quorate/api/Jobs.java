@@ -2,6 +2,7 @@ package io.quorate.api;
 
 import java.lang.reflect.InvocationTargetException;
 import java.util.List;
+import java.util.Optional;
 
 /** Finds a job by its class name, in the same way for the submitter and for every site. */
 public final class Jobs {
@@ -28,6 +29,34 @@ public final class Jobs {
 
     /** Runs the job's constructor and its {@link Job#plan}. The loader must share this API with the caller. */
     public static Plan plan(ClassLoader loader, String className, Parameters parameters) throws InvalidJobException {
+        Optional<String> limit = parameters.find(RejectLimit.PARAMETER);
+        Optional<Plan> judging = limit.flatMap(any -> planIfJudging(loader, className, parameters));
+        if (judging.isEmpty()) {
+            return checkedPlan(loader, className, parameters);
+        }
+        try {
+            RejectLimit parsed = RejectLimit.parse(limit.get());
+            return judging.get()
+                    .withRounds(judging.get().rounds().stream()
+                            .map(round -> round.rejectLimit().isPresent() ? round.judgingFiles(parsed) : round)
+                            .toList());
+        } catch (IllegalArgumentException e) {
+            throw new InvalidJobException(className + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** A job that {@linkplain Round#judgingFiles judges files} is planned without the limit. To others it is an ordinary parameter. */
+    private static Optional<Plan> planIfJudging(ClassLoader loader, String className, Parameters parameters) {
+        try {
+            return Optional.of(checkedPlan(loader, className, parameters.without(RejectLimit.PARAMETER)))
+                    .filter(Plan::judgesFiles);
+        } catch (InvalidJobException mayRequireIt) {
+            return Optional.empty();
+        }
+    }
+
+    private static Plan checkedPlan(ClassLoader loader, String className, Parameters parameters)
+            throws InvalidJobException {
         Job job = instantiate(loader, className);
         Plan plan;
         try {

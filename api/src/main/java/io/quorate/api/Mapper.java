@@ -13,4 +13,14 @@ public interface Mapper extends Lifecycle {
     default void skipLongLine(Context context) throws Exception {
         throw new LineTooLongException();
     }
+
+    /**
+     * Follows the last line of each split that has any. In a job of several stripes, emit the tally to the last stripe:
+     * see {@link Round#judgingFiles}.
+     *
+     * @param path the file's, inside the dataset
+     * @param offsetBytes where the split starts. A compressed file is one split
+     * @param lines all of the split's, with those that were given to {@link Context#rejectLine}
+     */
+    default void finishSplit(String path, long offsetBytes, LineTally lines, Context context) throws Exception {}
 }

@@ -1,6 +1,7 @@
 package io.quorate.api;
 
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -30,6 +31,22 @@ public final class Parameters {
             throw new IllegalArgumentException(
                     "parameter " + name + " must be a whole number, not '" + values.get(name) + "'", e);
         }
+    }
+
+    /** Refuses the job if it has any other parameter, which may be a misspelt one. */
+    public void allowOnly(String... known) {
+        for (String name : values.keySet()) {
+            if (!List.of(known).contains(name)) {
+                throw new IllegalArgumentException("the job has no parameter '" + name + "'; it takes "
+                        + (known.length == 0 ? "none" : "only " + String.join(", ", known)));
+            }
+        }
+    }
+
+    Parameters without(String name) {
+        Map<String, String> others = new TreeMap<>(values);
+        others.remove(name);
+        return new Parameters(others);
     }
 
     public SortedMap<String, String> asMap() {

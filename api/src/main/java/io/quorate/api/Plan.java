@@ -98,7 +98,16 @@ public record Plan(
                 sized.add(round.inPartitions(firstPartitions / round.fanIn()));
             }
         }
-        return new Plan(mapper, longestLineBytes, sized, format, raw, stripeKey);
+        return withRounds(sized);
+    }
+
+    Plan withRounds(List<Round> newRounds) {
+        return new Plan(mapper, longestLineBytes, newRounds, format, raw, stripeKey);
+    }
+
+    /** Whether some round is {@linkplain Round#judgingFiles judging files}. */
+    public boolean judgesFiles() {
+        return rounds.stream().anyMatch(round -> round.rejectLimit().isPresent());
     }
 
     /** The number of partitions in each round that runs, given the number that the submitter asked for. */

@@ -15,6 +15,7 @@ import java.util.function.Supplier;
  * @param sorted whether partitions are ranges of keys, in which case the partitioner is not used
  * @param fanIn zero, or see {@link #gathering}
  * @param stripeKey see {@link #stripedBy}
+ * @param rejectLimit see {@link #judgingFiles}
  */
 public record Round(
         Supplier<? extends Reducer> reducer,
@@ -23,7 +24,8 @@ public record Round(
         Partitioner partitioner,
         boolean sorted,
         int fanIn,
-        StripeKey stripeKey) {
+        StripeKey stripeKey,
+        Optional<RejectLimit> rejectLimit) {
 
     /** Fewer tasks than this save less time than a round costs. */
     static final int LEAST_GATHERING_PARTITIONS = 4;
@@ -33,6 +35,7 @@ public record Round(
         requireNonNull(combiner, "combiner");
         requireNonNull(partitioner, "partitioner");
         requireNonNull(stripeKey, "stripeKey");
+        requireNonNull(rejectLimit, "rejectLimit");
         if (fixedPartitions.orElse(1) < 1) {
             throw new IllegalArgumentException("a round needs a partition at least, not " + fixedPartitions.getAsInt());
         }
@@ -40,15 +43,24 @@ public record Round(
 
     /** A round that spreads keys by their hash, over as many partitions as the submitter asks for. */
     public static Round of(Supplier<? extends Reducer> reducer) {
-        return new Round(reducer, Optional.empty(), OptionalInt.empty(), Partitioner.HASH, false, 0, StripeKey.ITSELF);
+        return new Round(
+                reducer,
+                Optional.empty(),
+                OptionalInt.empty(),
+                Partitioner.HASH,
+                false,
+                0,
+                StripeKey.ITSELF,
+                Optional.empty());
     }
 
     public Round combinedBy(Supplier<? extends Combiner> newCombiner) {
-        return new Round(reducer, Optional.of(newCombiner), fixedPartitions, partitioner, sorted, fanIn, stripeKey);
+        return new Round(
+                reducer, Optional.of(newCombiner), fixedPartitions, partitioner, sorted, fanIn, stripeKey, rejectLimit);
     }
 
     public Round inPartitions(int partitions) {
-        return new Round(reducer, combiner, OptionalInt.of(partitions), partitioner, sorted, 0, stripeKey);
+        return new Round(reducer, combiner, OptionalInt.of(partitions), partitioner, sorted, 0, stripeKey, rejectLimit);
     }
 
     /**
@@ -60,16 +72,31 @@ public record Round(
         if (newFanIn < 1) {
             throw new IllegalArgumentException("a round gathers one partition at least, not " + newFanIn);
         }
-        return new Round(reducer, combiner, OptionalInt.empty(), partitioner, sorted, newFanIn, stripeKey);
+        return new Round(reducer, combiner, OptionalInt.empty(), partitioner, sorted, newFanIn, stripeKey, rejectLimit);
     }
 
     /** Finds the stripe key in a key of this round, which must not be the last: see {@link Plan#stripedBy}. */
     public Round stripedBy(StripeKey ofKey) {
-        return new Round(reducer, combiner, fixedPartitions, partitioner, sorted, fanIn, ofKey);
+        return new Round(reducer, combiner, fixedPartitions, partitioner, sorted, fanIn, ofKey, rejectLimit);
+    }
+
+    /**
+     * Declares that this round joins the {@linkplain Mapper#finishSplit tallies} of each file, and judges them by
+     * {@link Context#rejectLimit}, as a {@link RejectReport} does. {@code quorate prepare} then judges files as they arrive.
+     *
+     * <p>The parameter {@value RejectLimit#PARAMETER} sets the limit, and is shown neither to {@link Job#plan} nor to a
+     * map. So jobs that differ only in it can reuse each other's maps.
+     */
+    public Round judgingFiles() {
+        return judgingFiles(RejectLimit.DEFAULT);
+    }
+
+    Round judgingFiles(RejectLimit limit) {
+        return new Round(reducer, combiner, fixedPartitions, partitioner, sorted, fanIn, stripeKey, Optional.of(limit));
     }
 
     public Round partitionedBy(Partitioner newPartitioner) {
-        return new Round(reducer, combiner, fixedPartitions, newPartitioner, false, fanIn, stripeKey);
+        return new Round(reducer, combiner, fixedPartitions, newPartitioner, false, fanIn, stripeKey, rejectLimit);
     }
 
     /**
@@ -77,6 +104,6 @@ public record Round(
      * running the mapper on a fixed sample of the dataset, so only the first round can have them.
      */
     public Round partitionedByRange() {
-        return new Round(reducer, combiner, fixedPartitions, partitioner, true, fanIn, stripeKey);
+        return new Round(reducer, combiner, fixedPartitions, partitioner, true, fanIn, stripeKey, rejectLimit);
     }
 }

@@ -5,10 +5,13 @@ import io.quorate.api.BytesBuilder;
 import io.quorate.api.Context;
 import io.quorate.api.Format;
 import io.quorate.api.Job;
+import io.quorate.api.LineTally;
 import io.quorate.api.Parameters;
 import io.quorate.api.Partitioner;
 import io.quorate.api.Plan;
 import io.quorate.api.Reducer;
+import io.quorate.api.RejectLimit;
+import io.quorate.api.RejectReport;
 import io.quorate.api.Round;
 import io.quorate.api.ValidatingMapper;
 import io.quorate.api.Values;
@@ -22,13 +25,13 @@ import io.quorate.api.Values;
  * <p>The last round is one task, and the partial totals number up to sets times partitions. So from 64 partitions on,
  * a round before it shares the adding among several tasks. The result is the same.
  *
- * <p>Different sets never meet, so the job is striped by set. The count of rejected lines sorts after every set, and
- * belongs to the last stripe.
+ * <p>Different sets never meet, so the job is striped by set. What is known of rejected lines sorts after every
+ * set, and belongs to the last stripe: see {@link FileJudge}. A file that is not in the format stops the night in that
+ * stripe's last task, since its bank would drop out unnoticed.
  *
  * <pre>
  * to round one  | uetr, scrambled (16) | NettingSet (16) |  ->  | Reports (8) |
  * to the others | NettingSet (16) |              ->  | SetTotals |
- * to all        | 0xFF |                         ->  | rejected lines (varint) |
  * </pre>
  */
 public final class Settlement implements Job {
@@ -43,10 +46,12 @@ public final class Settlement implements Job {
 
     @Override
     public Plan plan(Parameters parameters) {
+        parameters.allowOnly(RejectLimit.PARAMETER);
         return Plan.map(Parse::new)
                 .longestLine(LONGEST_LINE_BYTES)
                 .stripedBy(new SetOfLine())
                 .reduce(Round.of(Match::new)
+                        .judgingFiles()
                         .stripedBy(Settlement::setOfPayment)
                         .partitionedBy((Partitioner.Spreading) Settlement::partition)
                         .combinedBy(() -> Settlement::mergeReports))
@@ -55,36 +60,31 @@ public final class Settlement implements Job {
                 .writtenAs(Format.KEY_LINES);
     }
 
-    /** After every set, as "REJECTED" is after every date. */
-    private static Bytes rejectedKey() {
-        return Bytes.of(new byte[] {(byte) 0xFF});
-    }
-
-    private static boolean isRejectedKey(Bytes key) {
-        return key.length() == 1;
-    }
-
     private static Bytes setOfPayment(Bytes key, BytesBuilder set) {
-        return isRejectedKey(key)
-                ? key
-                : set.appendLong(key.longAt(SET_OFFSET)).appendLong(key.longAt(SET_OFFSET + Long.BYTES));
+        return set.appendLong(key.longAt(SET_OFFSET)).appendLong(key.longAt(SET_OFFSET + Long.BYTES));
     }
 
     /** A key's first word already depends on all the others, so one more product spreads it as well as a hash. */
     private static int partition(Bytes key, int partitions) {
-        return isRejectedKey(key) ? 0 : (int) ((((key.longAt(0) * ODD_MULTIPLIER) >>> 32) * partitions) >>> 32);
+        return (int) ((((key.longAt(0) * ODD_MULTIPLIER) >>> 32) * partitions) >>> 32);
     }
 
     /** However often a line was sent again, a map hands on one record for it. */
     private static void mergeReports(Bytes payment, Values reports, BytesBuilder combined) {
-        combined.appendLong(Reports.merge(reports));
+        if (FileJudge.isSplitKey(payment)) {
+            // A split has one tally.
+            reports.next();
+            combined.append(reports.value());
+        } else {
+            combined.appendLong(Reports.merge(reports));
+        }
     }
 
     private static final class Parse implements ValidatingMapper {
         private final ReportParser parser = new ReportParser();
         private final BytesBuilder key = new BytesBuilder();
         private final BytesBuilder value = new BytesBuilder();
-        private long rejected;
+        private final Rejections rejections = new Rejections();
 
         @Override
         public boolean isValid(Bytes line) {
@@ -93,7 +93,12 @@ public final class Settlement implements Job {
 
         @Override
         public void mapInvalid(Bytes line, Context context) {
-            rejected++;
+            String reason = rejections.reasonFor(line);
+            if (Rejections.isExcused(reason)) {
+                context.excuseLine(reason);
+            } else {
+                context.rejectLine(line, reason);
+            }
         }
 
         @Override
@@ -115,24 +120,23 @@ public final class Settlement implements Job {
 
         @Override
         public void skipLongLine(Context context) {
-            rejected++;
+            context.rejectLine(new Bytes(), Rejections.TOO_LONG);
         }
 
         @Override
-        public void finish(Context context) {
-            if (rejected > 0) {
-                context.emit(rejectedKey(), value.clear().appendVarint(rejected));
-            }
+        public void finishSplit(String path, long offsetBytes, LineTally lines, Context context) {
+            FileJudge.emitSplit(path, offsetBytes, lines, context);
         }
     }
 
     private static final class Match implements Reducer {
         private final TotalsTable totals = new TotalsTable();
+        private final FileJudge judge = new FileJudge();
 
         @Override
         public void reduce(Bytes key, Values values, Context context) {
-            if (isRejectedKey(key)) {
-                context.emit(rejectedKey(), new BytesBuilder().appendVarint(new Counts().sum(values)));
+            if (FileJudge.isSplitKey(key)) {
+                judge.addSplit(key, values, context);
                 return;
             }
             totals.add(key.longAt(SET_OFFSET), key.longAt(SET_OFFSET + Long.BYTES), Reports.merge(values));
@@ -144,6 +148,7 @@ public final class Settlement implements Job {
         @Override
         public void finish(Context context) {
             totals.drainTo(context);
+            judge.finish(context);
         }
     }
 
@@ -154,8 +159,8 @@ public final class Settlement implements Job {
         @Override
         public void reduce(Bytes key, Values values, Context context) {
             value.clear();
-            if (isRejectedKey(key)) {
-                value.appendVarint(new Counts().sum(values));
+            if (FileJudge.isReportKey(key)) {
+                FileJudge.merge(values).writeTo(value);
             } else {
                 totals.writeSum(values, value);
             }
@@ -172,8 +177,10 @@ public final class Settlement implements Job {
         @Override
         public void reduce(Bytes key, Values values, Context context) {
             line.clear();
-            if (isRejectedKey(key)) {
-                rejected = new Counts().sum(values);
+            if (FileJudge.isReportKey(key)) {
+                RejectReport report = FileJudge.merge(values);
+                report.publish(context);
+                rejected = report.rejectedLines();
                 line.append(Bytes.of("REJECTED,")).appendDecimal(rejected);
             } else {
                 NettingSet.print(key.longAt(0), key.longAt(Long.BYTES), line);

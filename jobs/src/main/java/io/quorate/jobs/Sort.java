@@ -15,6 +15,7 @@ import io.quorate.api.Values;
 public final class Sort implements Job {
     @Override
     public Plan plan(Parameters parameters) {
+        parameters.allowOnly();
         return Plan.map(Sort::counter)
                 .longestLine(Plan.MAX_LINE_BYTES)
                 .stripedBy(StripeKey.ITSELF)

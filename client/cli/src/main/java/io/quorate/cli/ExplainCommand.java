@@ -27,6 +27,10 @@ final class ExplainCommand extends LogsCommand {
             lines.add("No site that answered saw anything go wrong.");
         }
         lines.addAll(StatusReport.failureLines(status));
+        if (!status.counters().isEmpty()) {
+            lines.add("Its counters, which the receipt covers:");
+            status.counters().forEach((name, value) -> lines.add("  " + name + " = " + value));
+        }
         status.warnings().forEach(warning -> lines.add("Warning: " + warning));
         return lines;
     }

@@ -1,7 +1,9 @@
 package io.quorate.cli;
 
 import com.google.gson.JsonObject;
+import io.quorate.api.RejectLimit;
 import io.quorate.client.Client;
+import io.quorate.client.InvalidFiles;
 import io.quorate.client.JobRequest;
 import io.quorate.client.PreparedInput;
 import io.quorate.protocol.wire.Specification;
@@ -50,13 +52,25 @@ final class PrepareCommand extends Subcommand {
         expectedBytes.ifPresent(request::expectedBytes);
         PreparedInput prepared = client.prepare(root, request, timeout);
         prepared.warnings().forEach(terminal::warn);
+        InvalidFiles invalid = prepared.invalidFiles();
+        invalid.descriptions().forEach(terminal::warn);
+        if (invalid.count() > 0) {
+            terminal.warn(Units.count(invalid.count(), "file") + " would stop the job. Either deliver a corrected file"
+                    + " in its place, or go on without the rejected lines: give prepare and submit `-D "
+                    + RejectLimit.PARAMETER + "=N` or `=P%`, a limit for each file");
+        }
         prepared.layout()
                 .ifPresent(layout -> terminal.note("the job will have splits of "
                         + Units.describeBytes(layout.getSplitBytes()) + " and "
                         + Units.count(Math.max(1, layout.getStripes()), "stripe") + " of "
                         + Units.count(layout.getPartitions(0), "partition")));
-        JsonObject result =
-                Json.object("layout", prepared.layout().map(PrepareCommand::document), "warnings", prepared.warnings());
+        JsonObject result = Json.object(
+                "layout",
+                prepared.layout().map(PrepareCommand::document),
+                "invalidFiles",
+                Json.object("count", invalid.count(), "descriptions", invalid.descriptions()),
+                "warnings",
+                prepared.warnings());
         HashCommand.report(terminal, root, prepared.hashing(), result, true);
         return DONE;
     }

@@ -90,7 +90,9 @@ final class StatusReport {
         List<String> lines = new ArrayList<>();
         for (Failure.Account account : failureOf(status).map(Failure::accounts).orElse(List.of())) {
             lines.add("as seen at " + String.join(", ", account.sites()) + ":");
-            lines.add("  input: " + account.input());
+            if (!account.input().isEmpty()) {
+                lines.add("  input: " + account.input());
+            }
             account.detail().lines().forEach(line -> lines.add("  " + line));
         }
         return lines;

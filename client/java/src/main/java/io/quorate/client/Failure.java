@@ -11,7 +11,7 @@ import java.util.SortedMap;
 /**
  * Why a job failed.
  *
- * @param summary the task and the kind of failure, which enough sites agreed on
+ * @param summary the task and the kind of failure, or what is wrong with the input, which enough sites agreed on
  * @param accounts the details, each of which is only its sites' word; the best backed comes first
  */
 public record Failure(String summary, List<Account> accounts) {
@@ -22,6 +22,16 @@ public record Failure(String summary, List<Account> accounts) {
         FailureStatement any = statements.get(statements.firstKey());
         if (any.getKind() == FailureKind.FAILURE_KIND_TOO_MANY_COUNTERS) {
             return new Failure("job " + any.getJobId() + " " + Limits.TOO_MANY_COUNTERS, List.of());
+        }
+        if (any.getKind() == FailureKind.FAILURE_KIND_INVALID_INPUT) {
+            // The receipt's check has shown that all statements have these very words.
+            String[] firstAndRest = any.getDetail().split("\n", 2);
+            return new Failure(
+                    Untrusted.line(firstAndRest[0]),
+                    firstAndRest.length == 1
+                            ? List.of()
+                            : List.of(new Account(
+                                    List.copyOf(statements.keySet()), "", Untrusted.block(firstAndRest[1]))));
         }
         String kind = switch (any.getKind()) {
             case FAILURE_KIND_EXIT_CODE -> "exited with an error";

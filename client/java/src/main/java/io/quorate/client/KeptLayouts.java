@@ -39,9 +39,11 @@ record KeptLayouts(List<Layout> layouts) {
         }
     }
 
-    /** Outputs that were prepared for the dataset or an ancestor, or that a job on an ancestor left. */
+    /** Outputs that were prepared for the dataset or an ancestor, that a job on an ancestor left, or one that found the dataset itself invalid. */
     static Predicate<KeptOutputs> isFor(BindDataset dataset) {
         return kept -> kept.getPreparedRoot().equals(dataset.getRoot())
+                || (kept.getInputInvalid()
+                        && kept.getSpecification().getManifestDigest().equals(dataset.getManifestDigest()))
                 || dataset.getAncestorsList().stream()
                         .anyMatch(ancestor -> kept.getPreparedRoot().isEmpty()
                                 ? kept.getSpecification().getManifestDigest().equals(ancestor.getManifestDigest())

@@ -10,6 +10,7 @@ import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.StripeOrders;
 import io.quorate.protocol.wire.CutStripes;
+import io.quorate.protocol.wire.FileVerdicts;
 import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.PrepareFiles;
 import io.quorate.protocol.wire.SiteAssignment;
@@ -29,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -56,6 +58,9 @@ final class Preparation {
     private final Program program;
     private final Deadline deadline;
     private final List<String> warnings = new ArrayList<>();
+    private final SortedMap<String, FileVerdicts> verdicts = new ConcurrentSkipListMap<>();
+    /** Whether the files that have arrived have too few keys to cut the stripes. */
+    private boolean hasTooFewKeys;
 
     Preparation(Sites sites, String root, JobRequest request, Deadline deadline) {
         this.sites = sites;
@@ -79,9 +84,16 @@ final class Preparation {
         Optional<Specification> layout =
                 kept.map(each -> program.with(each.brief())).or(this::fixLayout);
         Surveys surveys = new Surveys(sites, root, Surveys.Reading.NEW_FILES);
-        if (layout.isEmpty()) {
-            return new PreparedInput(layout, surveys.hashEverywhere(deadline), warnings);
+        if (layout.isEmpty() && !(hasTooFewKeys && program.judgesFiles())) {
+            return new PreparedInput(layout, surveys.hashEverywhere(deadline), InvalidFiles.NONE, warnings);
         }
+        // A file without a valid line has no keys, so the files are judged even if their maps cannot be kept yet.
+        PrepareFiles files = PrepareFiles.newBuilder()
+                .setRoot(root)
+                .setSpecification(program.forMaps(layout.orElseGet(() -> program.layoutFor(LEAST_ASSUMED_BYTES, 1))))
+                .setMaxRejected(program.rejectLimit())
+                .setKeepNothing(layout.isEmpty())
+                .build();
         List<String> ready = views.answers().keySet().stream()
                 .filter(site -> views.answers().get(site).getImpediment().isEmpty())
                 .toList();
@@ -90,11 +102,14 @@ final class Preparation {
                         .orElseGet(() -> Assignments.first(root, ready, federation)),
                 request.options);
         Hashing hashing = surveys.hashEverywhere(
-                site -> prepare(site, layout.get(), assignment),
+                site -> prepare(site, files, assignment),
                 "still hashing and mapping",
                 federation.witnesses(),
                 deadline);
-        return new PreparedInput(layout, hashing, warnings);
+        InvalidFiles invalid = program.judgesFiles()
+                ? InvalidFiles.agreedIn(new TreeMap<>(verdicts), federation.witnesses(), warnings::add)
+                : InvalidFiles.NONE;
+        return new PreparedInput(layout, hashing, invalid, warnings);
     }
 
     private static void requireNo(Optional<String> objection) {
@@ -118,16 +133,19 @@ final class Preparation {
         }
     }
 
-    private SurveyReply prepare(Site site, Specification layout, SiteAssignment assignment) {
-        int stripes = Math.max(1, layout.getStripes());
+    private SurveyReply prepare(Site site, PrepareFiles common, SiteAssignment assignment) {
+        int stripes = Math.max(1, common.getSpecification().getStripes());
         StripeOrders keepers = new StripeOrders(assignment, assignment.getKeepers(), stripes);
-        PrepareFiles.Builder files =
-                PrepareFiles.newBuilder().setRoot(root).setSpecification(layout).setNote(assignment.toByteString());
+        PrepareFiles.Builder files = common.toBuilder().setNote(assignment.toByteString());
         IntStream.range(0, stripes)
                 .filter(stripe -> keepers.active(stripe).contains(site.name()))
                 .forEach(files::addStripes);
         program.upload(site, program.missingAt(site));
-        return site.files().prepare(files.build());
+        SurveyReply reply = site.files().prepare(files.build());
+        if (reply.getPrepared().hasVerdicts()) {
+            verdicts.put(site.name(), reply.getPrepared().getVerdicts());
+        }
+        return reply;
     }
 
     /** Empty if the sites do not agree on where the stripes start. The next call tries again. */
@@ -152,7 +170,11 @@ final class Preparation {
                 .setSpecification(layout)
                 .addAllFiles(files)
                 .build());
-        if (starts.isPresent() && isPremature(starts.get(), files)) {
+        // However large the invalid files are, they say nothing about the keys of the night.
+        hasTooFewKeys = starts.filter(cuts -> isPremature(cuts, files)
+                        || (program.judgesFiles() && cuts.stream().allMatch(ByteString::isEmpty)))
+                .isPresent();
+        if (hasTooFewKeys) {
             warnings.add("nothing is mapped yet, because too little has arrived under " + root + " to cut the stripes");
             return Optional.empty();
         }

@@ -9,4 +9,5 @@ import java.util.Optional;
  *
  * @param layout of the job that can reuse the maps. Empty if none could be fixed yet, so that the files were only hashed
  */
-public record PreparedInput(Optional<Specification> layout, Hashing hashing, List<String> warnings) {}
+public record PreparedInput(
+        Optional<Specification> layout, Hashing hashing, InvalidFiles invalidFiles, List<String> warnings) {}

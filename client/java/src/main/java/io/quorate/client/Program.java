@@ -6,6 +6,7 @@ import com.google.common.math.IntMath;
 import com.google.protobuf.ByteString;
 import io.quorate.api.Jobs;
 import io.quorate.api.Plan;
+import io.quorate.api.RejectLimit;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Layouts;
 import io.quorate.protocol.model.Manifests;
@@ -101,7 +102,7 @@ final class Program {
                         : 1);
     }
 
-    private Specification layoutFor(long totalBytes, int stripes) {
+    Specification layoutFor(long totalBytes, int stripes) {
         return code.toBuilder()
                 .setSplitBytes(request.splitBytes.orElse(
                         Math.max(request.leastDefaultSplitBytes, Defaults.splitBytes(totalBytes))))
@@ -145,6 +146,25 @@ final class Program {
                                 : Defaults.partitionsInEachStripe(totalBytes, stripes));
     }
 
+    boolean judgesFiles() {
+        return plan.get().judgesFiles();
+    }
+
+    /** Empty for the default, and for a job that judges no files. */
+    String rejectLimit() {
+        return judgesFiles() ? request.parameters.getOrDefault(RejectLimit.PARAMETER, "") : "";
+    }
+
+    /** Leaves out the limit on rejected lines, if no map can see it. Sites keep map outputs under this. */
+    Specification forMaps(Specification layout) {
+        return layout.toBuilder()
+                .clearParameters()
+                .addAllParameters(Iterables.filter(
+                        layout.getParametersList(),
+                        each -> !each.getName().equals(RejectLimit.PARAMETER) || !judgesFiles()))
+                .build();
+    }
+
     /** This program in a layout from {@link Layouts#brief}, which has no {@link #differencesFrom differences} from it. */
     Specification with(Specification brief) {
         return brief.toBuilder().clearParameters().clearFiles().mergeFrom(code).build();
@@ -170,7 +190,10 @@ final class Program {
 
     /** The options, in words, that rule out a layout from {@link Layouts#brief}. One that is left open rules out none. */
     List<String> differencesFrom(Specification brief) {
-        Specification ours = Layouts.brief(code);
+        return differencesBetween(Layouts.brief(forMaps(code)), brief);
+    }
+
+    private List<String> differencesBetween(Specification ours, Specification brief) {
         int stripes = Math.max(1, brief.getStripes());
         Map<String, Boolean> fits = new LinkedHashMap<>();
         fits.put("jar", ours.getCodeDigest().equals(brief.getCodeDigest()));
@@ -193,7 +216,7 @@ final class Program {
         if (Iterables.elementsEqual(essentialParametersOf(bound), essentialParametersOf(code))) {
             comparable.clearParameters().addAllParameters(code.getParametersList());
         }
-        return differencesFrom(Layouts.brief(comparable.build()));
+        return differencesBetween(Layouts.brief(code), Layouts.brief(comparable.build()));
     }
 
     private Iterable<?> essentialParametersOf(Specification specification) {

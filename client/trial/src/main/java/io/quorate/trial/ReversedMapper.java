@@ -3,6 +3,7 @@ package io.quorate.trial;
 import io.quorate.api.AdapterContext;
 import io.quorate.api.Bytes;
 import io.quorate.api.Context;
+import io.quorate.api.LineTally;
 import io.quorate.api.Mapper;
 import io.quorate.api.RawSplit;
 import io.quorate.api.SplitMapper;
@@ -45,6 +46,11 @@ class ReversedMapper implements Mapper {
     }
 
     @Override
+    public void finishSplit(String path, long offsetBytes, LineTally lines, Context context) throws Exception {
+        mapper.finishSplit(path, offsetBytes, lines, holding);
+    }
+
+    @Override
     public void finish(Context context) throws Exception {
         mapper.finish(holding);
         held.forEach(pair -> context.emit(pair.key(), pair.value()));
@@ -58,7 +64,7 @@ class ReversedMapper implements Mapper {
     final <T> T holdingBack(Class<T> type, T context) {
         return type.cast(Proxy.newProxyInstance(
                 type.getClassLoader(), new Class<?>[] {type}, (proxy, method, arguments) -> {
-                    if (method.isDefault()) {
+                    if (method.isDefault() && method.getName().equals("emit")) {
                         return InvocationHandler.invokeDefault(proxy, method, arguments);
                     }
                     if (method.getName().equals("emit")) {

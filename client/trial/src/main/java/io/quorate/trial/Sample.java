@@ -74,6 +74,14 @@ final class Sample implements Dataset {
         return Stream.concat(spread, binary.values().stream()).distinct().toList();
     }
 
+    /** Of all files but the hidden ones. */
+    long readableBytes() {
+        return IntStream.range(0, lengths.length)
+                .filter(file -> !HiddenFiles.isHidden(names.get(file)))
+                .mapToLong(file -> lengths[file])
+                .sum();
+    }
+
     Optional<String> describeHiddenFiles() {
         SortedMap<String, Long> lengthsByPath = new TreeMap<>();
         IntStream.range(0, lengths.length).forEach(file -> lengthsByPath.put(names.get(file), lengths[file]));

@@ -296,12 +296,16 @@ public final class Trial {
             try {
                 return new Ending(run.run(sample, splits), count * sizes.get(sizes.size() - 1), plan, Optional.empty());
             } catch (JobFailure failure) {
+                String caveat = failure.blamesInput()
+                                && splits.stream().mapToLong(Split::lengthBytes).sum() < sample.readableBytes()
+                        ? "\nOnly a sample was read, and lines were counted within it. The sites judge whole files."
+                        : "";
                 return new Ending(
                         List.of(),
                         0,
                         plan,
                         Optional.of(new Verdict.Fails(
-                                run.current(), failure.detail().stripTrailing())));
+                                run.current(), failure.detail().stripTrailing() + caveat)));
             }
         }
 

@@ -3,6 +3,7 @@ package io.quorate.kernel;
 import static java.util.Objects.requireNonNull;
 
 import io.quorate.api.Combiner;
+import io.quorate.api.LineTally;
 import io.quorate.api.Round;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -87,6 +88,11 @@ final class CollectedOutput implements TaskOutput {
     @Override
     public Optional<List<byte[]>> reusableWith() {
         return task.reusableWith;
+    }
+
+    @Override
+    public Optional<LineTally> lines() {
+        return Optional.ofNullable(task.lines);
     }
 
     @Override

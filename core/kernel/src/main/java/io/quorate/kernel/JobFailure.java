@@ -1,5 +1,6 @@
 package io.quorate.kernel;
 
+import io.quorate.api.InvalidInputException;
 import io.quorate.api.ProcessFailure;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -18,22 +19,29 @@ public final class JobFailure extends Exception {
     /** Null unless a process that the job started has failed. */
     private final ProcessFailure.Kind ofProcess;
 
+    private final boolean blamesInput;
+
     JobFailure(Throwable thrown, String place) {
         this(
                 CanonicalDigests.ofFailure(thrown),
                 trace(thrown),
-                place,
-                thrown instanceof ProcessFailure failure ? failure.kind() : null);
+                thrown instanceof InvalidInputException ? "" : place,
+                thrown instanceof ProcessFailure failure ? failure.kind() : null,
+                thrown instanceof InvalidInputException);
     }
 
-    private JobFailure(Digest digest, String trace, String place, ProcessFailure.Kind ofProcess) {
+    private JobFailure(Digest digest, String trace, String place, ProcessFailure.Kind ofProcess, boolean blamesInput) {
         super(trace.lines().findFirst().orElse("") + place);
         this.digest = digest;
         this.ofProcess = ofProcess;
+        this.blamesInput = blamesInput;
         this.detail = getMessage() + trace.substring(getMessage().length() - place.length());
     }
 
     private static String trace(Throwable thrown) {
+        if (thrown instanceof InvalidInputException) {
+            return thrown.getMessage();
+        }
         StringWriter trace = new StringWriter();
         try {
             thrown.printStackTrace(new PrintWriter(trace));
@@ -51,6 +59,11 @@ public final class JobFailure extends Exception {
 
     public Optional<ProcessFailure.Kind> ofProcess() {
         return Optional.ofNullable(ofProcess);
+    }
+
+    /** Whether the job threw an {@link InvalidInputException}. The detail is then its message, and nothing else. */
+    public boolean blamesInput() {
+        return blamesInput;
     }
 
     /** For people: the stack trace, whose first line also says where in the input, if that is known. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.quorate.api.HiddenFiles;
 import io.quorate.api.Lifecycle;
+import io.quorate.api.LineTally;
 import io.quorate.api.Mapper;
 import io.quorate.api.PartitionReducer;
 import io.quorate.api.Plan;
@@ -58,7 +59,7 @@ final class JobRunner {
                     blame.run(() -> format.requireText(path));
                     try {
                         lines.open(split);
-                        mapLines(mapper, lines, context);
+                        mapLines(mapper, lines, path, split, context);
                     } catch (UnreadableInputException e) {
                         throw blame.onJob(e, "");
                     }
@@ -66,7 +67,7 @@ final class JobRunner {
                     try (DecodedFile content = files.decode(split.file())) {
                         content.format().requireText(path);
                         lines.open(split.file(), content, decodedBytes.applyAsLong(split));
-                        mapLines(mapper, lines, context);
+                        mapLines(mapper, lines, path, split, context);
                     } catch (UnreadableInputException | Blame.Interruption e) {
                         throw blame.onJob(e, "");
                     }
@@ -98,9 +99,13 @@ final class JobRunner {
         });
     }
 
-    private static void mapLines(Mapper mapper, LineReader lines, TaskContext context) throws IOException, JobFailure {
+    private static void mapLines(Mapper mapper, LineReader lines, String path, Split split, TaskContext context)
+            throws IOException, JobFailure {
         Blame blame = context.task.blame();
+        LineTally tally = new LineTally();
+        context.task.lines = tally;
         while (lines.next()) {
+            tally.addLines(1);
             try {
                 if (lines.isTooLong()) {
                     mapper.skipLongLine(context);
@@ -108,12 +113,15 @@ final class JobRunner {
                     mapper.map(lines.line(), context);
                 }
                 if (mapper instanceof StripedMapper striped) {
-                    striped.mapBufferedLines(lines, blame);
+                    striped.mapBufferedLines(lines, tally, blame);
                 }
             } catch (Throwable thrown) {
                 throw blame.onJob(thrown, lines.describePlace());
             }
             blame.afterJobCode();
+        }
+        if (tally.lines() > 0) {
+            blame.run(() -> mapper.finishSplit(path, split.offsetBytes(), tally, context));
         }
     }
 

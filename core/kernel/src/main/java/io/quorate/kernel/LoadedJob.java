@@ -113,6 +113,11 @@ public final class LoadedJob {
         return sample(dataset, resources).starts();
     }
 
+    /** See {@link Round#judgingFiles}. */
+    public boolean judgesFiles() {
+        return plan.judgesFiles();
+    }
+
     /** Whether a piece matches its checksums. A reduce checks every piece itself; this is for finding who is at fault. */
     public static boolean isIntact(Piece piece) {
         return SegmentReader.isIntact(piece);
@@ -202,6 +207,7 @@ public final class LoadedJob {
         int stripe = checkIndex(partition, stripes * size) / size;
         Round next = plan.rounds().get(round);
         Task task = new Task(resources, files);
+        task.rejectLimit = plan.rounds().get(round - 1).rejectLimit();
         try {
             Partitioner partitioner = stripes == 1
                     ? next.partitioner()
@@ -237,6 +243,7 @@ public final class LoadedJob {
         checkIndex(partition, stripes * partitions.get(last));
         Supplier<? extends Reducer> reducers = plan.rounds().get(last).reducer();
         try (Task task = new Task(resources, files)) {
+            task.rejectLimit = plan.rounds().get(last).rejectLimit();
             SegmentReader reader = new SegmentReader(task, partition, input, inputBytes(last + 1, resources));
             PartWriter writer = new PartWriter(task, plan.format(), part);
             JobRunner.reduce(

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.quorate.api.Bytes;
 import io.quorate.api.BytesBuilder;
 import io.quorate.api.Context;
+import io.quorate.api.LineTally;
 import io.quorate.api.Mapper;
 import io.quorate.api.Plan;
 import io.quorate.api.SplitMapper;
@@ -82,13 +83,16 @@ final class StripedMapper implements Mapper {
      * Whether a line is skipped is a coin toss, and a mispredicted branch would wait for the line's key. So the stripes of
      * a batch of lines are found first, without a branch.
      */
-    void mapBufferedLines(LineReader lines, Blame blame) throws Exception {
+    void mapBufferedLines(LineReader lines, LineTally tally, Blame blame) throws Exception {
         for (int count = lines.nextLines(starts); count > 0; count = lines.nextLines(starts)) {
             int kept = pick(lines, count);
+            long linesBefore = tally.lines();
             for (int index = 0; index < kept; index++) {
+                tally.addLines(linesBefore + picked[index] + 1 - tally.lines());
                 deal(lines.lineAt(starts, picked[index]), stripes[picked[index]]);
                 blame.refuseAfterTrouble();
             }
+            tally.addLines(linesBefore + count - tally.lines());
             blame.reportProgress();
         }
     }
@@ -129,6 +133,14 @@ final class StripedMapper implements Mapper {
     public void skipLongLine(Context unused) throws Exception {
         if (mappers[last] != null) {
             mappers[last].skipLongLine(contexts[last]);
+        }
+    }
+
+    /** Only the last stripe has seen every rejected line. */
+    @Override
+    public void finishSplit(String path, long offsetBytes, LineTally lines, Context unused) throws Exception {
+        if (mappers[last] != null) {
+            mappers[last].finishSplit(path, offsetBytes, lines, contexts[last]);
         }
     }
 

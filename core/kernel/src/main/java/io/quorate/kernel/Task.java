@@ -1,5 +1,7 @@
 package io.quorate.kernel;
 
+import io.quorate.api.LineTally;
+import io.quorate.api.RejectLimit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +27,10 @@ final class Task implements AutoCloseable {
 
     /** See {@link TaskOutput#reusableWith}. Whatever shows the job more than its splits must empty it. */
     volatile Optional<List<byte[]>> reusableWith = Optional.empty();
+    /** In a map of lines, the tally of the split that is being read, or was read last. Otherwise null. */
+    LineTally lines;
+    /** Only in a reduce of a round that judges files. */
+    Optional<RejectLimit> rejectLimit = Optional.empty();
 
     Task(Resources resources, Map<String, Path> files) {
         this.resources = resources;

@@ -3,6 +3,8 @@ package io.quorate.kernel;
 import io.quorate.api.Bytes;
 import io.quorate.api.Context;
 import io.quorate.api.Counter;
+import io.quorate.api.LineTally;
+import io.quorate.api.RejectLimit;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -49,6 +51,29 @@ abstract class TaskContext implements Context {
             totals.put(name, total);
         }
         return ignoresCounts ? amount -> {} : total;
+    }
+
+    @Override
+    public final void rejectLine(Bytes line, String reason) {
+        lines().reject(line, reason);
+    }
+
+    @Override
+    public final void excuseLine(String reason) {
+        lines().excuse(reason);
+    }
+
+    private LineTally lines() {
+        if (task.lines == null) {
+            throw new IllegalStateException("only a mapper that is given lines can reject one");
+        }
+        return task.lines;
+    }
+
+    @Override
+    public final RejectLimit rejectLimit() {
+        return task.rejectLimit.orElseThrow(
+                () -> new IllegalStateException("only the reducers of a round with Round.judgingFiles have the limit"));
     }
 
     /** From now on counters are still made, but stay at zero. */

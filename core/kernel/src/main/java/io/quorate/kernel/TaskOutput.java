@@ -1,5 +1,6 @@
 package io.quorate.kernel;
 
+import io.quorate.api.LineTally;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -27,6 +28,9 @@ public interface TaskOutput extends Closeable {
      * alone. It is empty if the map has asked for its number, or a sample has cut its partitions. Ask after the last piece.
      */
     Optional<List<byte[]>> reusableWith();
+
+    /** If this is a map that has read lines, the tally of its last split. It is whole only if the job's last stripe was mapped. */
+    Optional<LineTally> lines();
 
     /** Deletes the spills and gives the memory back. May be called again. */
     @Override

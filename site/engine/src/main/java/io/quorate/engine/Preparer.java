@@ -12,6 +12,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.quorate.engine.model.HashingResult;
 import io.quorate.engine.plan.Planner;
 import io.quorate.engine.plan.Preparation;
+import io.quorate.engine.plan.PreparedFiles;
 import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.CutStripes;
@@ -110,6 +111,8 @@ final class Preparer {
                     program.getStripeStartsCount() == stripes - 1
                             && request.getStripesList().stream().allMatch(stripe -> stripe >= 0 && stripe < stripes),
                     "the stripes or their starts are malformed");
+            // A malformed limit must be refused here, since the planner takes any exception for a bug.
+            PreparedFiles.limitOf(request);
             Manifest files = Manifests.of(Lists.transform(
                     listed.files(),
                     file -> known.getOrDefault(file.path(), unhashed(file.path(), file.lengthBytes()))));

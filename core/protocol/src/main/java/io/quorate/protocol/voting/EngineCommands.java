@@ -31,7 +31,7 @@ final class EngineCommands {
         this.open = open;
     }
 
-    /** A job reuses prepared maps, and those of jobs on its dataset's ancestors. A second job on one dataset computes its own. */
+    /** A job reuses prepared maps, and those of jobs on its dataset's ancestors. A second job on one dataset computes its own, unless the first found its input invalid. */
     static OpenJob toOpen(SubmitJob job, BindDataset dataset) {
         OpenJob.Builder open = OpenJob.newBuilder()
                 .setJobId(job.getId())

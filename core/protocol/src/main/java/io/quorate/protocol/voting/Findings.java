@@ -112,7 +112,9 @@ final class Findings {
     void attemptLost(Attempt attempt, TaskResult agreed) {
         FailureKind failure = attempt.getResult().getFailure();
         // Running out of memory or time shows a machine to be weak, not wrong.
-        if (failure == FailureKind.FAILURE_KIND_NONE || failure == FailureKind.FAILURE_KIND_EXCEPTION) {
+        if (failure == FailureKind.FAILURE_KIND_NONE
+                || failure == FailureKind.FAILURE_KIND_EXCEPTION
+                || failure == FailureKind.FAILURE_KIND_INVALID_INPUT) {
             machineAtFault(
                     attempt.getMachine(),
                     attempt.getTask(),

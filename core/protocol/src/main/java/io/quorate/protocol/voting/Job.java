@@ -7,9 +7,12 @@ import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.CounterChecksums;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Stripes;
+import io.quorate.protocol.model.Unpadded;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.Committed;
 import io.quorate.protocol.wire.EngineCommand;
+import io.quorate.protocol.wire.FailureKind;
+import io.quorate.protocol.wire.FailureStatement;
 import io.quorate.protocol.wire.JobBinding;
 import io.quorate.protocol.wire.JobChart;
 import io.quorate.protocol.wire.JobProgress;
@@ -168,10 +171,12 @@ final class Job {
             // Half a million attempts may be kept, so they share their names.
             Attempt.Builder inStripe = attempt.toBuilder()
                     .clearJobId()
+                    .clearLineTally()
                     .setTask(numbers.taskInStripe(task))
                     .setMachine(attempt.getMachine().intern());
             if (attempt.hasResult()) {
                 inStripe.setResult(CounterChecksums.addTo(attempt.getResult(), attempt.getCountersList()));
+                StatementBook.coverText(inStripe);
             }
             Stripe stripe = stripes.get(numbers.stripeOf(task));
             if (stripe.recovery().isFirstOutput(inStripe.build())) {
@@ -393,11 +398,19 @@ final class Job {
         stripes.forEach(Stripe::blameTheSilent);
     }
 
-    /** Tells the engine which map outputs may outlive the job. A small job is quicker to repeat than it is worth keeping. */
-    void keepOutputs(boolean isCommitted, JobBinding binding) {
+    /**
+     * Tells the engine which map outputs may outlive the job. A small job is quicker to repeat than it is worth
+     * keeping. But one that found its input invalid is sure to be followed by another, with a correction or a new limit.
+     */
+    void keepOutputs(Proposal outcome, JobBinding binding) {
+        boolean isInputInvalid = outcome.getFailed().getStatementsList().stream()
+                .flatMap(signed -> Unpadded.parse(signed.getPayload(), FailureStatement.getDefaultInstance()).stream())
+                .anyMatch(statement -> statement.getKind() == FailureKind.FAILURE_KIND_INVALID_INPUT);
         KeepOutputs.Builder keep = KeepOutputs.newBuilder()
                 .setJobId(job.id())
-                .setLeave(isCommitted && site.host().inputBytes(job.id()) >= LEAST_BYTES_TO_LEAVE_OUTPUTS)
+                .setInputInvalid(isInputInvalid)
+                .setLeave(isInputInvalid
+                        || (outcome.hasCommitted() && site.host().inputBytes(job.id()) >= LEAST_BYTES_TO_LEAVE_OUTPUTS))
                 .setNote(Requests.assignmentOf(binding, site.context().federation())
                         .toByteString());
         stripes.forEach(stripe -> stripe.doubtfulMaps().forEach(keep::addDoubtfulTasks));

@@ -231,7 +231,7 @@ public final class Jobs {
         specificationBytes.remove(bound.id());
         late.ended(bound.id());
         scratch.ended(bound.id());
-        job.ifPresent(ended -> ended.keepOutputs(outcome.hasCommitted(), binding));
+        job.ifPresent(ended -> ended.keepOutputs(outcome, binding));
         context.outbox().erase(VoteLog.prefixOf(bound.id()));
         context.outbox()
                 .command(EngineCommand.newBuilder().setCloseJob(bound.id()).build());

@@ -150,6 +150,17 @@ final class StatementBook {
         return addResult(signed, totals) ? Optional.of(signed) : Optional.empty();
     }
 
+    /** Sites vote on what is said of invalid input, in the very words that they would sign. Other attempts stay as they are. */
+    static void coverText(Attempt.Builder attempt) {
+        if (attempt.getResult().getFailure() == FailureKind.FAILURE_KIND_INVALID_INPUT) {
+            String detail = Texts.cut(attempt.getDetail(), MAX_DETAIL_CHARACTERS);
+            attempt.clearInput()
+                    .setDetail(detail)
+                    .getResultBuilder()
+                    .setDigest(Statements.digestOfInvalidInput(detail));
+        }
+    }
+
     Optional<Signed> signFailure(Attempt attempt) {
         int task = job.jobTask(attempt.getTask());
         return sign(failureOf(task, attempt.getResult(), attempt.getInput(), attempt.getDetail()));

@@ -40,6 +40,7 @@ public final class Evidence {
         return switch (kind) {
             case FAILURE_KIND_EXCEPTION,
                     FAILURE_KIND_EXIT_CODE,
+                    FAILURE_KIND_INVALID_INPUT,
                     FAILURE_KIND_TOO_MANY_COUNTERS,
                     FAILURE_KIND_INPUT_REMOVED -> federation.witnesses();
             default -> federation.correctMajority();

@@ -4,6 +4,7 @@ import static io.quorate.protocol.evidence.Flaw.require;
 
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.model.Notary;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.wire.FailureKind;
@@ -55,8 +56,21 @@ public final class Statements {
                         && statement.getKind() != FailureKind.FAILURE_KIND_NONE
                         && statement.getKind() != FailureKind.UNRECOGNIZED
                         && statement.getDigest().size() <= Digests.BYTES
+                        && signsForItsText(statement)
                         && statement.getInputBytes().size() <= Limits.MAX_FAILURE_TEXT_BYTES
                         && statement.getDetailBytes().size() <= Limits.MAX_FAILURE_TEXT_BYTES);
+    }
+
+    /** The digest of a failure that is {@link FailureKind#FAILURE_KIND_INVALID_INPUT}. */
+    public static ByteString digestOfInvalidInput(String detail) {
+        return new Hasher("quorate invalid input").add(detail).finish();
+    }
+
+    /** What is said of invalid input is shown as a fact, so no site can put other words beside the agreed digest. */
+    private static boolean signsForItsText(FailureStatement statement) {
+        return statement.getKind() != FailureKind.FAILURE_KIND_INVALID_INPUT
+                || (statement.getInput().isEmpty()
+                        && statement.getDigest().equals(digestOfInvalidInput(statement.getDetail())));
     }
 
     /** Whether two statements on one job tell of the same failure. Their texts may differ. */

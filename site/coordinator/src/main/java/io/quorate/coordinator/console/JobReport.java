@@ -84,7 +84,10 @@ record JobReport(
         List<StripeReport> reports = seen.stripes(job, federation);
         JobView view = seen.view().orElse(JobView.getDefaultInstance());
         Map<String, Long> counters = new TreeMap<>();
-        view.getCountersList().forEach(counter -> counters.put(counter.getName(), counter.getValue()));
+        Stream.concat(
+                        view.getCountersList().stream(),
+                        view.getStripesList().stream().flatMap(stripe -> stripe.getCountersList().stream()))
+                .forEach(counter -> counters.merge(counter.getName(), counter.getValue(), Long::sum));
         return new JobReport(
                 summary,
                 JobAdvice.on(summary, seen.chart(), reports, site, federation),

@@ -202,6 +202,9 @@ record JobSummary(
                     if (failure.getKind() == FailureKind.FAILURE_KIND_TOO_MANY_COUNTERS) {
                         return "job " + failure.getJobId() + " " + Limits.TOO_MANY_COUNTERS;
                     }
+                    if (failure.getKind() == FailureKind.FAILURE_KIND_INVALID_INPUT) {
+                        return failure.getDetail().lines().findFirst().orElse("");
+                    }
                     String how = switch (failure.getKind()) {
                         case FAILURE_KIND_EXIT_CODE -> " exited with an error";
                         case FAILURE_KIND_HANG -> " hung";

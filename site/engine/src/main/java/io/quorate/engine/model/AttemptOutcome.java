@@ -1,6 +1,7 @@
 package io.quorate.engine.model;
 
 import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.FailureKind;
 import java.io.Serializable;
 import java.util.List;
 
@@ -14,6 +15,13 @@ public sealed interface AttemptOutcome extends Serializable {
         /** Bubblewrap's own words are left out: for a namespace that it may not make, they can be those of a full disk. */
         public static final String NO_SANDBOX = "the machine makes no sandbox for this job's code; install bubblewrap"
                 + " there and allow namespaces (its log says what failed), or see engine.task_sandbox";
+
+        /** What the task threw. What it says of invalid input quotes that input, and tells nothing about the machine. */
+        public String thrown() {
+            return attempt.getResult().getFailure() == FailureKind.FAILURE_KIND_INVALID_INPUT
+                    ? ""
+                    : attempt.getDetail();
+        }
 
         public boolean lacksSandbox() {
             return attempt.getTrouble().getDescription().equals(NO_SANDBOX);

@@ -1,9 +1,11 @@
 package io.quorate.engine.plan;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
+import io.quorate.api.RejectLimit;
 import io.quorate.engine.model.JobHandle;
 import io.quorate.engine.model.MachineInfo;
 import io.quorate.engine.model.ShuffleId;
@@ -46,14 +48,27 @@ public final class KeptMaps {
         public static final Settings DEFAULT = new Settings(100L << 30, Duration.ofHours(36), false);
     }
 
-    /** Outputs belong to the root that was prepared, or else to the manifest of the job that left them. */
-    record Key(ByteString layout, String root, ByteString manifest) {}
+    /**
+     * Outputs belong to the root that was prepared, or else to the manifest of the job that left them.
+     *
+     * @param inputInvalid whether that job failed because of its input
+     */
+    record Key(ByteString layout, String root, ByteString manifest, boolean inputInvalid) {
+        Key(ByteString layout, String root, ByteString manifest) {
+            this(layout, root, manifest, false);
+        }
+    }
 
     /**
      * @param attempts one for each of the stripes
      * @param shuffleBytes of its whole shuffle, which stays on the disks as long as any of its outputs is kept
      */
-    record Output(List<Integer> stripes, List<KeptAttempt> attempts, RoundState.Place place, long shuffleBytes) {}
+    record Output(List<Integer> stripes, List<KeptAttempt> attempts, RoundState.Place place, long shuffleBytes) {
+        /** Whether it is the same under every limit on rejected lines. */
+        boolean ignoresLimit() {
+            return attempts.get(0).withoutCounters().getIgnoresLimit();
+        }
+    }
 
     /** The outputs are listed under the digests of their splits. */
     private record Group(KeptOutputs.Builder summary, ListMultimap<ByteString, Output> outputs) {}
@@ -80,6 +95,15 @@ public final class KeptMaps {
                 .clearSplitsPerMap()
                 .build()
                 .toByteString());
+    }
+
+    static Specification withoutLimit(Specification specification) {
+        return specification.toBuilder()
+                .clearParameters()
+                .addAllParameters(Iterables.filter(
+                        specification.getParametersList(),
+                        each -> !each.getName().equals(RejectLimit.PARAMETER)))
+                .build();
     }
 
     static Specification.Builder withoutDataset(Specification specification) {

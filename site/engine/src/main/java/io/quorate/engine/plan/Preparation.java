@@ -92,11 +92,14 @@ public final class Preparation {
             Stripes numbers = job().stripes();
             List<ByteString> maps = KeptMaps.digestsOfMaps(job(), manifest.build());
             IntStream.range(0, maps.size())
-                    .filter(map ->
-                            kept.find(key::equals, maps.get(map), stripes).isEmpty())
+                    .filter(map -> findKept(maps.get(map)).isEmpty())
                     .forEach(map -> tasks.addTasks(numbers.jobTask(stripes.get(0), map)));
         }
         return tasks.build();
+    }
+
+    private Optional<KeptMaps.Output> findKept(ByteString map) {
+        return kept.find(key::equals, map, stripes);
     }
 
     private boolean mayGoOn() {
@@ -227,6 +230,16 @@ public final class Preparation {
                             && isHashed(splits.get(map).get(0).file()))
                     .ifPresent(output -> added.put(maps.get(map), job.reuse().toKeep(scan, output)));
         });
+        Prepared.Builder answer = Prepared.newBuilder();
+        PreparedFiles.judge(
+                        request,
+                        manifest.build(),
+                        splits,
+                        map -> added.get(maps.get(map)).stream().findFirst().or(() -> findKept(maps.get(map))))
+                .ifPresent(answer::setVerdicts);
+        if (request.getKeepNothing()) {
+            return answer;
+        }
         KeptOutputs description = KeptOutputs.newBuilder()
                 .setSpecification(
                         KeptMaps.withoutDataset(request.getSpecification()).clearSplitsPerMap())
@@ -234,13 +247,11 @@ public final class Preparation {
                 .setNote(request.getNote())
                 .build();
         kept.keep(key, description, added, stripes.isEmpty() ? any -> true : Set.copyOf(maps)::contains);
-        List<ByteString> present = maps.stream()
-                .filter(map -> kept.find(key::equals, map, stripes).isPresent())
-                .toList();
+        List<ByteString> present =
+                maps.stream().filter(map -> findKept(map).isPresent()).toList();
         long fresh = present.stream().filter(added::containsKey).count();
         long missing = (long) (maps.size() - present.size()) * stripes.size();
-        return Prepared.newBuilder()
-                .setNewMaps(fresh * stripes.size())
+        return answer.setNewMaps(fresh * stripes.size())
                 .setEarlierMaps((present.size() - fresh) * stripes.size())
                 .setMissingMaps(missing)
                 .setWhyMissing(

@@ -41,6 +41,9 @@ public final class Reuse {
     private final JobRounds rounds;
     private final KeptMaps kept;
     private final ByteString layout;
+    /** Outputs that ignore the limit on rejected lines are kept under this one. */
+    private final ByteString layoutWithoutLimit;
+
     private final Predicate<KeptMaps.Key> usable;
     private final SegmentSums unknownSums;
 
@@ -62,10 +65,15 @@ public final class Reuse {
         this.rounds = new JobRounds(job);
         this.kept = kept;
         this.layout = KeptMaps.layoutOf(job.specification());
+        this.layoutWithoutLimit = KeptMaps.layoutOf(KeptMaps.withoutLimit(job.specification()));
         this.unknownSums = SegmentSums.unknown(job.layout());
         Set<ByteString> manifests = Set.copyOf(request.getReuseManifestsList());
-        this.usable = key -> key.layout().equals(layout)
-                && (key.root().isEmpty() ? manifests.contains(key.manifest()) : request.getReusePrepared());
+        ByteString own = job.specification().getManifestDigest();
+        this.usable = key -> (key.layout().equals(layout) || key.layout().equals(layoutWithoutLimit))
+                && (!key.root().isEmpty()
+                                || (key.inputInvalid() && key.manifest().equals(own))
+                        ? request.getReusePrepared()
+                        : manifests.contains(key.manifest()));
     }
 
     JobHandle job() {
@@ -102,7 +110,11 @@ public final class Reuse {
     }
 
     private Optional<KeptMaps.Output> find(int map, List<Integer> stripes) {
-        return map < maps.size() ? kept.find(usable, maps.get(map), stripes) : Optional.empty();
+        if (map >= maps.size()) {
+            return Optional.empty();
+        }
+        return kept.find(usable.and(key -> key.layout().equals(layout)), maps.get(map), stripes)
+                .or(() -> kept.find(usable, maps.get(map), stripes).filter(KeptMaps.Output::ignoresLimit));
     }
 
     /**
@@ -151,6 +163,7 @@ public final class Reuse {
     private void drop(int map, List<Integer> stripes) {
         if (map < maps.size()) {
             kept.drop(layout, maps.get(map), stripes);
+            kept.drop(layoutWithoutLimit, maps.get(map), stripes);
         }
     }
 
@@ -235,14 +248,20 @@ public final class Reuse {
                 .filter(most -> most.getKey().stream().allMatch(start -> start.size() <= Limits.MAX_STRIPE_START_BYTES))
                 .filter(most -> KeptMaps.bytesOf(most.getValue().values().stream()) <= kept.limitBytes())
                 .ifPresent(most -> {
-                    Specification used = job.specification().toBuilder()
-                            .clearStripeStarts()
-                            .addAllStripeStarts(most.getKey())
-                            .build();
+                    boolean ignoreLimit = most.getValue().values().stream().allMatch(KeptMaps.Output::ignoresLimit);
+                    boolean inputInvalid = verdict.orElseThrow().getInputInvalid();
+                    Specification used = (ignoreLimit
+                                    ? KeptMaps.withoutLimit(job.specification())
+                                    : job.specification())
+                            .toBuilder()
+                                    .clearStripeStarts()
+                                    .addAllStripeStarts(most.getKey())
+                                    .build();
                     kept.keep(
-                            new KeptMaps.Key(KeptMaps.layoutOf(used), "", used.getManifestDigest()),
+                            new KeptMaps.Key(KeptMaps.layoutOf(used), "", used.getManifestDigest(), inputInvalid),
                             KeptOutputs.newBuilder()
                                     .setSpecification(used)
+                                    .setInputInvalid(inputInvalid)
                                     .setNote(verdict.orElseThrow().getNote())
                                     .build(),
                             most.getValue(),

@@ -281,7 +281,7 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
         services.taskFailed().set(true);
         if (outcome instanceof AttemptOutcome.Failed failure) {
             Attempt attempt = failure.attempt();
-            reportDiskError(attempt.getTrouble().getDescription() + attempt.getDetail());
+            reportDiskError(attempt.getTrouble().getDescription() + failure.thrown());
         }
         if (pieces.isStreaming()) {
             stopWith(new TaskReport.NoOutput(outcome));

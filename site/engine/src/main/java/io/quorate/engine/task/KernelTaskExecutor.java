@@ -1,6 +1,8 @@
 package io.quorate.engine.task;
 
 import com.google.protobuf.ByteString;
+import io.quorate.api.BytesBuilder;
+import io.quorate.api.LineTally;
 import io.quorate.engine.TaskHook;
 import io.quorate.engine.TaskHook.Session;
 import io.quorate.engine.model.AttemptOutcome;
@@ -77,6 +79,9 @@ final class KernelTaskExecutor implements TaskExecutor {
     private Attempt failed(TaskSpec spec, JobFailure failure) {
         String input = jobs.describeInput(spec);
         ByteString digest = bytesOf(failure.digest());
+        if (failure.blamesInput()) {
+            return spec.failure(FailureKind.FAILURE_KIND_INVALID_INPUT, digest, input, failure.detail());
+        }
         return failure.ofProcess()
                 .map(kind -> switch (kind) {
                     case EXITED -> spec.failure(FailureKind.FAILURE_KIND_EXIT_CODE, digest, input, failure.detail());
@@ -166,7 +171,7 @@ final class KernelTaskExecutor implements TaskExecutor {
                 return reduceLast(job, resources, input);
             }
             if (spec.round() > 0 && spec.job().stripes().count() == 1) {
-                return drain(job.reduce(spec.task(), spec.round(), spec.partition(), input, resources), output);
+                return drain(job, job.reduce(spec.task(), spec.round(), spec.partition(), input, resources), output);
             }
             return readingDataset(job, resources, input, output);
         }
@@ -183,7 +188,9 @@ final class KernelTaskExecutor implements TaskExecutor {
             Dataset dataset = new TaskDataset(spec, input.manifest(), store);
             if (spec.round() > 0) {
                 return drain(
-                        job.reduce(spec.task(), spec.round(), spec.partition(), pieces, dataset, resources), output);
+                        job,
+                        job.reduce(spec.task(), spec.round(), spec.partition(), pieces, dataset, resources),
+                        output);
             }
             if (spec.job().onlyCutsStripes()) {
                 return new AttemptOutcome.Computed(
@@ -192,10 +199,12 @@ final class KernelTaskExecutor implements TaskExecutor {
                         basisOf(job.stripeStarts(dataset, resources), new ChunksRead()));
             }
             store.startMap(spec);
-            return drain(job.map(spec.task(), dataset, input.splitsOf(spec.task()), spec.stripes(), resources), output);
+            return drain(
+                    job, job.map(spec.task(), dataset, input.splitsOf(spec.task()), spec.stripes(), resources), output);
         }
 
-        private AttemptOutcome drain(TaskOutput pieces, PieceSink output) throws IOException, JobFailure {
+        private AttemptOutcome drain(LoadedJob job, TaskOutput pieces, PieceSink output)
+                throws IOException, JobFailure {
             List<TaskOutcome> outcomes;
             try (pieces) {
                 for (Piece piece = pieces.next(); piece != null; piece = pieces.next()) {
@@ -205,8 +214,21 @@ final class KernelTaskExecutor implements TaskExecutor {
                 outcomes = pieces.outcomes();
             }
             ChunksRead chunksRead = spec.round() == 0 ? store.finishMap(spec) : new ChunksRead();
+            List<Attempt.Builder> attempts =
+                    outcomes.stream().map(this::attemptOf).toList();
+            if (spec.round() == 0 && job.judgesFiles()) {
+                attempts.forEach(attempt -> attempt.setIgnoresLimit(true));
+                int last = spec.stripes().indexOf(spec.job().stripes().count() - 1);
+                if (spec.job().preparing() && last >= 0) {
+                    LineTally lines = pieces.lines().orElseGet(LineTally::new).withoutReasons();
+                    attempts.get(last)
+                            .setLineTally(ByteString.copyFrom(
+                                    lines.writeTo(new BytesBuilder()).toArray()));
+                }
+            }
             return success(
                     outcomes,
+                    attempts,
                     pieces.reusableWith()
                             .map(starts -> basisOf(starts, chunksRead))
                             .orElse(MapBasis.NONE));
@@ -221,7 +243,7 @@ final class KernelTaskExecutor implements TaskExecutor {
             progress.waitForSite();
             store.finishPart(bytesOf(outcome.partSha256().orElseThrow()));
             progress.returnToJob();
-            return success(List.of(outcome), MapBasis.NONE);
+            return success(List.of(outcome), List.of(attemptOf(outcome)), MapBasis.NONE);
         }
 
         private OutputStream watchedPart() {
@@ -246,7 +268,7 @@ final class KernelTaskExecutor implements TaskExecutor {
             };
         }
 
-        private AttemptOutcome success(List<TaskOutcome> outcomes, MapBasis basis) {
+        private AttemptOutcome success(List<TaskOutcome> outcomes, List<Attempt.Builder> attempts, MapBasis basis) {
             if (progress.spilledBytes() > 0) {
                 LOG.warn(
                         "{} of job {} spilled {} bytes, with {} bytes of memory. A larger engine.memory would avoid that",
@@ -258,10 +280,10 @@ final class KernelTaskExecutor implements TaskExecutor {
             SortedMap<Integer, Digest> segments = new TreeMap<>();
             outcomes.forEach(outcome -> segments.putAll(outcome.segments()));
             return new AttemptOutcome.Computed(
-                    outcomes.stream().map(this::attemptOf).toList(), new SegmentTable(segments), basis);
+                    attempts.stream().map(Attempt.Builder::build).toList(), new SegmentTable(segments), basis);
         }
 
-        private Attempt attemptOf(TaskOutcome outcome) {
+        private Attempt.Builder attemptOf(TaskOutcome outcome) {
             TaskResult.Builder result =
                     TaskResult.newBuilder().setDigest(bytesOf(outcome.digest())).setOutputBytes(outcome.outputBytes());
             outcome.partSha256().ifPresent(sha256 -> result.setPartSha256(bytesOf(sha256)));
@@ -269,7 +291,7 @@ final class KernelTaskExecutor implements TaskExecutor {
             outcome.counters()
                     .forEach((name, value) -> attempt.addCounters(
                             Counter.newBuilder().setName(name).setValue(value)));
-            return attempt.build();
+            return attempt;
         }
     }
 }
