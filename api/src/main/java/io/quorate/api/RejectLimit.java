@@ -44,7 +44,7 @@ public final class RejectLimit {
         return excessOf(file.bad(), counted)
                 .map(excess -> String.format(
                         Locale.ROOT,
-                        "%s is not in the job's format: %,d of its %,d lines %s rejected, %s. %s",
+                        "file %s is not in the job's format: %,d of its %,d lines %s rejected, %s. %s",
                         RejectReport.show(path, RejectReport.PATH_CHARACTERS_IN_MESSAGE),
                         file.bad(),
                         counted,

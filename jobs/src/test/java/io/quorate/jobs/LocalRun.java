@@ -106,6 +106,10 @@ final class LocalRun {
         return joined.toByteArray();
     }
 
+    int rounds() {
+        return outcomes.size() - 1;
+    }
+
     /** Round 0 is the maps. */
     List<TaskOutcome> outcomes(int round) {
         return outcomes.get(round);

@@ -13,6 +13,9 @@ import java.util.regex.Pattern;
 
 /** The settlement rule in its most literal form, on Latin-1 strings. Shares no code with the job. */
 final class NaiveSettlement {
+    static final String HEADER =
+            "uetr,reporter,debtor,creditor,currency,amount,value_date,status,debtor_account,creditor_account,reference";
+
     private static final Pattern LINE = Pattern.compile("([0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12})"
             + ",([A-Z0-9]{8}),([A-Z0-9]{8}),([A-Z0-9]{8}),([A-Z]{3}),([1-9][0-9]{0,17})"
             + ",([0-9]{4}-[0-9]{2}-[0-9]{2}),(NEW|CXL),[^,]*,[^,]*,[^,]*");
@@ -42,6 +45,15 @@ final class NaiveSettlement {
                 aPays,
                 Long.parseLong(fields.group(6)),
                 fields.group(8).equals("CXL")));
+    }
+
+    /** With the default limit. */
+    static boolean stopsTheNight(List<String> file) {
+        List<String> counted = file.stream()
+                .filter(text -> !text.matches("[ \t\r]*|" + HEADER + "\r?"))
+                .toList();
+        long bad = counted.stream().filter(text -> parse(text).isEmpty()).count();
+        return (bad > 0 && bad == counted.size()) || (bad > 100 && 10 * bad > counted.size());
     }
 
     static String settle(List<String> texts) {

@@ -133,7 +133,7 @@ class RandomLayoutsTest {
         random = new Random(seed);
         List<String> lines =
                 Stream.generate(this::anyReport).limit(1 << random.nextInt(13)).toList();
-        Plan plan = new Settlement().plan(NONE);
+        Plan plan = InvalidFilesTest.stoppedByNoFile().plan(NONE);
         boolean onlySets = random.nextBoolean();
 
         String result = run(plan, lines, () -> {
@@ -163,7 +163,7 @@ class RandomLayoutsTest {
         random = new Random(0);
         LoadedJob job = new LoadedJob(
                         Settlement.class.getName(), new Settlement().plan(NONE), List.of(1, 1), 2, Map.of())
-                .withStripeStarts(List.of(new byte[] {-1, 0}));
+                .withStripeStarts(List.of(bytes("\u00ff".repeat(17))));
 
         assertThatThrownBy(() -> run(job, 2, List.of(1, 1), List.of(validReport(), "invalid")))
                 .isInstanceOf(JobFailure.class)

@@ -1,14 +1,15 @@
 package io.quorate.jobs;
 
+import static io.quorate.jobs.InvalidFilesTest.stoppedByNoFile;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.quorate.api.Parameters;
 import io.quorate.api.Plan;
 import io.quorate.generator.Night;
 import io.quorate.generator.NightFile;
 import io.quorate.generator.NightKind;
-import io.quorate.kernel.TaskOutcome;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -115,9 +116,8 @@ class SettlementTest {
         String line = line(1, "AAAAAAAA", "AAAAAAAA", "BBBBBBBB", 5, "2027-01-05", "NEW") + "\n";
         LocalRun once = new LocalRun(new Settlement(), List.of(bytes(line)), 4, 1 << 30);
         LocalRun storm = new LocalRun(new Settlement(), List.of(bytes(line.repeat(50_000))), 4, 1 << 30, 500_000);
-        assertThat(storm.outcomes(0))
-                .extracting(TaskOutcome::digest)
-                .containsExactly(once.outcomes(0).get(0).digest());
+        // The count of the split's lines takes two more bytes.
+        assertThat(storm.outputBytes(0)).isEqualTo(once.outputBytes(0) + 2);
     }
 
     @Test
@@ -155,8 +155,8 @@ class SettlementTest {
 
     @Test
     void rejectedLinesAreCountedInACounterToo() throws Exception {
-        LocalRun run = new LocalRun(new Settlement(), List.of(new byte[] {'x', '\n', '\n'}, new byte[] {'y'}), 3, 100);
-        assertThat(run.outcomes(2).get(0).counters()).containsExactly(Map.entry("rejected lines", 3L));
+        LocalRun run = new LocalRun(stoppedByNoFile(), List.of(new byte[] {'x', '\n', '\n'}, new byte[] {'y'}), 3, 100);
+        assertThat(run.outcomes(2).get(0).counters()).containsEntry("rejected lines", 3L);
     }
 
     @Test
@@ -175,7 +175,7 @@ class SettlementTest {
     void thousandsOfTinyFilesWithoutFinalLineFeedsSettleOverThousandsOfPartitions() throws Exception {
         List<String> lines = crowdedLines(new Random(1), 5000);
         LocalRun run = new LocalRun(
-                new Settlement(), lines.stream().map(SettlementTest::bytes).toList(), 4000, 1 << 20);
+                stoppedByNoFile(), lines.stream().map(SettlementTest::bytes).toList(), 4000, 1 << 20);
         assertThat(text(run.result())).isEqualTo(NaiveSettlement.settle(lines));
     }
 
@@ -185,6 +185,23 @@ class SettlementTest {
         List<String> lines = crowdedLines(random, 1 + random.nextInt(300));
         assertThat(settle(lines, 1 + random.nextInt(5), 200 + random.nextInt(20_000)))
                 .isEqualTo(NaiveSettlement.settle(lines));
+    }
+
+    @Property(tries = 200)
+    void stopsTheNightExactlyWhenTheRuleSaysSo(@ForAll long seed) throws Exception {
+        Random random = new Random(seed);
+        List<String> lines = crowdedLines(random, random.nextInt(1 << random.nextInt(10)));
+        for (int count = random.nextInt(1 << random.nextInt(12)); count > 0; count--) {
+            String valid = line(count, "AAAAAAAA", "AAAAAAAA", "BBBBBBBB", 5, "2027-01-05", "NEW");
+            lines.add(
+                    random.nextInt(lines.size() + 1),
+                    List.of(valid, valid, "\r", NaiveSettlement.HEADER).get(count % 4));
+        }
+        List<byte[]> file = List.of(bytes(String.join("\n", lines)));
+
+        Throwable stop = catchThrowable(() -> new LocalRun(new Settlement(), file, 3, 2_000 + random.nextInt(20_000)));
+
+        assertThat(stop != null).as("%s", stop).isEqualTo(NaiveSettlement.stopsTheNight(lines));
     }
 
     private static List<String> crowdedLines(Random random, int count) {
@@ -217,7 +234,7 @@ class SettlementTest {
     }
 
     private static String settle(List<String> lines, int partitions, int splitBytes) throws Exception {
-        return text(new LocalRun(new Settlement(), List.of(bytes(String.join("\n", lines))), partitions, splitBytes)
+        return text(new LocalRun(stoppedByNoFile(), List.of(bytes(String.join("\n", lines))), partitions, splitBytes)
                 .result());
     }
 

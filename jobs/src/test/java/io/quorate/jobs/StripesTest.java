@@ -92,8 +92,10 @@ class StripesTest {
 
     @Test
     void countsInvalidAndOverLongLinesInTheLastStripeOnly() throws Exception {
-        LocalRun run =
-                inStripes(new Settlement(), LINES, ("x".repeat(70_000) + "\n" + "\u00ff".repeat(60)).getBytes(UTF_8));
+        LocalRun run = inStripes(
+                InvalidFilesTest.stoppedByNoFile(),
+                LINES,
+                ("x".repeat(70_000) + "\n" + "\u00ff".repeat(60)).getBytes(UTF_8));
         assertThat(run.parts()).extracting(part -> new String(part, UTF_8)).containsExactly("", "", "REJECTED,3002\n");
         assertThat(run.outcomes(2))
                 .extracting(outcome -> outcome.counters().get("rejected lines"))

@@ -131,6 +131,23 @@ class ConsoleIT {
     }
 
     @Test
+    void aNightNamesTheFilesWhoseLinesItRejected() throws IOException {
+        try (Browser browser = new Browser()) {
+            lab.put("semicolons", Map.of(MARKUP, "a;b;c;d;e;f;g;h;i;j;k\n"));
+            lab.run("submit semicolons --input semicolons --job settlement").expect(1);
+            lab.commit("semicolons-2", "--input semicolons --job settlement --stripes 3 -D max.rejected=1");
+
+            browser.open(console + "/#/jobs/semicolons");
+            browser.awaitText("#verdict", MARKUP + " is not in the job's format");
+            browser.photograph("invalid-input");
+            browser.open(console + "/#/jobs/semicolons-2");
+            browser.awaitText("#counters", MARKUP + ": fields are separated by semicolons");
+            browser.photograph("rejected-lines");
+            assertThat(browser.complaints()).isEmpty();
+        }
+    }
+
+    @Test
     void promtoolAcceptsTheMetricsAndTheRulesNameOnlyThoseThatExist() throws IOException, InterruptedException {
         String promtool = Tools.require("the checks of metrics and alert rules", "promtool")
                 .toString();

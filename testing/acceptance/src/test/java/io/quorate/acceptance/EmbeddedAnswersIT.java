@@ -34,6 +34,6 @@ class EmbeddedAnswersIT extends RightAnswers {
         }
         lab().run("lab deliver %s inbox/endless", folder).expect(0);
         lab().run("dataset adopt endless inbox/endless").expect(0);
-        assertSettles("endless", "--split-size 512M", "REJECTED,2\n");
+        assertSettles("endless", "--split-size 512M" + ANY_FILE, "REJECTED,2\n");
     }
 }

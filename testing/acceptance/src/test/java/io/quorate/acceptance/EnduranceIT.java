@@ -3,9 +3,10 @@ package io.quorate.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Streams;
-import io.quorate.acceptance.harness.Checkout;
 import io.quorate.acceptance.harness.Footprint;
+import io.quorate.acceptance.harness.JobJar;
 import io.quorate.acceptance.harness.Lab;
+import io.quorate.acceptance.jobs.CountLines;
 import io.quorate.client.Client;
 import io.quorate.client.JobCode;
 import io.quorate.client.JobRequest;
@@ -87,7 +88,7 @@ class EnduranceIT {
 
     /** Each has a parameter of its own, so that no two share their classes. */
     private void run(Client client, String id, boolean shipsFile) {
-        JobCode code = new JobCode(Checkout.ROOT.resolve("jobs/target/quorate-jobs.jar"), "io.quorate.jobs.WordCount");
+        JobCode code = new JobCode(JobJar.PATH, CountLines.class.getName());
         JobRequest request = JobRequest.of(id, "endurance", code).partitions(2).parameter("run", id);
         client.submit(shipsFile ? request.file(lab.file("endurance/first")) : request, PATIENCE);
         assertThat(client.await(id, PATIENCE).orElseThrow().state()).isEqualTo(JobState.COMMITTED);

@@ -158,9 +158,9 @@ class JobsIT {
                         Lab.joinParts(lab.file("packed-trial"))))
                 .containsOnly("bzip2\ngzip\ngzip\nplain\nxz\nzstd\n");
 
-        assertThat(lab.commit("packed-settlement", "--input packed --job settlement")
+        assertThat(lab.commit("packed-settlement", "--input packed --job settlement -D max.rejected=1")
                         .counters())
-                .isEqualTo(Map.of("rejected lines", 6L));
+                .containsEntry("rejected lines", 6L);
         assertThat(lab.run("status packed-settlement").expect(0).out()).contains("rejected lines = 6");
     }
 
@@ -257,6 +257,8 @@ class JobsIT {
         assertRefused("is not a jar", submit + "--jar %s --class Job", lab.file("words/first"));
         assertRefused("has no class", submit + "--jar %s --class no.Such", JobJar.PATH);
         assertRefused("-D currency", submit + "--jar %s --class %s", JobJar.PATH, Tariff.class.getName());
+        assertRefused("no parameter 'max.rejects'", submit + "--job settlement -D max.rejects=5");
+        assertRefused("takes none", submit + "--job sort -D max.rejected=5");
         assertRefused("no dataset", "submit mistake --input absent --job sort");
         assertRefused("job's ID", "submit mis/take --input words --job sort");
         assertRefused("replicas", submit + "--job sort --replicas 1");

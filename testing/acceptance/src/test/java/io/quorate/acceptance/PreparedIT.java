@@ -20,7 +20,10 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 
-/** Nights whose maps run before the close. Each file is one map, and each site owns three of the six stripes. */
+/**
+ * Nights whose maps run before the close. Each file is one map, and each site owns three of the six stripes. A test that
+ * must not find another's maps has a split size of its own.
+ */
 @Order(14)
 class PreparedIT {
     private static final String JOB = " --job settlement";
@@ -94,15 +97,15 @@ class PreparedIT {
         deliver("spoiled", files);
         lab.run("prepare nothing-there" + JOB).expect(2);
         lab.run("lab corrupt a --at map --count 1").expect(0);
-        prepare("spoiled", LAYOUT + " -D night=spoiled");
+        prepare("spoiled", LAYOUT + " --split-size 65M");
         lab.run("dataset adopt spoiled spoiled").expect(0);
 
-        Finished.Status status = lab.commit("spoiled", "--input spoiled -D night=spoiled" + JOB);
+        Finished.Status status = lab.commit("spoiled", "--input spoiled --split-size 65M" + JOB);
 
         assertThat(lab.result("spoiled")).isEqualTo(expected);
         assertThat(status.disputes()).isPositive();
         assertThat(lab.run("explain spoiled").expect(0).out()).doesNotContain("takes over");
-        assertThat(lab.commit("spoiled-again", "--input spoiled -D night=spoiled" + JOB)
+        assertThat(lab.commit("spoiled-again", "--input spoiled --split-size 65M" + JOB)
                         .disputes())
                 .isZero();
     }
@@ -116,11 +119,11 @@ class PreparedIT {
             wrong[index] = '#';
         }
         rewrite("rewritten", files.get(0), wrong);
-        prepare("rewritten", LAYOUT + " -D night=rewritten");
+        prepare("rewritten", LAYOUT + " --split-size 66M");
         rewrite("rewritten", files.get(0), right);
         lab.run("dataset adopt rewritten rewritten").expect(0);
 
-        Finished.Status status = lab.commit("rewritten", "--input rewritten -D night=rewritten" + JOB);
+        Finished.Status status = lab.commit("rewritten", "--input rewritten --split-size 66M" + JOB);
 
         assertThat(lab.result("rewritten")).isEqualTo(expected);
         assertThat(status.reusedMaps().values()).containsOnly(3 * (files.size() - 1));
@@ -129,15 +132,15 @@ class PreparedIT {
     @Test
     void theThirdPreparedSiteReplacesADarkOneWithoutRunningAMap() throws IOException {
         deliver("dark", files);
-        prepare("dark", LAYOUT + " --replicas 3 -D night=dark");
+        prepare("dark", LAYOUT + " --replicas 3 --split-size 67M");
         lab.run("lab cut b").expect(0);
-        JsonObject repeat = prepare("dark", JOB + " -D night=dark");
+        JsonObject repeat = prepare("dark", JOB + " --split-size 67M");
         assertThat(repeat.getAsJsonObject("others").keySet()).containsExactly("b");
         assertThat(maps(repeat, lab.remembersDigests() ? "new" : "earlier").values())
                 .containsOnly(0);
         lab.run("dataset adopt dark dark").expect(0);
 
-        Finished.Status status = lab.commit("dark", "--input dark -D night=dark" + JOB);
+        Finished.Status status = lab.commit("dark", "--input dark --split-size 67M" + JOB);
 
         assertThat(lab.result("dark")).isEqualTo(expected);
         assertThat(sum(status.reusedMaps())).isEqualTo(2 * status.maps().total());
@@ -173,7 +176,7 @@ class PreparedIT {
                 .containsOnly(0);
         lab.run(
                         "dataset derive unprepared-c1 --from unprepared --put %s",
-                        lab.write("addition", Map.of("addition", "no report\n")))
+                        lab.write("addition", Map.of("addition", "\n")))
                 .expect(0);
 
         Finished.Status corrected = lab.commit("unprepared-c1", "--input unprepared-c1" + JOB);
@@ -183,6 +186,66 @@ class PreparedIT {
         assertThat(lab.result("unprepared-c1"))
                 .isEqualTo(lab.result("unprepared-c1-audit"))
                 .isNotEqualTo(lab.result("unprepared"));
+    }
+
+    @Test
+    void aFileInAnotherFormatIsReportedWhenItArrivesAndStopsTheNightUntilALimitLetsItThrough() throws IOException {
+        // The refusal quotes these words, which must not be taken for the machine's own.
+        String lines = "No space left on device;b;c;d;e;f;g;h;i;j;k\n".repeat(300);
+        Path odd = lab.write("odd", Map.of("odd-bank.csv", lines)).resolve("odd-bank.csv");
+        String[] objection = {"file odd-bank.csv", "300 of its 300 lines", "line 1: ", "semicolons"};
+        String layout = LAYOUT + " --split-size 68M";
+        deliver("odd", List.of(odd));
+        assertThat(lab.run("prepare odd" + layout).expect(0).err())
+                .contains(objection)
+                .contains("max.rejected");
+        deliver("odd", files);
+        for (int call = 0; call < 2; call++) {
+            assertThat(prepare("odd", layout).get("invalidFiles").toString())
+                    .contains(objection)
+                    .contains("\"count\":1");
+        }
+        assertThat(prepare("odd", JOB + " -D max.rejected=9000")
+                        .get("invalidFiles")
+                        .toString())
+                .contains("\"count\":0");
+        deliver("odd", List.of(lab.write("late", Map.of("late.csv", "\n")).resolve("late.csv")));
+        lab.run("dataset adopt odd odd").expect(0);
+
+        Finished.Status stopped =
+                lab.run("submit odd --input odd --json" + JOB).expect(1).status();
+        lab.run("submit odd --input odd -D max.rejected=9000" + JOB).expect(3);
+        Finished.Status allowed = lab.commit("odd-2", "--input odd -D max.rejected=9000" + JOB);
+
+        assertThat(stopped.reason()).contains(objection).contains("corrected file", "max.rejected", "new ID");
+        assertThat(allowed.reusedMaps().values()).containsOnly(3 * (files.size() + 2));
+        assertThat(lab.result("odd-2").replaceFirst("REJECTED.*", ""))
+                .isEqualTo(expected.replaceFirst("REJECTED.*", ""));
+        assertThat(allowed.crossSiteBytes()).isLessThan(256_000 + 1_000L * allowed.tasks());
+        for (String command : List.of("status odd-2", "explain odd-2", "explain odd-2 --json")) {
+            assertThat(lab.run(command).expect(0).out()).contains("odd-bank.csv: fields are separated by semicolons");
+        }
+    }
+
+    @Test
+    void theJobAfterOneThatWasStoppedReusesItsMapsUnderAnotherLimitOrOnACorrection() {
+        lab.run("dataset derive stopped --from to-prepare --put %s", lab.write("stopping", Map.of("z.csv", "bad\n")))
+                .expect(0);
+        lab.run("dataset derive mended --from stopped --put %s", lab.write("mending", Map.of("z.csv", "")))
+                .expect(0);
+        String options = JOB + " --split-size 69M --separate-splits";
+        Finished.Status stopped = lab.run("submit stopped --input stopped --json -D max.rejected=0" + options)
+                .expect(1)
+                .status();
+        assertThat(stopped.reason()).contains("over max.rejected=0", "files stop the job");
+        assertThat(stopped.crossSiteBytes()).isLessThan(256_000 + 1_000L * stopped.tasks());
+
+        Finished.Status allowed = lab.commit("stopped-2", "--input stopped -D max.rejected=9000" + options);
+        Finished.Status corrected = lab.commit("mended", "--input mended" + options);
+
+        assertThat(sum(allowed.reusedMaps())).isEqualTo(2 * (files.size() + 1));
+        assertThat(sum(corrected.reusedMaps())).isEqualTo(2 * files.size());
+        assertThat(lab.result("mended")).isEqualTo(expected);
     }
 
     private static void restart(String site) {

@@ -21,6 +21,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The settlement job's answer is right, and every site computes it alike, on whichever lab a subclass names. */
 abstract class RightAnswers {
+    /** For files that would otherwise stop the night. */
+    static final String ANY_FILE = " -D max.rejected=100%";
+
     private static final Path EXAMPLE =
             Checkout.ROOT.resolve("testing/generator/src/test/resources/settlement-example");
 
@@ -62,7 +65,7 @@ abstract class RightAnswers {
         String expected = Pattern.compile("REJECTED,([0-9]+)")
                 .matcher(Lab.read(EXAMPLE.resolve("expected.csv")))
                 .replaceFirst(found -> "REJECTED," + (Long.parseLong(found.group(1)) + 100_002));
-        assertSettles("awkward", "--split-size 100K", expected);
+        assertSettles("awkward", "--split-size 100K" + ANY_FILE, expected);
     }
 
     @Test
@@ -79,7 +82,7 @@ abstract class RightAnswers {
                         IntStream.range(0, 2_000)
                                 .boxed()
                                 .collect(Collectors.toMap(index -> "f" + index, index -> index + "\n")));
-        assertSettles("tiny", "", "REJECTED,2000\n");
+        assertSettles("tiny", ANY_FILE, "REJECTED,2000\n");
     }
 
     final void assertSettles(String dataset, String options, String expected) {

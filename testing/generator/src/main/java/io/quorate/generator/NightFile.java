@@ -40,6 +40,8 @@ public final class NightFile {
         Payment repeated = night.firstPayment();
         String stormLine = buffer.spell(repeated, repeated.debtor(), Report.FAITHFUL);
         long stormBytes = 0;
+        boolean hasReport = false;
+        boolean hasDirt = false;
         for (long position = firstPosition; position < endPosition; position++) {
             buffer.drainIfFull(out);
             if (night.kind() == NightKind.STORM
@@ -47,7 +49,12 @@ public final class NightFile {
                 buffer.addLine(stormLine);
                 stormBytes += stormLine.length() + 1;
             }
-            addSlot(buffer, ledger.at(position), slotsOfEarlierBanks + position);
+            hasReport |= addSlot(buffer, ledger.at(position), slotsOfEarlierBanks + position);
+            hasDirt |= isDirty(slotsOfEarlierBanks + position);
+        }
+        if (hasDirt && !hasReport) {
+            // A file without a valid line would stop the night. A retransmission changes no answer.
+            buffer.addLine(stormLine);
         }
         if (night.kind() == NightKind.DIRTY && (bank + sequence) % 2 == 1) {
             buffer.dropFinalLineFeed();
@@ -56,11 +63,16 @@ public final class NightFile {
         return buffer.totalBytes();
     }
 
-    private void addSlot(LineBuffer buffer, Ledger.Slot slot, long positionInNight) {
+    private boolean isDirty(long positionInNight) {
+        return night.kind() == NightKind.DIRTY && positionInNight % SLOTS_PER_REJECTED_LINE == 0;
+    }
+
+    /** Returns whether the slot has a valid line. */
+    private boolean addSlot(LineBuffer buffer, Ledger.Slot slot, long positionInNight) {
         NettingSet set = slot.set();
         Payment payment = night.payment(set, set.paymentIn(slot.number()));
         Report report = payment.fate().report(payment.debtor() == bank, set.isSecondSlot(slot.number()));
-        if (night.kind() == NightKind.DIRTY && positionInNight % SLOTS_PER_REJECTED_LINE == 0) {
+        if (isDirty(positionInNight)) {
             long ordinal = positionInNight / SLOTS_PER_REJECTED_LINE;
             if (report != Report.NOTHING) {
                 buffer.addLine(Dirt.odd(buffer.spell(payment, bank, report), ordinal));
@@ -70,5 +82,6 @@ public final class NightFile {
         } else if (report != Report.NOTHING) {
             buffer.addReport(payment, bank, report);
         }
+        return report != Report.NOTHING;
     }
 }

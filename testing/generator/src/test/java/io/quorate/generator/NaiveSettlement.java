@@ -34,8 +34,20 @@ final class NaiveSettlement {
     }
 
     static List<String> lines(String file) {
-        List<String> lines = Arrays.asList(file.split("\n", -1));
+        List<String> lines =
+                Arrays.asList(file.replaceFirst("^\u00ef\u00bb\u00bf", "").split("\n", -1));
         return lines.get(lines.size() - 1).isEmpty() ? lines.subList(0, lines.size() - 1) : lines;
+    }
+
+    /** With the default limit. Blank lines and headers do not count. */
+    static boolean stopsTheNight(String file) {
+        List<String> counted = lines(file).stream()
+                .filter(text ->
+                        !text.matches("[ \t\r]*|uetr,reporter,debtor,creditor,currency,amount,value_date,status,"
+                                + "debtor_account,creditor_account,reference\r?"))
+                .toList();
+        long bad = counted.stream().filter(text -> parse(text).isEmpty()).count();
+        return (bad > 0 && bad == counted.size()) || (bad > 100 && 10 * bad > counted.size());
     }
 
     static Optional<Line> parse(String text) {

@@ -48,6 +48,15 @@ class NightTest {
         }
     }
 
+    @Test
+    void noFileOfADirtyNightStopsItHoweverSmall() throws IOException {
+        for (long fileBytes : List.of(1L, 1_000L, Night.DEFAULT_FILE_BYTES)) {
+            Night night = Night.of(NightKind.DIRTY, 300_000, fileBytes, fileBytes);
+            assertThat(contents(night)).noneMatch(NaiveSettlement::stopsTheNight);
+            assertThat(answer(night)).isEqualTo(new NaiveSettlement(contents(night)).answer());
+        }
+    }
+
     @ParameterizedTest
     @EnumSource
     void aNightHasTheSizeAskedFor(NightKind kind) throws IOException {

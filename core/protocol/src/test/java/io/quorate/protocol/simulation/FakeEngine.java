@@ -407,7 +407,7 @@ final class FakeEngine {
         if (trouble != null) {
             attempt.setTrouble(trouble);
         } else if (failure != null) {
-            attempt.setResult(failure).setInput("input of " + task).setDetail("at Job.run");
+            attempt.setResult(failure).setInput("input of " + task).setDetail(FakeJob.FAILURE_DETAIL);
         } else {
             long error = errorOf(job, task, machine, defect);
             Output output = defect == Defect.FLIPS_A_COUNTER

@@ -1,6 +1,7 @@
 package io.quorate.protocol.simulation;
 
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.evidence.Statements;
 import io.quorate.protocol.model.CounterChecksums;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Hasher;
@@ -25,6 +26,8 @@ import java.util.stream.IntStream;
 /** A job without code or data: it knows what each task gives on a sound machine, and how long that takes.
  * Its tasks are numbered through the whole job, and its layout is that of one stripe. */
 final class FakeJob {
+    static final String FAILURE_DETAIL = "at Job.run";
+
     private final SubmitJob.Builder request;
     private final Specification specification;
     private final ByteString specificationDigest;
@@ -285,6 +288,12 @@ final class FakeJob {
     }
 
     static TaskResult failure(FailureKind kind, String cause) {
+        if (kind == FailureKind.FAILURE_KIND_INVALID_INPUT) {
+            return TaskResult.newBuilder()
+                    .setFailure(kind)
+                    .setDigest(Statements.digestOfInvalidInput(FAILURE_DETAIL))
+                    .build();
+        }
         return TaskResult.newBuilder()
                 .setFailure(kind)
                 .setDigest(

@@ -8,6 +8,7 @@ import io.quorate.protocol.simulation.Machine.Defect;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.FailureKind;
 import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.Signed;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -141,6 +142,19 @@ class StallScenarioTest {
                 .contains("a1", "a2");
         assertThat(scenario.tasksRunAt("c")).isEmpty();
         assertThat(scenario.quarantined()).isEmpty();
+    }
+
+    @Test
+    void invalidInputFailsTheJobThoughOneActiveSiteHasOnlyBadMachines() {
+        scenario.afflictAll("a", Machine.Defect.THROWS);
+        FakeJob job = scenario.job("night").failingAt(FIRST_FINAL, FailureKind.FAILURE_KIND_INVALID_INPUT);
+
+        Proposal outcome = scenario.outcome(scenario.submit(job));
+
+        assertThat(outcome.getFailed().getStatementsList())
+                .extracting(Signed::getSigner)
+                .hasSizeGreaterThan(1)
+                .doesNotContain("a");
     }
 
     @Test

@@ -265,6 +265,22 @@ class EvidenceTest {
     }
 
     @Test
+    void whatIsSaidOfInvalidInputIsCoveredByItsDigest() {
+        FailureStatement honest = failure()
+                .setKind(FailureKind.FAILURE_KIND_INVALID_INPUT)
+                .clearInput()
+                .setDetail("bank 7")
+                .setDigest(Statements.digestOfInvalidInput("bank 7"))
+                .build();
+        assertValid(failed(List.of(honest, honest)));
+        assertInvalid(failed(List.of(honest)), "this kind takes 2");
+        assertInvalid(
+                failed(List.of(honest, honest.toBuilder().setDetail("bank 8").build())), "not a site's word");
+        assertInvalid(
+                failed(List.of(honest, honest.toBuilder().setInput("bank 8").build())), "not a site's word");
+    }
+
+    @Test
     void aCancelNamesTheBoundSpecification() {
         assertValid(cancelled("job", Digests.of(SPECIFICATION)));
         assertInvalid(cancelled("job", digest("the loser of a race")), "another job");

@@ -172,15 +172,19 @@ public record Dataset(String name, Path folder, String manifestSha256) {
         }
     }
 
-    /** Read back from the files, so that the oracle sees what the sites see. */
     List<String> lines() {
+        return linesByFile().stream().flatMap(List::stream).toList();
+    }
+
+    /** Read back from the files, so that the oracle sees what the sites see. */
+    List<List<String>> linesByFile() {
         try {
-            List<String> lines = new ArrayList<>();
+            List<List<String>> lines = new ArrayList<>();
             for (Path file : files(folder)) {
                 if (!HIDDEN.matcher(folder.relativize(file).toString()).find()) {
                     try (InputStream stored = Files.newInputStream(file);
                             InputStream in = file.toString().endsWith(".gz") ? new GZIPInputStream(stored) : stored) {
-                        lines.addAll(Oracle.lines(in.readAllBytes()));
+                        lines.add(Oracle.lines(in.readAllBytes()));
                     }
                 }
             }

@@ -24,6 +24,10 @@ public final class Oracle {
             + "([A-Z0-9]{8}),([A-Z0-9]{8}),([A-Z0-9]{8}),([A-Z]{3}),([1-9][0-9]{0,17}),"
             + "([0-9]{4}-[0-9]{2}-[0-9]{2}),(NEW|CXL),[^,]*,[^,]*,[^,]*");
 
+    private static final Pattern BLANK_OR_HEADER =
+            Pattern.compile("[ \t\r]*|uetr,reporter,debtor,creditor,currency,amount,"
+                    + "value_date,status,debtor_account,creditor_account,reference\r?");
+
     private record Report(String reporter, String debtor, long amount, boolean cancels) {}
 
     private Oracle() {}
@@ -35,9 +39,10 @@ public final class Oracle {
         return hasher.hash().toString();
     }
 
-    /** A line ends at LF, and bytes after the last LF, if any, form one more. */
+    /** A line ends at LF, and bytes after the last LF, if any, form one more. A leading byte order mark is no data. */
     public static List<String> lines(byte[] file) {
-        List<String> lines = new ArrayList<>(Splitter.on('\n').splitToList(new String(file, ISO_8859_1)));
+        List<String> lines = new ArrayList<>(
+                Splitter.on('\n').splitToList(new String(file, ISO_8859_1).replaceFirst("^\u00ef\u00bb\u00bf", "")));
         if (lines.get(lines.size() - 1).isEmpty()) {
             lines.remove(lines.size() - 1);
         }
@@ -49,7 +54,7 @@ public final class Oracle {
         long rejected = 0;
         for (String line : lines) {
             Matcher fields = REPORT.matcher(line);
-            if (line.length() > LONGEST_REPORT_BYTES || !fields.matches() || !makesSense(fields)) {
+            if (!isValid(line, fields)) {
                 rejected++;
                 continue;
             }
@@ -70,6 +75,21 @@ public final class Oracle {
             result.add(REJECTED + rejected);
         }
         return result;
+    }
+
+    /** Whether settlement refuses a night with this file, unless it is given {@code max.rejected}. */
+    static boolean stopsTheNight(List<String> file) {
+        List<String> counted = file.stream()
+                .filter(BLANK_OR_HEADER.asMatchPredicate().negate())
+                .toList();
+        long bad = counted.stream()
+                .filter(line -> !isValid(line, REPORT.matcher(line)))
+                .count();
+        return (bad > 0 && bad == counted.size()) || (bad > 100 && 10 * bad > counted.size());
+    }
+
+    private static boolean isValid(String line, Matcher fields) {
+        return line.length() <= LONGEST_REPORT_BYTES && fields.matches() && makesSense(fields);
     }
 
     /** The count of rejected lines in a result of {@link #settlement}. */

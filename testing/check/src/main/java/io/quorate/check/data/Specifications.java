@@ -99,13 +99,16 @@ public final class Specifications {
                 case SORT -> dataset.lines();
                 case WORDCOUNT -> Oracle.wordCount(dataset.lines());
             };
+            // Every job of the check must commit, and a tiny dataset may have a file without a valid line.
+            boolean needsLimit =
+                    job == BuiltIn.SETTLEMENT && dataset.linesByFile().stream().anyMatch(Oracle::stopsTheNight);
             return recorder.add(new Specification(
                     key,
                     dataset.name(),
                     dataset.manifestSha256(),
                     job.className,
                     null,
-                    Map.of(),
+                    needsLimit ? Map.of("max.rejected", "100%") : Map.of(),
                     Map.of(),
                     partitions,
                     splitBytes,

@@ -178,11 +178,12 @@ record Receipt(
     }
 
     /**
-     * The checker's only counter is that of rejected lines, which one stripe must count alone. The oldest records are of
-     * a time when receipts did not cover counters.
+     * The checker's only counters are those of rejected lines, which one stripe must count alone. The others show a total
+     * of zero. The oldest records are of a time when receipts did not cover counters.
      */
     boolean vouchesFor(SortedMap<String, Long> counters) {
-        ByteString zeros = countersDigest(Maps.transformValues(counters, total -> 0L));
+        ByteString zeros = countersDigest(Maps.transformValues(
+                Maps.filterKeys(counters, name -> !name.startsWith("rejected lines in ")), total -> 0L));
         List<ByteString> signed =
                 countersDigests.stream().filter(digest -> !digest.isEmpty()).toList();
         List<ByteString> counting =

@@ -1,5 +1,6 @@
 package io.quorate.check.data;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -25,6 +26,17 @@ class OracleTest {
 
         assertThat(Oracle.settlement(lines))
                 .containsExactlyInAnyOrder("2027-01-05,EUR,AAAAAAAA,BBBBBBBB,2,100,130,-30,2,1", "REJECTED,3");
+    }
+
+    @Test
+    void aFileStopsTheNightWithoutAValidLineOrWithOverAHundredBadOnesThatAreOverATenth() {
+        assertThat(List.of(file(0, 1), file(908, 101))).allMatch(Oracle::stopsTheNight);
+        assertThat(List.of(file(0, 0), file(1, 100), file(909, 101))).noneMatch(Oracle::stopsTheNight);
+    }
+
+    private static List<String> file(int valid, int bad) {
+        String line = report(1, "A", "A", "B", "5", "NEW") + "\n";
+        return Oracle.lines((line.repeat(valid) + "bad\n".repeat(bad) + "\n".repeat(500)).getBytes(ISO_8859_1));
     }
 
     private static String report(
