@@ -69,15 +69,9 @@ public final class Settlement implements Job {
         return (int) ((((key.longAt(0) * ODD_MULTIPLIER) >>> 32) * partitions) >>> 32);
     }
 
-    /** However often a line was sent again, a map hands on one record for it. */
+    /** However often a line was sent again, a map hands on one record for it. A split's tally has its key to itself, and never comes here. */
     private static void mergeReports(Bytes payment, Values reports, BytesBuilder combined) {
-        if (FileJudge.isSplitKey(payment)) {
-            // A split has one tally.
-            reports.next();
-            combined.append(reports.value());
-        } else {
-            combined.appendLong(Reports.merge(reports));
-        }
+        combined.appendLong(Reports.merge(reports));
     }
 
     private static final class Parse implements ValidatingMapper {

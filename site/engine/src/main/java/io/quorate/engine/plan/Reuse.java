@@ -70,8 +70,8 @@ public final class Reuse {
         Set<ByteString> manifests = Set.copyOf(request.getReuseManifestsList());
         ByteString own = job.specification().getManifestDigest();
         this.usable = key -> (key.layout().equals(layout) || key.layout().equals(layoutWithoutLimit))
-                && (!key.root().isEmpty()
-                                || (key.inputInvalid() && key.manifest().equals(own))
+                && ((!key.root().isEmpty()
+                                || (key.inputInvalid() && key.manifest().equals(own)))
                         ? request.getReusePrepared()
                         : manifests.contains(key.manifest()));
     }
