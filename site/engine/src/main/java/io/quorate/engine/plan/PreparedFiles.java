@@ -21,7 +21,7 @@ public final class PreparedFiles {
 
     private PreparedFiles() {}
 
-    /** @throws IllegalArgumentException if it is malformed */
+    /** Throws {@link IllegalArgumentException} if the limit is malformed. */
     public static RejectLimit limitOf(PrepareFiles request) {
         return request.getMaxRejected().isEmpty() ? RejectLimit.DEFAULT : RejectLimit.parse(request.getMaxRejected());
     }
