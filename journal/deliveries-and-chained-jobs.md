@@ -65,3 +65,8 @@ A `put` of 3,000 files of 26 bytes took 88, 84 and 81 s. Each file was created o
 Thread dumps showed the uploading threads asleep in `completeFile`. The HDFS client asks the NameNode to close a file, is told that the last
 block is not yet reported, and sleeps 400 ms. 3,000 x 0.4 s / 16 is 75 s. With a first sleep of 5 ms, doubling, the `put` took 45 s in a
 fresh lab and 24 s after that, at a load of 72. Every part and index that a task writes to HDFS could meet the same sleep; that gain was not measured.
+
+## What hashing ahead saves
+
+With 2 GiB in 45 files, on 2 cores a site of a busy machine, in three runs: `adopt` took 3.7 to 5.3 s with nothing hashed before, and 2.2 to 2.7 s
+with two files left. The settlement job took 7.9 to 13.1 s, and any command about 1.5 s.

@@ -69,3 +69,14 @@ and most of it is one turn of the core, in which the site sends no heartbeat.
 The last two were planted together for the scenarios. The seeds miss them, presumably because later scrubs and announcements make up for both before the oracle asks, so each got a scene of its own.
 
 After the change, 44,000 fresh seeds passed, half of them with `--full`.
+
+## A thousand jobs in a row
+
+`EnduranceIT` with `-Dquorate.thorough=true`, on four Spark clusters of two machines. The largest of each kind of process, after a full
+collection, at 100 and at 1,000 jobs. The scratch folders held 160 files throughout.
+
+| | Heap, MiB | Threads | Open files | Jobs' class loaders |
+|---|---|---|---|---|
+| Coordinator | 22.9, 23.6 | 71, 66 | 165, 165 | 0, 0 |
+| Driver | 24.3, 24.3 | 63, 61 | 195, 195 | 0, 0 |
+| Executor | 23.6, 23.6 | 37, 34 | 191, 191 | 17, 17 |
