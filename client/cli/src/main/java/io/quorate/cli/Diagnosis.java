@@ -153,7 +153,12 @@ final class Diagnosis {
     }
 
     private void peers(String site, SiteView view, Predicate<String> answered) {
-        if (!view.getCaughtUp()) {
+        if (!view.getRefusal().isEmpty()) {
+            add(
+                    "peers",
+                    "site " + site + " says that " + view.getRefusal(),
+                    "follow \"Rebuilding the register\" in docs/operating/operating.md");
+        } else if (!view.getCaughtUp()) {
             add(
                     "peers",
                     "site " + site + " is catching up",

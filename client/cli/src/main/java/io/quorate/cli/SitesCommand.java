@@ -93,7 +93,7 @@ final class SitesCommand extends Subcommand {
         if (!view.getCustody().getRestoring().isEmpty()) {
             return "restoring";
         }
-        if (!view.getImpediment().isEmpty()) {
+        if (!view.getImpediment().isEmpty() || !view.getRefusal().isEmpty()) {
             return "not ready";
         }
         return view.getCustody().getNeedsInput().isEmpty() ? "ready" : "needs input";
@@ -114,6 +114,9 @@ final class SitesCommand extends Subcommand {
     /** All that is amiss, by the site's own account. */
     private static List<String> remarks(SiteView view) {
         List<String> remarks = new ArrayList<>();
+        if (!view.getRefusal().isEmpty()) {
+            remarks.add("refuses new names: " + view.getRefusal());
+        }
         if (!view.getImpediment().isEmpty()) {
             remarks.add("cannot compute: " + view.getImpediment());
         }

@@ -31,7 +31,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
-/** The register as a client sees it: a name is bound when any one site shows q signatures on it. */
+/**
+ * The register as a client sees it: a name is bound when any one site shows q signatures on it. A request is acknowledged
+ * only once q stores hold that decision, so that it outlives the loss of every journal.
+ */
 final class Register {
     /** Short enough that a site which lost an offer in a restart soon gets it again. */
     private static final Duration POLL = Duration.ofSeconds(5);
@@ -45,8 +48,12 @@ final class Register {
     /** A decision whose signatures were checked, and the value that it binds. */
     record Proof(Decision decision, Proposal value) {}
 
+    /** One site's word that the decision is in its own store, or in those of a quorum. */
+    private record Saved(Proof proof, boolean byQuorum) {}
+
     private final Sites sites;
     private final Map<String, Proof> remembered = new LinkedHashMap<>();
+    private final Set<String> acknowledged = ConcurrentHashMap.newKeySet();
 
     Register(Sites sites) {
         this.sites = sites;
@@ -85,21 +92,28 @@ final class Register {
 
     /** Empty if the name is not seen to be bound by the deadline. Fails if it is bound by keys that the client lacks. */
     Optional<Proof> await(String name, Deadline deadline) {
-        return recall(name).or(() -> {
-            try (Canvass<Proof> canvass = sites.canvass(site -> decided(request(site, name, POLL), name))) {
-                Predicate<Replies<Proof>> proven = so -> !so.answers().isEmpty();
-                Predicate<Replies<Proof>> stale =
+        return recall(name).filter(unused -> acknowledged.contains(name)).or(() -> {
+            try (Canvass<Saved> canvass = sites.canvass(site -> saved(request(site, name, POLL), name))) {
+                Predicate<Replies<Saved>> proven = so -> acknowledgedIn(so).isPresent();
+                Predicate<Replies<Saved>> stale =
                         so -> so.countUnverifiable() >= sites.federation().witnesses();
                 canvass.await(proven.or(stale), deadline);
                 // Sites hold different signatures, so another's proof may do without the new key.
-                Replies<Proof> replies = canvass.await(proven, canvass.grace().minimum(deadline));
+                Replies<Saved> replies = canvass.await(proven, canvass.grace().minimum(deadline));
                 if (!proven.test(replies) && stale.test(replies)) {
                     throw replies.shortfall(
                             name.replace('/', ' '), sites.federation().quorum(), sites.federation());
                 }
-                return replies.answers().values().stream().findAny();
+                return acknowledgedIn(replies).map(this::acknowledge);
             }
         });
+    }
+
+    /** For a request whose name was found to be bound already, perhaps only a moment ago. */
+    Proof awaitSaved(String name, Deadline deadline) {
+        return await(name, deadline)
+                .orElseThrow(() -> QuorateException.noAnswer(name.replace('/', ' ') + " is bound, but not seen in the stores of "
+                        + sites.federation().quorum() + " sites; `quorate doctor` says why. It is safe to repeat this"));
     }
 
     /**
@@ -114,20 +128,20 @@ final class Register {
                 .setProposal(value)
                 .setWaitMillis((int) POLL.toMillis())
                 .build();
-        Function<Site, Proof> errand = site -> decided(
+        Function<Site, Saved> errand = site -> saved(
                 through.contains(site.name()) ? site.ask(POLL).offer(offer) : request(site, value.getName(), POLL),
                 value.getName());
         int witnesses = sites.federation().witnesses();
-        try (Canvass<Proof> canvass = sites.canvass(errand);
+        try (Canvass<Saved> canvass = sites.canvass(errand);
                 WaitReporter unused = WaitReporter.start(sites, subject, canvass, UNDECIDED)) {
-            Predicate<Replies<Proof>> proven = so -> !so.answers().isEmpty();
+            Predicate<Replies<Saved>> proven = so -> acknowledgedIn(so).isPresent();
             canvass.await(
                     proven.or(so -> so.refusals().size() >= witnesses
                             || so.refusals().keySet().containsAll(through)),
                     deadline);
-            Replies<Proof> replies = canvass.await(proven, canvass.grace().minimum(deadline));
+            Replies<Saved> replies = canvass.await(proven, canvass.grace().minimum(deadline));
             if (proven.test(replies)) {
-                return replies.answers().get(replies.answers().firstKey());
+                return acknowledge(acknowledgedIn(replies).orElseThrow());
             }
             QuorateException failure =
                     replies.shortfall(subject, sites.federation().quorum(), sites.federation());
@@ -311,10 +325,36 @@ final class Register {
         return Optional.of(proof);
     }
 
-    private Proof decided(LookupReply reply, String name) {
-        return open(reply, name)
+    /** Of f+1 sites that speak for a quorum, one is correct. So an earlier result needs no quorum to be up. */
+    private Optional<Proof> acknowledgedIn(Replies<Saved> replies) {
+        Collection<Saved> all = replies.answers().values();
+        return all.stream()
+                .map(Saved::proof)
+                .filter(proof -> {
+                    List<Saved> same = all.stream()
+                            .filter(each -> each.proof().value().equals(proof.value()))
+                            .toList();
+                    return same.size() >= sites.federation().quorum()
+                            || same.stream().filter(Saved::byQuorum).count() >= sites.federation().witnesses();
+                })
+                .findFirst();
+    }
+
+    private synchronized Proof acknowledge(Proof proof) {
+        remembered.put(proof.value().getName(), proof);
+        acknowledged.add(proof.value().getName());
+        acknowledged.retainAll(remembered.keySet());
+        return proof;
+    }
+
+    private Saved saved(LookupReply reply, String name) {
+        Proof proof = open(reply, name)
                 .orElseThrow(
                         () -> Site.trouble(reply.getDoubt().isEmpty() ? UNDECIDED : Untrusted.line(reply.getDoubt())));
+        if (reply.getUnsaved()) {
+            throw Site.trouble("has the decision, but its store has not saved it");
+        }
+        return new Saved(proof, reply.getSavedByQuorum());
     }
 
     private static Optional<Proof> proofIn(Replies<Optional<Proof>> replies) {

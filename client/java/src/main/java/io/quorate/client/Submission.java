@@ -116,6 +116,7 @@ final class Submission {
         // They may speak of a plan that was given up.
         warnings.clear();
         requireSame(bound, program);
+        var unused = register.awaitSaved(Names.JOB + request.id, deadline);
         return new Accepted(jobIn(bound), true, List.copyOf(warnings));
     }
 

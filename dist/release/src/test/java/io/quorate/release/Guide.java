@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 final class Guide {
     private static final Pattern BLOCK = Pattern.compile("(?s)```sh\n# ([^\n]+)\n(.*?)```");
 
-    record Step(String who, String commands) {}
+    record Step(String section, String who, String commands) {}
 
     private Guide() {}
 
@@ -18,11 +18,16 @@ final class Guide {
         String text = Files.readString(document);
         List<Step> steps = BLOCK.matcher(text)
                 .results()
-                .map(block -> new Step(block.group(1), block.group(2)))
+                .map(block -> new Step(sectionAt(text, block.start()), block.group(1), block.group(2)))
                 .toList();
         if (steps.size() != Pattern.compile("```sh").matcher(text).results().count()) {
             throw new IllegalStateException("a block of " + document + " does not begin by saying who types it");
         }
         return steps;
+    }
+
+    private static String sectionAt(String text, int position) {
+        int start = text.lastIndexOf("\n## ", position) + "\n## ".length();
+        return text.substring(start, text.indexOf('\n', start));
     }
 }

@@ -30,6 +30,8 @@ class OperatingIT {
     private static final Path ARCHIVE = Path.of(System.getProperty("quorate.archive"));
     private static final List<String> SITES = List.of("north", "east", "south", "west");
     private static final List<String> CLIENTS = List.of("office", "trial", "auditor");
+    private static final Path GUIDE = Path.of("../../docs/operating/operating.md");
+    private static final String REBUILDING = "Rebuilding the register";
     private static final Map<String, Desk> DESKS = new TreeMap<>();
 
     @TempDir
@@ -61,9 +63,10 @@ class OperatingIT {
                                 .run("bwrap --unshare-user --unshare-net --ro-bind / / true")
                                 .exitCode()
                         == 0;
-        for (Guide.Step step : Guide.steps(Path.of("../../docs/operating/operating.md"))) {
-            partiesOf(step.who()).parallelStream()
-                    .forEach(party -> DESKS.get(party).expect(0, step.commands()));
+        for (Guide.Step step : Guide.steps(GUIDE)) {
+            if (!step.section().equals(REBUILDING)) {
+                follow(step);
+            }
             if (!sandboxed) {
                 DESKS.get("office")
                         .expect(
@@ -71,6 +74,10 @@ class OperatingIT {
                                 "sed -i 's/^sandbox =.*/task_sandbox = \"optional\"/; /^#task_sandbox/d' $QUORATE/conf/site.toml");
             }
         }
+    }
+
+    private static void follow(Guide.Step step) {
+        partiesOf(step.who()).parallelStream().forEach(party -> DESKS.get(party).expect(0, step.commands()));
     }
 
     @AfterAll
@@ -200,6 +207,43 @@ class OperatingIT {
         DESKS.get("east").expect(0, "rm store/drafts");
         west.expect(0, "rm -r state; quorate site run site.toml >> site.log 2>&1 &");
         office.expect(0, "quorate doctor --wait 5m");
+    }
+
+    /** North's key has been replaced by now. Two journals are gone, one is old, and one has a flipped bit in its log. */
+    @Test
+    @Order(Order.DEFAULT + 2)
+    void withEveryJournalLostTheSitesRefuseAndTheRebuildSetsNoNameFree() throws IOException {
+        Desk office = DESKS.get("office");
+        String run = "quorate site run site.toml >> site.log 2>&1 &";
+        DESKS.get("south").expect(0, "quorate site stop site.toml; mkdir backup; cp state/journal.db* backup; " + run);
+        office.expect(0, "quorate doctor --wait 5m; quorate output rm night-1");
+        office.expect(1, "quorate submit failing --input night --mapper false --reducer cat");
+        DESKS.get("west").expect(0, "kill -9 $(cat state/coordinator.pid)");
+        SITES.parallelStream().forEach(site -> DESKS.get(site).expect(0, "quorate site stop site.toml"));
+        DESKS.get("north").expect(0, "rm -r state");
+        DESKS.get("east").expect(0, "rm -r state");
+        DESKS.get("south").expect(0, "rm state/journal.db*; cp backup/* state");
+        Path log = root.resolve("west/state/journal.db-wal");
+        byte[] frames = Files.readAllBytes(log);
+        frames[100] ^= 1;
+        Files.write(log, frames);
+        SITES.forEach(site -> DESKS.get(site).expect(0, run));
+
+        String reason = "the journals of east, north, south, west are lost or old";
+        office.expect(0, "until quorate sites > sites.txt 2>&1; grep -q '%s' sites.txt; do sleep 1; done".formatted(reason));
+        assertThat(office.expect(4, "quorate submit night-3 --input night --job wordcount --timeout 5s"))
+                .contains("quorate site rebuild");
+        assertThat(office.expect(4, "quorate doctor")).contains(REBUILDING);
+        DESKS.get("west").expect(0, "grep 'lacks commits' site.log; grep 'quorate site rebuild' site.log");
+
+        Guide.steps(GUIDE).stream().filter(step -> step.section().equals(REBUILDING)).forEach(OperatingIT::follow);
+        for (String id : List.of("night-1", "night-2", "failing")) {
+            office.expect(3, "quorate submit %s --input night --job wordcount".formatted(id));
+        }
+        assertThat(office.expect(2, "quorate get night-1 removed")).contains("was removed");
+        office.expect(0, "quorate get night-2 kept; quorate submit night-3 --input night --job settlement; quorate get night-3 new");
+        assertThat(root.resolve("office/kept/part-r-00000")).hasBinaryContent(answer);
+        assertThat(root.resolve("office/new/part-r-00000")).hasBinaryContent(answer);
     }
 
     /** The exit code of verify. On a very slow machine the others may have finished a job without north. */

@@ -150,15 +150,20 @@ final class ClientService extends ClientServiceGrpc.ClientServiceImplBase {
         CompletableFuture<Optional<Decision>> waiter = loop.awaitDecision(client, name, waitMillis);
         // Or a client could pile up waiters, by asking and hanging up.
         call.addListener(ended -> waiter.complete(Optional.empty()), Runnable::run);
-        return waiter.thenCompose(decision -> {
-            LookupReply.Builder reply = LookupReply.newBuilder();
-            decision.ifPresent(reply::setDecision);
-            if (decision.isPresent() || waitMillis == 0 || call.isCancelled()) {
-                return CompletableFuture.completedFuture(reply.build());
-            }
-            return loop.call(client, core -> core.describeDoubt(name))
-                    .thenApply(doubt -> reply.setDoubt(doubt.orElse("")).build());
-        });
+        return waiter.thenCompose(known -> call.isCancelled()
+                ? CompletableFuture.completedFuture(LookupReply.getDefaultInstance())
+                : loop.call(client, core -> replyOn(core, name, known)));
+    }
+
+    private static LookupReply replyOn(SiteCore core, String name, Optional<Decision> known) {
+        LookupReply.Builder reply = LookupReply.newBuilder();
+        known.or(() -> core.decision(name))
+                .ifPresentOrElse(
+                        decision -> reply.setDecision(decision)
+                                .setUnsaved(core.storageOf(name) == SiteCore.Storage.UNSAVED)
+                                .setSavedByQuorum(core.storageOf(name) == SiteCore.Storage.QUORUM),
+                        () -> core.registerTrouble().or(() -> core.describeDoubt(name)).ifPresent(reply::setDoubt));
+        return reply.build();
     }
 
     private static String client() {

@@ -1,5 +1,9 @@
 package io.quorate.coordinator;
 
+import io.quorate.protocol.register.Register;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.ArrayList;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.grpc.Server;
@@ -61,7 +65,9 @@ final class Coordinator implements Shell {
     private final EngineSupervisor engine;
     private final StoreWorker store;
     private final Server server;
+    private final ScheduledExecutorService watch = Executors.newSingleThreadScheduledExecutor(daemons("register-log"));
     private boolean hasSaved;
+    private String loggedTrouble = "";
 
     Coordinator(SiteConfiguration site, Journal journal) throws IOException {
         this.site = site;
@@ -115,6 +121,7 @@ final class Coordinator implements Shell {
         }
         engine.start();
         peers.start();
+        var unused = watch.scheduleWithFixedDelay(this::logRegister, 1, 2, TimeUnit.SECONDS);
         LOG.info(
                 "site {} listens on {}; release {}, federation {}",
                 site.name(),
@@ -160,6 +167,17 @@ final class Coordinator implements Shell {
         effects.store().forEach(store::perform);
     }
 
+    private void logRegister() {
+        var unused = loop.call(SiteCore::registerTrouble).thenAcceptAsync(trouble -> {
+            if (!trouble.orElse("").equals(loggedTrouble)) {
+                loggedTrouble = trouble.orElse("");
+                trouble.ifPresentOrElse(
+                        words -> LOG.warn("site {} binds no name: {}", site.name(), words),
+                        () -> LOG.info("site {} takes part in the register", site.name()));
+            }
+        }, watch);
+    }
+
     private static ThreadFactory daemons(String nameFormat) {
         return new ThreadFactoryBuilder()
                 .setNameFormat(nameFormat)
@@ -176,7 +194,11 @@ final class Coordinator implements Shell {
             LOG.warn("the journal is empty, so this site catches up as one that lost its disk."
                     + " (The sites of a new federation are prepared with `quorate site init`.)");
         }
-        List<Effects.JournalChange> changes = StateCheck.changesForStart(site, journal, recovered);
+        List<Effects.JournalChange> changes = new ArrayList<>(StateCheck.changesForStart(site, journal, recovered));
+        if (journal.hasLostCommits()) {
+            LOG.warn("the journal lacks commits that it had synced, so this site catches up as one that lost its disk");
+            changes.add(Register.lostJournal(site.federation().federation(), site.name(), recovered));
+        }
         if (!changes.isEmpty()) {
             journal.commit(changes);
             recovered = journal.recover();

@@ -1,5 +1,7 @@
 package io.quorate.coordinator;
 
+import io.quorate.protocol.model.Federation;
+import io.quorate.store.Store;
 import com.google.common.base.Throwables;
 import io.quorate.coordinator.core.Journal;
 import io.quorate.coordinator.engine.Sandbox;
@@ -22,13 +24,16 @@ import org.slf4j.LoggerFactory;
 public final class Main {
     private static final int EXIT_BROKEN = 1;
     private static final int EXIT_CANNOT_START = 2;
+    private static final String NEW_STORE = "--new-store";
     private static final String USAGE = """
             Usage: quorate site COMMAND SITE.toml
             Runs one provider's site. docs/operating/operating.md has the steps.
-              init   Writes the first journal. Only when the federation is founded, and never again.
-              check  Tries the file, the keys, the journal, the sandbox, the store, the Spark master and the peers' ports.
-              run    Runs the coordinator and its engine, until SIGTERM or Ctrl-C.
-              stop   Sends it SIGTERM, and waits until both are gone.
+              init     Writes the first journal. Only when the federation is founded, and never again.
+                       It refuses a store that has been used; with --new-store it does not look, for one that is not up yet.
+              rebuild  After more than f journals were lost: lets the next run rebuild the register from the sites' stores.
+              check    Tries the file, the keys, the journal, the sandbox, the store, the Spark master and the peers' ports.
+              run      Runs the coordinator and its engine, until SIGTERM or Ctrl-C.
+              stop     Sends it SIGTERM, and waits until both are gone.
 
             Examples:
               quorate site check site.toml
@@ -46,8 +51,12 @@ public final class Main {
                 System.out.print(USAGE);
             } else if (words.size() > 1 && words.get(0).equals("init")) {
                 for (String file : words.subList(1, words.size())) {
-                    initialise(Path.of(file));
+                    if (!file.equals(NEW_STORE)) {
+                        initialise(Path.of(file), words.contains(NEW_STORE));
+                    }
                 }
+            } else if (words.size() == 2 && words.get(0).equals("rebuild")) {
+                orderRebuild(SiteConfiguration.read(Path.of(words.get(1))));
             } else if (words.size() == 2 && words.get(0).equals("check")) {
                 boolean passed = new SiteCheck(SiteConfiguration.read(Path.of(words.get(1))), System.out).run();
                 Runtime.getRuntime().halt(passed ? 0 : EXIT_CANNOT_START);
@@ -57,7 +66,7 @@ public final class Main {
                 run(SiteConfiguration.read(Path.of(words.get(1))));
             } else {
                 throw new ConfigurationException(
-                        "give init, check, run or stop, and the site's file; see `quorate site --help`");
+                        "give init, check, run, stop or rebuild, and the site's file; see `quorate site --help`");
             }
         } catch (ConfigurationException e) {
             refuse(e.getMessage());
@@ -71,6 +80,10 @@ public final class Main {
      * while its federation is being created: a site that lost its journal must start without one.
      */
     public static void initialise(Path siteFile) throws IOException {
+        initialise(siteFile, false);
+    }
+
+    private static void initialise(Path siteFile, boolean isStoreNew) throws IOException {
         SiteConfiguration site = SiteConfiguration.read(siteFile);
         if (!site.federation().federation().retired().bySite().isEmpty()) {
             throw new ConfigurationException(
@@ -81,11 +94,39 @@ public final class Main {
                 throw new ConfigurationException(
                         state.journal() + " exists, so the site needs no init; start it as it is");
             }
+            if (!isStoreNew) {
+                requireUnusedStore(site);
+            }
             List<Effects.JournalChange> first = new ArrayList<>();
             Register.firstJournal(site.federation().federation(), site.name())
                     .forEach((key, value) -> first.add(new Effects.Put(key, value)));
             try (Journal journal = Journal.open(state.journal(), site.journalOwner())) {
                 journal.commit(first);
+            }
+        }
+    }
+
+    private static void requireUnusedStore(SiteConfiguration site) throws IOException {
+        try (Store store = site.openStore()) {
+            if (store.isUsed()) {
+                throw new ConfigurationException("the store of site " + site.name() + " has been used, so the site is not new."
+                        + " If it has lost its journal, run it without init; a new federation needs new stores");
+            }
+        }
+    }
+
+    /** Keeps a journal that is there: its votes and locks still count, and a sound one is not affected. */
+    static void orderRebuild(SiteConfiguration site) throws IOException {
+        try (StateFolder state = StateFolder.lock(site.state())) {
+            state.moveIn();
+            try (Journal journal = Journal.open(state.journal(), site.journalOwner())) {
+                Federation federation = site.federation().federation();
+                if (journal.hasLostCommits()) {
+                    journal.commit(List.of(Register.lostJournal(federation, site.name(), journal.recover())));
+                }
+                journal.commit(List.of(Register.rebuildOrder(federation, site.name(), journal.recover())));
+                System.out.println("site " + site.name() + " will rebuild the register at its next run, together with at least "
+                        + (federation.size() - federation.faults() - 1) + " other sites");
             }
         }
     }

@@ -45,7 +45,17 @@ public final class Leftovers {
             paths.remove(StorePaths.hashed(root));
         }
         paths.addAll(unusedIndexesAndRepairs(tidy.getKeptManifestsList(), memories));
+        for (StoredFile mark : volume.list(StorePaths.SPARED)) {
+            paths.remove(mark.path());
+        }
         return paths;
+    }
+
+    /** Takes a path from {@link #beyond}, which never gives it again unless it can be made anew. The mark is an empty file. */
+    public void spare(String path) throws IOException {
+        if (path.startsWith(StorePaths.BLOBS + "/") || path.startsWith(StorePaths.UPLOADS + "/")) {
+            Draft.write(volume, StorePaths.SPARED + "/" + path, new byte[0]);
+        }
     }
 
     /** Takes a path from {@link #beyond}. */

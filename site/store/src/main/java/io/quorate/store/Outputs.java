@@ -67,6 +67,17 @@ public final class Outputs {
         return copies;
     }
 
+    /** The IDs of the jobs that have a file here, in order. */
+    public List<String> jobs() throws IOException {
+        return volume.list(StorePaths.OUTPUTS).stream()
+                .filter(file -> file.path().contains("/"))
+                .map(file -> file.path().substring(0, file.path().indexOf('/')))
+                .filter(Names::isValid)
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
     /** For whoever counts a copy that it has found: its writer may have been killed before it had synced the name. */
     public void syncNames(String jobId) throws IOException {
         volume.syncNamesIn(StorePaths.outputs(jobId));

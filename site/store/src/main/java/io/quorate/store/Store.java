@@ -74,6 +74,20 @@ public final class Store implements Closeable {
         return new Outputs(volume);
     }
 
+    public DecisionFiles decisions() {
+        return new DecisionFiles(volume);
+    }
+
+    /** Whether a site has kept decisions, output, code or uploads here. */
+    public boolean isUsed() throws IOException {
+        for (String folder : List.of(StorePaths.REGISTER, StorePaths.BLOBS, StorePaths.UPLOADS)) {
+            if (!volume.list(folder).isEmpty()) {
+                return true;
+            }
+        }
+        return !outputs().jobs().isEmpty();
+    }
+
     /** What a local store's disk has left. Other stores have quotas of their own, and count as unbounded. */
     public long freeBytes() throws IOException {
         return volume.freeBytes();

@@ -19,8 +19,10 @@ public final class StorePaths {
     static final String HASHED = "hashed";
     static final String REPAIRS = "repairs";
     static final String UPLOADS = "uploads";
+    static final String REGISTER = "quorate-register";
+    static final String SPARED = REGISTER + "/spared";
     static final String LEFTOVER_AGES = HASHED + "/leftover-ages";
-    static final List<String> RESERVED = List.of(DRAFTS, HASHED, BLOBS, INDEXES, OUTPUTS, REPAIRS);
+    static final List<String> RESERVED = List.of(DRAFTS, HASHED, BLOBS, INDEXES, OUTPUTS, REPAIRS, REGISTER);
 
     private StorePaths() {}
 

@@ -87,6 +87,9 @@ public final class Custody {
         /** Whether the register is at work on some name, whose files may be needed any moment. */
         boolean isDeciding();
 
+        /** Whether names may have been bound of which neither this site nor its peers can tell. */
+        boolean mayLackNames();
+
         /** Whether this site has every decision that a quorum had at that time. If not, it sets out to get them. */
         boolean isCurrentAsOf(long millis);
 
@@ -143,7 +146,7 @@ public final class Custody {
         outputs = new OutputKeeper(services, inputs, recomputer, recentJobs, readiness);
         oldCounters = new OldCounters(site, readiness);
         server = new PieceServer(site, this::job, outputs);
-        tidier = new Tidier(site, blobs, inputs, outputs, openJobs.values());
+        tidier = new Tidier(site, blobs, inputs, outputs, openJobs.values(), journal);
         ledgersLost = journal.entries().containsKey(LEDGERS_LOST);
         watchingBlobs = site.agenda().timer(this::watchBlobs);
         awaitingCode = site.agenda().timer(this::awaitCode);
@@ -152,10 +155,16 @@ public final class Custody {
     /** Before the start: the journal is empty or old, so what the site has sent for each job is unknown. */
     public void journalLost() {
         readiness.journalLost();
+        spareLeftovers();
         if (!ledgersLost) {
             ledgersLost = true;
             site.outbox().save(LEDGERS_LOST, Ledger.getDefaultInstance());
         }
+    }
+
+    /** The store may hold code and uploads of names that the journal has lost, so none that it has now is a leftover. */
+    public void spareLeftovers() {
+        tidier.spareLeftovers();
     }
 
     /** Once, when the register has caught up: compares the store with every decided name, given in any order. */

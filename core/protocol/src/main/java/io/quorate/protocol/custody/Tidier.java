@@ -1,5 +1,6 @@
 package io.quorate.protocol.custody;
 
+import io.quorate.protocol.core.Recovered;
 import com.google.common.collect.Sets;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.wire.BindDataset;
@@ -18,6 +19,9 @@ final class Tidier {
     // A day by default: time for a client to resume a put, and for a site that was cut off to learn of a binding.
     private static final int SCRUB_PERIODS_UNUSED = 24;
 
+    /** Present until the store has recorded which leftovers it must keep. */
+    private static final String SPARING = "custody/spare-leftovers";
+
     private final Surroundings site;
     private final BlobKeeper blobs;
     private final InputKeeper inputs;
@@ -25,9 +29,11 @@ final class Tidier {
     private final Collection<Job> openJobs;
     private final Agenda.Timer tidying;
     private boolean wasInTouch = true;
+    private boolean isSparing;
 
     /** @param openJobs a live view */
-    Tidier(Surroundings site, BlobKeeper blobs, InputKeeper inputs, OutputKeeper outputs, Collection<Job> openJobs) {
+    Tidier(Surroundings site, BlobKeeper blobs, InputKeeper inputs, OutputKeeper outputs, Collection<Job> openJobs, Recovered journal) {
+        this.isSparing = journal.entries().containsKey(SPARING);
         this.site = site;
         this.blobs = blobs;
         this.inputs = inputs;
@@ -40,13 +46,20 @@ final class Tidier {
         tidying.after(site.timing().scrubMillis());
     }
 
+    void spareLeftovers() {
+        if (!isSparing) {
+            isSparing = true;
+            site.outbox().save(SPARING, Tidy.getDefaultInstance());
+        }
+    }
+
     private void tidy() {
         if (site.host().isDeciding()) {
             tidying.after(site.allowances(1));
             return;
         }
         // A site that is cut off may have signed for an upload and missed its binding. A period in touch mends that.
-        boolean inTouch = site.isInTouch();
+        boolean inTouch = site.isInTouch() && !site.host().mayLackNames();
         boolean informed = inTouch && wasInTouch;
         wasInTouch = inTouch;
         if (!informed) {
@@ -54,6 +67,7 @@ final class Tidier {
             return;
         }
         Tidy.Builder tidy = Tidy.newBuilder()
+                .setSpareLeftovers(isSparing)
                 .setUnusedMillis(SCRUB_PERIODS_UNUSED * site.timing().scrubMillis());
         inputs.kept().forEach(dataset -> keepFilesOf(dataset.binding(), tidy));
         Stream.concat(openJobs.stream().flatMap(job -> job.blobs().stream()), outputs.blobsToRecomputeWith())
@@ -61,7 +75,13 @@ final class Tidier {
                 .forEach(tidy::addKeptBlobs);
         site.host().undecidedValues().forEach(value -> keepFilesOf(value, tidy));
         blobs.forgetIdle(Sets.union(Set.copyOf(tidy.getKeptBlobsList()), Set.copyOf(tidy.getKeptManifestsList())));
-        site.delete(StoreCommand.newBuilder().setTidy(tidy), event -> start());
+        site.delete(StoreCommand.newBuilder().setTidy(tidy), event -> {
+            if (tidy.getSpareLeftovers() && event.getIntact()) {
+                isSparing = false;
+                site.outbox().erase(SPARING);
+            }
+            start();
+        });
     }
 
     private static void keepFilesOf(Proposal value, Tidy.Builder tidy) {

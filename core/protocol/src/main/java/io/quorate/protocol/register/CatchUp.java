@@ -1,5 +1,6 @@
 package io.quorate.protocol.register;
 
+import io.quorate.protocol.wire.RegisterMessage.Memory;
 import com.google.common.collect.Iterables;
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.model.Names;
@@ -22,6 +23,9 @@ import java.util.stream.Collectors;
  *
  * <p>With an empty or old disk it does so twice. The first time tells it which era to begin; the
  * second announces that era, so that each peer either reports an earlier vote or never counts it.
+ *
+ * <p>What a site lacks proves nothing, so such a site counts only peers that have caught up themselves. With more than f
+ * journals lost there are too few of those, until the operators ask for a rebuild: then a whole store counts too.
  */
 final class CatchUp {
     private static final long RETRY_MILLIS = 500;
@@ -35,12 +39,16 @@ final class CatchUp {
     /** Far more than clients keep undecided at once. A peer that lists more is not counted. */
     private static final int MAX_INSTANCES_PER_PEER = 16_384;
 
+    /** How long a rebuild waits for the sites beyond n-f. Theirs may be the one store that is not old. */
+    private static final long STRAGGLER_MILLIS = 10_000;
+
     /** One peer's answer so far. */
     private final class Answer {
         OpenNames names = new OpenNames(site);
         long nonce;
         long dueMillis;
         boolean isSurveyed;
+        Memory memory = Memory.UNPROVEN;
     }
 
     private final Surroundings site;
@@ -48,6 +56,7 @@ final class CatchUp {
     private final Rollbacks rollbacks;
     private final Map<String, Follower> followers;
     private final SortedMap<String, Answer> answers = new TreeMap<>();
+    private long rebuildableSinceMillis = Long.MAX_VALUE;
     private boolean isDone;
 
     CatchUp(
@@ -73,6 +82,7 @@ final class CatchUp {
         site.disk().noteMarkOf(peer, survey.getAnnouncement());
         OpenInstances.Builder page = OpenInstances.newBuilder()
                 .setNonce(survey.getNonce())
+                .setMemory(memory())
                 .addAllMarks(site.disk().marks());
         Iterator<Instance> open = instances.openAfter(survey.getAfter()).iterator();
         for (int bytes = 0;
@@ -82,6 +92,13 @@ final class CatchUp {
             bytes += instance.getSerializedSize();
         }
         return page.setMore(open.hasNext()).build();
+    }
+
+    private Memory memory() {
+        if (isDone) {
+            return Memory.CAUGHT_UP;
+        }
+        return site.disk().isRebuilding() && site.host().isStoreReadBack() ? Memory.READ_FROM_STORE : Memory.UNPROVEN;
     }
 
     boolean isDone() {
@@ -96,8 +113,13 @@ final class CatchUp {
 
     void tick(long nowMillis) {
         answers.forEach((peer, answer) -> {
-            if (!answer.isSurveyed && nowMillis >= answer.dueMillis) {
+            if (nowMillis < answer.dueMillis) {
+                return;
+            }
+            if (!answer.isSurveyed) {
                 ask(peer, answer, nowMillis);
+            } else if (followers.get(peer).hasReachedEnd() && !counts(answer)) {
+                askAgain(peer, nowMillis);
             }
         });
     }
@@ -112,6 +134,9 @@ final class CatchUp {
             return;
         }
         answer.nonce++;
+        if (answer.names.size() == 0) {
+            answer.memory = page.getMemory();
+        }
         for (Signed mark :
                 Iterables.limit(page.getMarksList(), site.federation().size())) {
             Vote.openEither(site.notary(), mark).ifPresent(rollbacks::judge);
@@ -133,7 +158,7 @@ final class CatchUp {
     }
 
     void maybeFinish(long nowMillis) {
-        if (isDone || answered().size() < needed()) {
+        if (isDone || !hasHeardEnough(nowMillis)) {
             return;
         }
         if (site.disk().isOld() && site.disk().announcement().isEmpty()) {
@@ -145,13 +170,13 @@ final class CatchUp {
             answered().stream()
                     .filter(peer -> answers.get(peer).names.mustBeJudgedAgain())
                     .forEach(peer -> askAgain(peer, nowMillis));
-            if (answered().size() < needed()) {
+            if (!hasHeardEnough(nowMillis)) {
                 return;
             }
             // One transaction holds the doubts and the trust, so a crash leaves both or neither.
             OpenNames.forEachCredible(reports(), instances::doubt);
-            site.disk().trustAgain();
         }
+        site.disk().trustAgain();
         rollbacks.caughtUp();
         isDone = true;
         answers.clear();
@@ -159,18 +184,68 @@ final class CatchUp {
     }
 
     String status() {
-        List<String> answered = answered();
+        List<String> answered = counted();
         return "%s, so it must hear from %d of its peers; %d answered, and it waits for %s"
                 .formatted(
-                        site.disk().isOld()
-                                ? "its journal is empty or older than its last vote"
-                                : "it has just started",
+                        describeStart(),
                         needed(),
                         answered.size(),
                         answers.keySet().stream()
                                 .filter(peer -> !answered.contains(peer))
-                                .map(peer -> answers.get(peer).isSurveyed ? peer + " (sending decisions)" : peer)
+                                .map(peer -> peer + describeWait(answers.get(peer)))
                                 .collect(Collectors.joining(", ")));
+    }
+
+    private String describeStart() {
+        if (site.disk().isRebuilding()) {
+            return memory() == Memory.READ_FROM_STORE
+                    ? "it is rebuilding the register"
+                    : "it is rebuilding the register, and its own store is unread or not whole";
+        }
+        if (site.disk().isOld()) {
+            return "its journal is empty or older than its last vote";
+        }
+        return site.host().isStoreChecked() ? "it has just started" : "it has just started, and its store has not answered";
+    }
+
+    private String describeWait(Answer answer) {
+        if (!answer.isSurveyed) {
+            return "";
+        }
+        if (counts(answer)) {
+            return " (sending decisions)";
+        }
+        return site.disk().isRebuilding() ? " (not rebuilding, or its store is not whole)" : " (not caught up itself)";
+    }
+
+    private boolean hasHeardEnough(long nowMillis) {
+        int counted = counted().size();
+        if (counted < needed()) {
+            return false;
+        }
+        if (!site.disk().isRebuilding()) {
+            return true;
+        }
+        rebuildableSinceMillis = Math.min(rebuildableSinceMillis, nowMillis);
+        return (counted == answers.size() && memory() == Memory.READ_FROM_STORE)
+                || nowMillis - rebuildableSinceMillis >= STRAGGLER_MILLIS;
+    }
+
+    /** All journals may have gone back together, which only a store can show, or a peer that has asked its own. */
+    private boolean counts(Answer answer) {
+        return switch (answer.memory) {
+            case CAUGHT_UP -> true;
+            case READ_FROM_STORE -> site.disk().isRebuilding() || isJournalUnsuspected();
+            case UNPROVEN, UNRECOGNIZED -> isJournalUnsuspected();
+        };
+    }
+
+    private boolean isJournalUnsuspected() {
+        return !site.disk().isOld() && site.host().isStoreChecked();
+    }
+
+    private List<String> counted() {
+        return answered().stream().filter(peer -> counts(answers.get(peer))).toList();
     }
 
     /**
@@ -178,10 +253,14 @@ final class CatchUp {
      * peer's report, so all are then needed. With four sites they are anyway.
      */
     private int needed() {
-        if (!site.disk().isOld()) {
-            return 2 * site.federation().faults();
+        if (site.disk().isRebuilding()) {
+            return site.allButFaulty() - (memory() == Memory.READ_FROM_STORE ? 1 : 0);
         }
-        return reports().stream().anyMatch(OpenNames::hasUnauthorisedValue) ? answers.size() : site.peersAfterLoss();
+        int peers = 2 * site.federation().faults();
+        if (site.disk().isOld()) {
+            peers = reports().stream().anyMatch(OpenNames::hasUnauthorisedValue) ? answers.size() : site.peersAfterLoss();
+        }
+        return isJournalUnsuspected() ? peers : Math.max(1, peers);
     }
 
     private List<OpenNames> reports() {

@@ -1,5 +1,6 @@
 package io.quorate.protocol.register;
 
+import java.util.Collections;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Iterables;
@@ -56,6 +57,15 @@ final class DecisionLog {
                 "the journal has lost the decision on %s; move it away and restart to catch up from peers",
                 name);
         return decision;
+    }
+
+    int size() {
+        return byArrival.size();
+    }
+
+    /** Those of the journal at the start come first. */
+    List<String> arrivalsFrom(int position) {
+        return Collections.unmodifiableList(byArrival.subList(position, size()));
     }
 
     List<String> namesStartingWith(String prefix) {

@@ -1,5 +1,7 @@
 package io.quorate.protocol.register;
 
+import java.util.function.UnaryOperator;
+import io.quorate.protocol.core.Effects;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
@@ -36,10 +38,7 @@ final class Disk {
     Disk(Context context, Recovered journal) {
         this.context = context;
         RegisterDisk first = first(context.federation(), context.self());
-        state = journal
-                .read(KEY, RegisterDisk.parser())
-                .orElse(first.toBuilder().setOld(true).build())
-                .toBuilder();
+        state = read(context.federation(), context.self(), journal);
         checkState(
                 state.getSite().equals(first.getSite())
                         && state.getFederationId().equals(first.getFederationId()),
@@ -54,6 +53,20 @@ final class Disk {
         return new TreeMap<>(Map.of(KEY, first(federation, site).toByteString()));
     }
 
+    /** The entry with which a site starts as one whose journal is old, or that is to be rebuilt if it turns out so. */
+    static Effects.Put flagged(
+            Federation federation, String site, Recovered journal, UnaryOperator<RegisterDisk.Builder> flag) {
+        return new Effects.Put(
+                KEY, flag.apply(read(federation, site, journal)).build().toByteString());
+    }
+
+    private static RegisterDisk.Builder read(Federation federation, String site, Recovered journal) {
+        return journal
+                .read(KEY, RegisterDisk.parser())
+                .orElse(first(federation, site).toBuilder().setOld(true).build())
+                .toBuilder();
+    }
+
     private static RegisterDisk first(Federation federation, String site) {
         return RegisterDisk.newBuilder()
                 .setFederationId(federation.id())
@@ -64,6 +77,23 @@ final class Disk {
     /** Empty, or shown to be old. It stays so across restarts, until {@link #trustAgain}. */
     boolean isOld() {
         return state.getOld();
+    }
+
+    boolean isRebuilding() {
+        return state.getOld() && state.getRebuild();
+    }
+
+    long serial() {
+        return state.getSerial();
+    }
+
+    /** The journal is shown to be old, and the site to have signed up to this serial. */
+    void expose(long serial) {
+        if (!isOld() || serial > state.getSerial()) {
+            state.setOld(true).setSerial(Math.max(serial, state.getSerial()));
+            announcement = Optional.empty();
+            save();
+        }
     }
 
     Vote sign(Vote.Step step, String name, int round, ByteString digest) {
@@ -115,9 +145,7 @@ final class Disk {
         Vote mark = marks.get(vote.site());
         if (vote.site().equals(context.self())) {
             if (vote.serial() > state.getSerial()) {
-                state.setOld(true).setSerial(vote.serial());
-                announcement = Optional.empty();
-                save();
+                expose(vote.serial());
             }
         } else if (mark == null || vote.serial() > mark.serial()) {
             marks.put(vote.site(), vote);
@@ -142,8 +170,10 @@ final class Disk {
     }
 
     void trustAgain() {
-        state.setOld(false);
-        save();
+        if (state.getOld() || state.getRebuild()) {
+            state.setOld(false).setRebuild(false);
+            save();
+        }
     }
 
     private static long eraOf(long serial) {

@@ -13,7 +13,10 @@ final class Doubt {
     private final Round horizon;
     private final Set<String> heard = new HashSet<>();
 
-    Doubt(Round horizon) {
+    private final boolean isFromRebuild;
+
+    Doubt(Round horizon, boolean isFromRebuild) {
+        this.isFromRebuild = isFromRebuild;
         this.horizon = horizon;
     }
 
@@ -29,7 +32,8 @@ final class Doubt {
         return heard.contains(peer);
     }
 
-    int countHeard() {
-        return heard.size();
+    /** A rebuild must end with n-f sites up. */
+    boolean hasHeardEnough(Surroundings site) {
+        return heard.size() >= (isFromRebuild ? site.allButFaulty() - 1 : site.peersAfterLoss());
     }
 }

@@ -138,7 +138,9 @@ final class Follower {
                 .setLog(log)
                 .setCursor(cursor)
                 .setFingerprint(site.log().fingerprint())
-                .setMustAnswer(!hasReachedEnd);
+                .setMustAnswer(!hasReachedEnd)
+                .setJournalLost(site.disk().isOld())
+                .setAllSaved(site.host().isAllSaved());
         site.links().send(peer, RegisterMessage.newBuilder().setPoll(poll));
         polledMillis = nowMillis;
         nudgedForMillis = Long.MAX_VALUE;

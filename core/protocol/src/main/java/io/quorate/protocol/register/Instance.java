@@ -293,7 +293,7 @@ final class Instance {
 
     /** The site must be past the horizon itself, so that it can prove that round to the next who forgets. */
     private void maybeSettleDoubt() {
-        if (doubt.filter(it -> it.countHeard() >= site.peersAfterLoss()
+        if (doubt.filter(it -> it.hasHeardEnough(site)
                         && consensus.round().number() > it.horizon().number())
                 .isPresent()) {
             doubt = Optional.empty();

@@ -1,5 +1,6 @@
 package io.quorate.protocol.register;
 
+import io.quorate.protocol.core.Effects;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterables;
@@ -48,6 +49,15 @@ public final class Register {
          * call the register.
          */
         void decided(Proposal proposal);
+
+        /** Whether the journal has been compared with the site's store since the start. */
+        boolean isStoreChecked();
+
+        /** Whether the register has every decision that the site's store was ever given. */
+        boolean isStoreReadBack();
+
+        /** Whether the site's store holds every decision that the register has. */
+        boolean isAllSaved();
     }
 
     /** When a peer has decided, this site's own quorum is usually only moments behind. */
@@ -65,6 +75,7 @@ public final class Register {
     private final Surroundings site;
     private final Instances instances;
     private final CatchUp catchUp;
+    private final PeerStores peerStores;
     private final SortedMap<String, Follower> followers = new TreeMap<>();
     private final Set<String> silentPeers = new HashSet<>();
     private final Deque<Proposal> untold = new ArrayDeque<>();
@@ -79,6 +90,7 @@ public final class Register {
         this.nowMillis = nowMillis;
         site = new Surroundings(
                 context, host, new Links(context), new Disk(context, journal), new DecisionLog(context));
+        peerStores = new PeerStores(site);
         context.peers().forEach(peer -> followers.put(peer, new Follower(site, peer, nowMillis)));
         instances = new Instances(
                 site, journal, peer -> followers.get(peer).nudge(this.nowMillis), this::onOwnDecision, nowMillis);
@@ -91,6 +103,16 @@ public final class Register {
      */
     public static SortedMap<String, ByteString> firstJournal(Federation federation, String site) {
         return Disk.firstJournal(federation, site);
+    }
+
+    /** With this entry the site starts as one whose journal is old. */
+    public static Effects.Put lostJournal(Federation federation, String site, Recovered journal) {
+        return Disk.flagged(federation, site, journal, disk -> disk.setOld(true));
+    }
+
+    /** With this entry a site whose journal is empty or old catches up from n-f sites' stores. Only an operator may ask. */
+    public static Effects.Put rebuildOrder(Federation federation, String site, Recovered journal) {
+        return Disk.flagged(federation, site, journal, disk -> disk.setRebuild(true));
     }
 
     /**
@@ -121,10 +143,13 @@ public final class Register {
             case STANDING -> instances.onStanding(from, message.getStanding(), nowMillis);
             case WANT -> onWant(from, message.getWant());
             case NEWS -> follower.nudge(nowMillis + NEWS_PATIENCE_MILLIS);
-            case POLL -> site.log().list(message.getPoll()).ifPresent(reply::setListing);
+            case POLL -> {
+                peerStores.onPoll(from, message.getPoll());
+                site.log().list(message.getPoll()).ifPresent(reply::setListing);
+            }
             case LISTING -> follower.onListing(message.getListing(), nowMillis);
             case FETCH -> reply.setFetched(site.log().fetch(message.getFetch().getNamesList()));
-            case FETCHED -> follower.onFetched(learnAll(message.getFetched()), nowMillis);
+            case FETCHED -> follower.onFetched(learnAll(message.getFetched().getDecisionsList()), nowMillis);
             case SURVEY -> reply.setOpenInstances(catchUp.answer(from, message.getSurvey()));
             case OPEN_INSTANCES -> catchUp.onPage(from, message.getOpenInstances(), nowMillis);
             case INQUIRY ->
@@ -174,8 +199,8 @@ public final class Register {
      */
     public boolean isCurrentAsOf(long millis, long nowMillis) {
         int informed = 1;
-        for (Follower follower : followers.values()) {
-            informed += follower.hasReadAsOf(millis, nowMillis) ? 1 : 0;
+        for (String peer : followers.keySet()) {
+            informed += !peerStores.hasLostJournal(peer) && followers.get(peer).hasReadAsOf(millis, nowMillis) ? 1 : 0;
         }
         return informed >= site.federation().quorum();
     }
@@ -183,6 +208,30 @@ public final class Register {
     /** Whether the journal is empty or shown to be old. It stays so for at least one exchange with the peers. */
     public boolean isJournalLost() {
         return site.disk().isOld();
+    }
+
+    /** For people: why no name can be bound, while more than f sites say that their journals are lost. */
+    public Optional<String> refusal() {
+        return peerStores.refusal();
+    }
+
+    /** Whether a quorum has said that their stores hold the decision. They say so within seconds, not at once. */
+    public boolean isSavedByQuorum(String name) {
+        return peerStores.isSavedByQuorum(name);
+    }
+
+    Surroundings site() {
+        return site;
+    }
+
+    boolean mayVote() {
+        return catchUp.isDone();
+    }
+
+    /** Takes a decision from the site's own store, if it is genuine. */
+    void restore(Decision decision) {
+        var unused = learnAll(List.of(decision));
+        hasNews = true;
     }
 
     /** The journal now holds something else than a vote that a rollback must not take unseen. Show peers the new mark. */
@@ -264,9 +313,9 @@ public final class Register {
     }
 
     /** Returns the names of the genuine decisions. */
-    private Set<String> learnAll(Fetched fetched) {
+    private Set<String> learnAll(List<Decision> decisions) {
         Set<String> names = new HashSet<>();
-        for (Decision decision : Iterables.limit(fetched.getDecisionsList(), DecisionLog.NAMES_PER_FETCH)) {
+        for (Decision decision : Iterables.limit(decisions, DecisionLog.NAMES_PER_FETCH)) {
             Optional<Proposal> proposal =
                     Decisions.open(site.notary(), decision).filter(unused -> Unpadded.holds(decision));
             if (proposal.isEmpty()) {

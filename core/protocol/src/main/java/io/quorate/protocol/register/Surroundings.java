@@ -23,6 +23,10 @@ record Surroundings(Context context, Register.Host host, Links links, Disk disk,
         return !site.equals(self()) && host.isSilent(site);
     }
 
+    int allButFaulty() {
+        return federation().size() - federation().faults();
+    }
+
     /**
      * How many peers a site with a lost disk must hear: n-q+f+1, so that they include a correct
      * member of every quorum that it was part of. A lone site has nobody to ask.

@@ -1,5 +1,6 @@
 package io.quorate.protocol.site;
 
+import io.quorate.protocol.register.StoreMirror;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.custody.Custody;
 import io.quorate.protocol.evidence.Evidence;
@@ -30,13 +31,15 @@ final class Admission {
 
     private final Context context;
     private final Register register;
+    private final StoreMirror mirror;
     private final Custody custody;
     private final SiteOrder order;
     private final Vacancies vacancies;
     private final Evidence evidence;
     private final List<WaitingOffer> waiting = new ArrayList<>();
 
-    Admission(Context context, Register register, Custody custody, SiteOrder order, Vacancies vacancies) {
+    Admission(Context context, Register register, StoreMirror mirror, Custody custody, SiteOrder order, Vacancies vacancies) {
+        this.mirror = mirror;
         this.vacancies = vacancies;
         this.context = context;
         this.register = register;
@@ -46,7 +49,11 @@ final class Admission {
     }
 
     Verdict judge(Proposal proposal, long nowMillis) {
-        return awaitCode(evidence.check(proposal, register::value), proposal, nowMillis);
+        Verdict verdict = evidence.check(proposal, register::value);
+        Optional<String> delay = mirror.whyNotToSupport(proposal.getName());
+        return verdict instanceof Verdict.Valid && delay.isPresent()
+                ? new Verdict.Waiting(delay.get())
+                : awaitCode(verdict, proposal, nowMillis);
     }
 
     private Verdict awaitCode(Verdict verdict, Proposal proposal, long nowMillis) {
@@ -63,6 +70,10 @@ final class Admission {
     Optional<String> objectionTo(String name, Specification job) {
         if (register.isDecided(name)) {
             return Optional.empty();
+        }
+        Optional<String> spent = mirror.whySpent(name);
+        if (spent.isPresent()) {
+            return spent;
         }
         if (!name.startsWith(Names.JOB)) {
             return vacancies.objectionToAnyName();
@@ -85,6 +96,10 @@ final class Admission {
     SiteCore.Answer offer(Proposal offered, long nowMillis) {
         if (register.isDecided(offered.getName())) {
             return new SiteCore.Taken();
+        }
+        Optional<String> delay = register.refusal().or(() -> mirror.whyNotToSupport(offered.getName()));
+        if (delay.isPresent()) {
+            return new SiteCore.NotYet(delay.get());
         }
         Proposal proposal = offered;
         if (offered.hasJob()) {

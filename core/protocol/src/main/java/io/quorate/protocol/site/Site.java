@@ -1,5 +1,6 @@
 package io.quorate.protocol.site;
 
+import io.quorate.protocol.register.StoreMirror;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
@@ -53,6 +54,7 @@ public final class Site implements SiteCore {
     private final Heartbeats heartbeats;
     private final Trust trust;
     private final Register register;
+    private final StoreMirror mirror;
     private final Custody custody;
     private final Jobs jobs;
     private final Admission admission;
@@ -70,11 +72,13 @@ public final class Site implements SiteCore {
         heartbeats = new Heartbeats(context, presence, this::onLoss, nowMillis);
         trust = new Trust(context, journal);
         register = new Register(context, wiring, journal, nowMillis);
+        mirror = new StoreMirror(register, journal);
         custody = new Custody(context, wiring, recentJobs, journal, nowMillis);
         jobs = new Jobs(context, presence, trust, wiring, limits, journal);
         admission = new Admission(
                 context,
                 register,
+                mirror,
                 custody,
                 new SiteOrder(context.federation(), presence, trust),
                 new Vacancies(limits, jobs, custody, register));
@@ -88,6 +92,8 @@ public final class Site implements SiteCore {
             onMessage(peer.from(), peer.message());
         } else if (event instanceof Event.FromEngine engine) {
             onEngineEvent(engine.event());
+        } else if (event instanceof Event.FromStore store && StoreMirror.isAnswer(store.event())) {
+            mirror.onAnswer(store.event(), clock.millis());
         } else if (event instanceof Event.FromStore store) {
             custody.onStoreEvent(store.event(), clock.millis());
         } else if (event instanceof Event.EngineDetached detached) {
@@ -151,11 +157,15 @@ public final class Site implements SiteCore {
         if (register.isJournalLost()) {
             custody.journalLost();
         }
+        if (mirror.mayHaveForgottenFiles()) {
+            custody.spareLeftovers();
+        }
         register.tick(clock.millis());
         followDecisions();
         jobs.advance(clock.millis(), engineAbsence.isEmpty());
         // A lone site decides an outcome as soon as it offers one.
         followDecisions();
+        mirror.advance(clock.millis());
         custody.tick(clock.millis());
         heartbeats.advance(clock.millis(), this::impediment, jobs);
         return context.outbox().take();
@@ -255,6 +265,22 @@ public final class Site implements SiteCore {
     }
 
     @Override
+    public Optional<String> registerTrouble() {
+        if (started) {
+            return register.refusal();
+        }
+        return Optional.of(register.refusal().map(why -> why + "; ").orElse("") + "it is catching up: " + register.catchUpStatus());
+    }
+
+    @Override
+    public Storage storageOf(String name) {
+        if (register.isSavedByQuorum(name)) {
+            return Storage.QUORUM;
+        }
+        return mirror.isSaved(name) ? Storage.OWN_STORE : Storage.UNSAVED;
+    }
+
+    @Override
     public Optional<String> describeDoubt(String name) {
         return register.describeDoubt(name);
     }
@@ -290,7 +316,11 @@ public final class Site implements SiteCore {
                 .setCaughtUp(started)
                 .setImpediment(impediment().orElse(""))
                 .addAllMachines(trust.machines())
+                .setRefusal(register.refusal().orElse(""))
                 .setCustody(custody.view());
+        if (started && view.getCustody().getRestoring().isEmpty()) {
+            mirror.describeWait().ifPresent(view.getCustodyBuilder()::setRestoring);
+        }
         List<String> doubted = register.doubtedNames();
         view.setDoubtCount(doubted.size());
         doubted.stream()
@@ -336,6 +366,26 @@ public final class Site implements SiteCore {
         }
 
         @Override
+        public boolean isStoreChecked() {
+            return mirror.isChecked();
+        }
+
+        @Override
+        public boolean isStoreReadBack() {
+            return mirror.isReadBack();
+        }
+
+        @Override
+        public boolean isAllSaved() {
+            return mirror.isAllSaved();
+        }
+
+        @Override
+        public boolean mayLackNames() {
+            return register.refusal().isPresent() || !mirror.isReconciled();
+        }
+
+        @Override
         public boolean canCompute() {
             return engineAbsence.isEmpty() && trust.whyNoMachineWorks().isEmpty();
         }
@@ -347,7 +397,7 @@ public final class Site implements SiteCore {
 
         @Override
         public boolean isCurrentAsOf(long millis) {
-            return register.isCurrentAsOf(millis, clock.millis());
+            return register.isCurrentAsOf(millis, clock.millis()) && !mayLackNames();
         }
 
         @Override

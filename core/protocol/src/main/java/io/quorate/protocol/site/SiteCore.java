@@ -42,6 +42,18 @@ public interface SiteCore {
 
     Optional<Decision> decision(String name);
 
+    /** For people: why this site binds no name now. It is cheap, unlike {@link #view}. */
+    Optional<String> registerTrouble();
+
+    /** How far a decision has come on its way into the stores. Only a quorum of stores acknowledges it. */
+    Storage storageOf(String name);
+
+    enum Storage {
+        UNSAVED,
+        OWN_STORE,
+        QUORUM
+    }
+
     /** Why this site abstains on the name, if it does, in words that follow the site's name. */
     Optional<String> describeDoubt(String name);
 

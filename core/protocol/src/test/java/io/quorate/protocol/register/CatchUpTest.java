@@ -241,6 +241,7 @@ class CatchUpTest {
         network.takeHeld();
 
         // The liar denies the name, but keeps its serial so as to pass for sound.
+        d.claimsToBeCaughtUp = true;
         d.restartWith(d.journal.subMap("register/disk", "register/disk0"));
         network.hold(packet -> packet.message().hasStanding()
                 || (packet.to().equals(d) && packet.message().hasOpenInstances()));

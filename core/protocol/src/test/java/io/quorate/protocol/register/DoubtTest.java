@@ -146,6 +146,7 @@ class DoubtTest {
         seven.nodes.forEach(node -> node.judge = value -> new Verdict.Invalid("revoked", true));
         // The liar pretends that it has never heard of the name.
         Node liar = seven.node("g");
+        liar.claimsToBeCaughtUp = true;
         liar.restartWith(Register.firstJournal(seven.federation, "g"));
         Predicate<Network.Packet> late = packet -> packet.message().hasStanding()
                 || (packet.to().equals(liar) && packet.message().hasOpenInstances());
@@ -227,7 +228,7 @@ class DoubtTest {
                         .toList();
                 OpenInstances.Builder answer = OpenInstances.newBuilder()
                         .setNonce(survey.getNonce())
-                        .addAllInstances(page)
+                        .setMemory(RegisterMessage.Memory.CAUGHT_UP).addAllInstances(page)
                         .setMore(page.size() == NAMES_PER_PAGE);
                 network.deliver(new Network.Packet(
                         d,

@@ -1,5 +1,6 @@
 package io.quorate.protocol.register;
 
+import io.quorate.protocol.wire.RegisterMessage;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
@@ -27,6 +28,9 @@ final class Node implements Register.Host {
     final List<String> told = new ArrayList<>();
     SortedMap<String, ByteString> journal;
     Function<Proposal, Verdict> judge = this::judgeByLabel;
+
+    /** A lie, without which a site that has lost its disk would not count this one's answers. */
+    boolean claimsToBeCaughtUp;
 
     private final Network network;
     private Outbox outbox = new Outbox();
@@ -114,7 +118,15 @@ final class Node implements Register.Host {
         save(effects.journal());
         effects.messages()
                 .forEach(envelope ->
-                        network.send(this, envelope.to(), envelope.message().getRegister()));
+                        network.send(this, envelope.to(), asTold(envelope.message().getRegister())));
+    }
+
+    private RegisterMessage asTold(RegisterMessage message) {
+        RegisterMessage.Builder told = message.toBuilder();
+        if (claimsToBeCaughtUp && message.hasOpenInstances()) {
+            told.getOpenInstancesBuilder().setMemory(RegisterMessage.Memory.CAUGHT_UP);
+        }
+        return told.build();
     }
 
     void save(List<Effects.JournalChange> changes) {
@@ -142,6 +154,22 @@ final class Node implements Register.Host {
     public void decided(Proposal proposal) {
         checkState(!told.contains(proposal.getName()), "%s was told twice of %s", site, proposal.getName());
         told.add(proposal.getName());
+    }
+
+    /** A node has no store: the simulation has. */
+    @Override
+    public boolean isStoreChecked() {
+        return true;
+    }
+
+    @Override
+    public boolean isStoreReadBack() {
+        return false;
+    }
+
+    @Override
+    public boolean isAllSaved() {
+        return false;
     }
 
     Verdict judgeByLabel(Proposal proposal) {

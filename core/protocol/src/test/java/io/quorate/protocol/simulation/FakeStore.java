@@ -1,5 +1,6 @@
 package io.quorate.protocol.simulation;
 
+import io.quorate.protocol.register.StoreMirror;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.model.Manifests;
@@ -43,6 +44,9 @@ final class FakeStore {
     private final Set<StoredPart> everLost = new HashSet<>();
     private final Map<Long, Transfer> transfers = new HashMap<>();
     private long lastWriteAtMillis;
+    private final Set<ByteString> spared = new HashSet<>();
+
+    final FakeDecisionFiles decisions = new FakeDecisionFiles();
     private int readsPending;
 
     /** How many reads it was asked for. */
@@ -135,6 +139,7 @@ final class FakeStore {
 
     void wipe() {
         input.wipe();
+        decisions.wipe();
         blobs.clear();
         loseParts();
         rotten.clear();
@@ -146,6 +151,13 @@ final class FakeStore {
     }
 
     void perform(StoreCommand command) {
+        if (StoreMirror.isAnswer(StoreEvent.newBuilder().setId(command.getId()).build())) {
+            // Throws no dice, so that each seed keeps its other faults.
+            node.inThisLife(
+                    latencyMillis,
+                    () -> node.fromStore(answer(command).setId(command.getId()).build()));
+            return;
+        }
         if (command.hasRead()) {
             reads++;
             world.oracle().resources().readsPending(node, ++readsPending);
@@ -196,6 +208,10 @@ final class FakeStore {
                 tidy(command.getTidy());
                 yield event.setIntact(true);
             }
+            case SAVE_DECISIONS -> full ? event.setError("no space left on device") : decisions.save(command.getSaveDecisions());
+            case READ_REGISTER_HEAD -> decisions.readHead();
+            case READ_DECISIONS -> decisions.read(command.getReadDecisions());
+            case LIST_DECISIONS -> decisions.list(command.getListDecisions(), parts);
             default -> throw new IllegalStateException("the fake store does not know " + command);
         };
     }
@@ -237,6 +253,8 @@ final class FakeStore {
             if (tidy.getKeptBlobsList().contains(blob)
                     || tidy.getKeptManifestsList().contains(blob)) {
                 unusedSinceMillis.remove(blob);
+            } else if (tidy.getSpareLeftovers() || spared.contains(blob)) {
+                spared.add(blob);
             } else if (nowMillis - unusedSinceMillis.computeIfAbsent(blob, any -> nowMillis)
                     >= tidy.getUnusedMillis()) {
                 blobs.remove(blob);

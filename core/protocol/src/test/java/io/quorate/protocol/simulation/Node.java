@@ -210,6 +210,11 @@ final class Node {
         world.oracle().lostDisk(this);
     }
 
+    /** What {@code quorate site rebuild} does. Only while it is down. */
+    void orderRebuild() {
+        write(List.of(Register.rebuildOrder(world.federation(), site, new Recovered(journal))));
+    }
+
     void attachEngine() {
         if (isUp() && !engineAttached) {
             engineAttached = true;

@@ -1,5 +1,6 @@
 package io.quorate.protocol.simulation;
 
+import io.quorate.protocol.site.SiteCore;
 import static io.quorate.protocol.simulation.Violation.Promise.CAUGHT_UP_FIRST;
 import static io.quorate.protocol.simulation.Violation.Promise.NO_FALSE_FAILURE;
 import static io.quorate.protocol.simulation.Violation.Promise.NO_UNVOTED_RESULT;
@@ -139,6 +140,13 @@ final class Oracle {
         audits.values().forEach(audit -> audit.lostDisk(node));
     }
 
+    /** More than f journals are lost. A name that no store holds was never acknowledged, and may be bound anew. */
+    void forgetAllBut(Set<String> stored) {
+        bindings.keySet().retainAll(stored);
+        audits.keySet().removeIf(id -> !stored.contains(Names.JOB + id));
+        register.forgetAllBut(stored);
+    }
+
     /** The site's step is synced, and its effects are about to be performed. */
     void stepped(Node node, boolean wroteJournal, List<Message> signed) {
         if (node.isByzantine()) {
@@ -254,9 +262,27 @@ final class Oracle {
         for (String name : node.core().decidedNames("")) {
             Decision decision = node.core().decision(name).orElseThrow();
             names.add(checked.computeIfAbsent(decision, fresh -> check(node, fresh)));
+            checkStorage(node, name);
         }
         require(names.containsAll(knownTo(node)), ONE_VALUE_PER_NAME, "%s forgot one of %s", node, knownTo(node));
         known.put(node, names);
+    }
+
+    /** What the site would tell a client that waits for an acknowledgement. */
+    private void checkStorage(Node node, String name) {
+        SiteCore.Storage said = node.core().storageOf(name);
+        boolean isTrue = switch (said) {
+            case UNSAVED -> true;
+            case OWN_STORE -> node.store().decisions.everSaved.contains(name);
+            case QUORUM ->
+                world.nodes().stream()
+                                .filter(each -> each.isByzantine() || each.store().decisions.everSaved.contains(name))
+                                .map(Node::site)
+                                .distinct()
+                                .count()
+                        >= world.federation().quorum();
+        };
+        require(isTrue, ONE_VALUE_PER_NAME, "%s wrongly says %s of %s", node, said, name);
     }
 
     private String check(Node node, Decision decision) {

@@ -57,6 +57,11 @@ final class RegisterAudit {
         votes.keySet().removeIf(slot -> slot.node() == node);
     }
 
+    void forgetAllBut(Set<String> names) {
+        precommitters.keySet().removeIf(support -> !names.contains(support.name()));
+        bound.keySet().retainAll(names);
+    }
+
     void decided(Node node, String name, Decision decision) {
         ByteString value = Digests.sha256(decision.getProposal());
         bind(name, value);

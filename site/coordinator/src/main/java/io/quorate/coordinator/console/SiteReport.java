@@ -83,6 +83,9 @@ record SiteReport(
     }
 
     static Optional<String> whyNotReady(SiteView view) {
+        if (!view.getRefusal().isEmpty()) {
+            return Optional.of(view.getRefusal());
+        }
         if (!view.getCaughtUp()) {
             return Optional.of("catching up with its peers");
         }

@@ -141,12 +141,12 @@ public final class CoreLoop {
         return answer;
     }
 
-    /** Completes with the sync that binds the name, or empty when the wait is over. Holds no thread meanwhile, and nothing once the caller has completed it. */
+    /** Completes once the name's decision is in the site's store, or empty when the wait is over. Holds no thread meanwhile, and nothing once the caller has completed it. */
     public CompletableFuture<Optional<Decision>> awaitDecision(String source, String name, long waitMillis) {
         CompletableFuture<Optional<Decision>> answer = new CompletableFuture<>();
         enqueueIfCaughtUp(source, answer, name.length(), () -> {
             Optional<Decision> known = core.decision(name);
-            if (known.isPresent() || waitMillis == 0) {
+            if (waitMillis == 0 || (known.isPresent() && isStored(name))) {
                 answerAfterSync(answer, known);
             } else {
                 waiters.computeIfAbsent(name, unused -> new ArrayList<>()).add(answer);
@@ -169,7 +169,8 @@ public final class CoreLoop {
             if (core.isCaughtUp()) {
                 work.run();
             } else {
-                unsentAnswers.add(() -> refuse(answer, "the site is catching up with its peers"));
+                String reason = core.registerTrouble().orElseThrow();
+                unsentAnswers.add(() -> refuse(answer, reason));
             }
         });
     }
@@ -195,10 +196,14 @@ public final class CoreLoop {
         unsentAnswers.clear();
     }
 
+    private boolean isStored(String name) {
+        return core.storageOf(name) != SiteCore.Storage.UNSAVED;
+    }
+
     /** True if nobody waits for the name any more. */
     private boolean answerWaiters(String name, List<CompletableFuture<Optional<Decision>>> waiting) {
         waiting.removeIf(CompletableFuture::isDone);
-        Optional<Decision> decision = core.decision(name);
+        Optional<Decision> decision = isStored(name) ? core.decision(name) : Optional.empty();
         if (decision.isPresent()) {
             waiting.forEach(answer -> answerAfterSync(answer, decision));
         }

@@ -34,9 +34,14 @@ public final class Journal implements AutoCloseable {
     private final PreparedStatement put;
     private final PreparedStatement erase;
     private final JournalReader reader;
+
+    /** Empty if the journal is only read. */
+    private final Optional<CommitCount> commits;
+
     private final List<Connection> otherConnections = new ArrayList<>();
 
-    private Journal(Path file, Connection connection) throws SQLException {
+    private Journal(Path file, Connection connection, Optional<CommitCount> commits) throws SQLException {
+        this.commits = commits;
         this.file = file;
         this.connection = connection;
         put = connection.prepareStatement("INSERT OR REPLACE INTO entries VALUES (?, ?, ?)");
@@ -59,7 +64,7 @@ public final class Journal implements AutoCloseable {
             try {
                 connection.setAutoCommit(false);
                 claim(connection, file, owner);
-                return new Journal(file, connection);
+                return new Journal(file, connection, Optional.of(new CommitCount(file, connection)));
             } catch (SQLException | IOException e) {
                 connection.close();
                 throw e;
@@ -81,7 +86,7 @@ public final class Journal implements AutoCloseable {
                 connection.setAutoCommit(false);
                 if (readFormat(statement, file) != 0) {
                     requireOwner(statement, file, owner);
-                    journal = Optional.of(new Journal(file, connection));
+                    journal = Optional.of(new Journal(file, connection, Optional.empty()));
                 }
             } finally {
                 if (journal.isEmpty()) {
@@ -102,6 +107,11 @@ public final class Journal implements AutoCloseable {
         } catch (SQLException e) {
             throw new IOException("cannot write " + file + ": " + e.getMessage(), e);
         }
+    }
+
+    /** Whether commits that had been synced are gone. The next commit must record that, since it ends the evidence. */
+    public boolean hasLostCommits() {
+        return commits.filter(CommitCount::hasLostCommits).isPresent();
     }
 
     /** For the thread that commits. */
@@ -152,7 +162,9 @@ public final class Journal implements AutoCloseable {
                     erase(((Effects.Erase) change).prefix().getBytes(UTF_8));
                 }
             }
+            commits.orElseThrow().beforeCommit();
             connection.commit();
+            commits.orElseThrow().afterCommit();
         } catch (SQLException e) {
             throw new IOException("cannot write " + file + ": " + e.getMessage(), e);
         }
@@ -161,6 +173,9 @@ public final class Journal implements AutoCloseable {
     @Override
     public void close() throws IOException {
         try {
+            if (commits.isPresent()) {
+                commits.get().close();
+            }
             for (Connection other : otherConnections) {
                 other.close();
             }

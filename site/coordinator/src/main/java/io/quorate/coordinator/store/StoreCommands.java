@@ -29,6 +29,7 @@ final class StoreCommands {
     private final ItemReader reader;
     private final ItemWriter writer;
     private final Tidying tidying;
+    private final RegisterCommands register;
 
     /**
      * @param verifying checks a part while a peer reads it
@@ -39,6 +40,7 @@ final class StoreCommands {
         this.store = store;
         this.uploads = uploads;
         this.tidying = new Tidying(store, uploads, System::nanoTime);
+        this.register = new RegisterCommands(store);
         this.inputChecker = new InputChecker(store, manifests);
         this.reader = new ItemReader(store, manifests, verifying, onBadCopy);
         this.writer = new ItemWriter(store, manifests);
@@ -85,6 +87,14 @@ final class StoreCommands {
                 }
                 case PURGE -> event.setIntact(purge(command.getPurge(), order));
                 case WITHDRAW_DELETIONS -> event.setIntact(true);
+                case READ_REGISTER_HEAD ->
+                    store.decisions().readHead().map(event::setRegisterHead).orElseGet(() -> event.setIntact(false));
+                case LIST_DECISIONS -> event.setStoredNames(register.list(command.getListDecisions()));
+                case READ_DECISIONS -> event.setDecisions(register.read(command.getReadDecisions()));
+                case SAVE_DECISIONS -> {
+                    register.save(command.getSaveDecisions());
+                    yield event.setIntact(true);
+                }
                 case KIND_NOT_SET -> throw new IllegalArgumentException("a store command has no kind");
             };
         } catch (IOException | RuntimeException failure) {

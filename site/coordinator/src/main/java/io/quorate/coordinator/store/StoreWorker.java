@@ -49,6 +49,9 @@ public final class StoreWorker implements AutoCloseable {
     /** In turn, and not behind a scrub: the longer a deletion waits, the likelier it is to be withdrawn. */
     private final ExecutorService deleting = pool("store-delete", 1);
 
+    /** One saves while the other lists, so that an acknowledgement waits for nothing else. */
+    private final ExecutorService registering = pool("store-register", 2);
+
     /** Checks the parts that peers are reading. When it is behind, a part goes unchecked until the next scrub. */
     private final ExecutorService verifying = new ThreadPoolExecutor(
             1,
@@ -92,6 +95,7 @@ public final class StoreWorker implements AutoCloseable {
                 yield writerOf(piece.getTransfer());
             }
             case ABANDON -> writerOf(command.getAbandon());
+            case READ_REGISTER_HEAD, LIST_DECISIONS, READ_DECISIONS, SAVE_DECISIONS -> registering;
             case SCRUB -> tidying;
             case PURGE, TIDY -> deleting;
         };
@@ -122,7 +126,7 @@ public final class StoreWorker implements AutoCloseable {
 
     @Override
     public void close() {
-        List.of(checking, vouching, writing, writingParts, tidying, deleting, verifying, watching)
+        List.of(checking, vouching, writing, writingParts, tidying, deleting, registering, verifying, watching)
                 .forEach(ExecutorService::shutdownNow);
         reading.values().forEach(ExecutorService::shutdownNow);
     }
@@ -145,6 +149,10 @@ public final class StoreWorker implements AutoCloseable {
 
     static ExecutorService pool(String name, int threads) {
         return Executors.newFixedThreadPool(threads, threads(name));
+    }
+
+    static ExecutorService elasticPool(String name) {
+        return Executors.newCachedThreadPool(threads(name));
     }
 
     private static ThreadFactory threads(String name) {

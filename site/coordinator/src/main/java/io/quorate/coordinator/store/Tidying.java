@@ -35,6 +35,11 @@ final class Tidying {
 
     synchronized void run(Tidy tidy, UploadGuard.Order order) throws IOException {
         Duration unused = Duration.ofMillis(tidy.getUnusedMillis());
+        if (tidy.getSpareLeftovers()) {
+            for (String path : store.leftovers().beyond(tidy)) {
+                store.leftovers().spare(path);
+            }
+        }
         SortedSet<String> leftovers = store.leftovers().beyond(tidy);
         long nowNanos = nanoTime.getAsLong();
         inherit(unused.minus(unused.dividedBy(WATCHED_AGAIN_ONE_IN)), nowNanos);

@@ -149,6 +149,16 @@ class CoreLoopTest {
         }
 
         @Override
+        public Optional<String> registerTrouble() {
+            return isCaughtUp() ? Optional.empty() : Optional.of("it is catching up");
+        }
+
+        @Override
+        public Storage storageOf(String name) {
+            return decision.isPresent() ? Storage.OWN_STORE : Storage.UNSAVED;
+        }
+
+        @Override
         public Optional<Decision> decision(String name) {
             return decision;
         }

@@ -240,6 +240,11 @@ final class TestSite implements Custody.Host {
     }
 
     @Override
+    public boolean mayLackNames() {
+        return false;
+    }
+
+    @Override
     public boolean isDeciding() {
         return false;
     }

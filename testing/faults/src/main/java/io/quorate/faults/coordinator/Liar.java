@@ -110,6 +110,16 @@ final class Liar implements SiteCore {
     }
 
     @Override
+    public Optional<String> registerTrouble() {
+        return core.registerTrouble();
+    }
+
+    @Override
+    public Storage storageOf(String name) {
+        return core.storageOf(name);
+    }
+
+    @Override
     public Optional<String> describeDoubt(String name) {
         return core.describeDoubt(name);
     }

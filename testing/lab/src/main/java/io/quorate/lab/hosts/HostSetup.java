@@ -135,10 +135,10 @@ public final class HostSetup {
         file.write(scratch("site.toml"));
     }
 
-    Launch coordinator(String verb) {
+    Launch coordinator(String... words) {
         List<String> command = Checkout.java("1g", runtime.classpath("coordinator", addedJars()));
         command.add("io.quorate.coordinator.Main");
-        command.add(verb);
+        command.addAll(List.of(words));
         command.add(scratch("site.toml").toString());
         return launch(Role.COORDINATOR, command, Map.of());
     }

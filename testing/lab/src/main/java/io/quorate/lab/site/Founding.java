@@ -29,7 +29,7 @@ record Founding(LabHome home, LabPlan plan, Checkout checkout) {
 
     void writeFirstJournals() throws IOException, InterruptedException {
         List<String> command = Checkout.lightJava("256m", checkout.classpath("coordinator", List.of()));
-        command.addAll(List.of("io.quorate.coordinator.Main", "init"));
+        command.addAll(List.of("io.quorate.coordinator.Main", "init", "--new-store"));
         plan.siteNames()
                 .forEach(name -> command.add(home.site(name).configuration().toString()));
         Path log = home.log("founding");

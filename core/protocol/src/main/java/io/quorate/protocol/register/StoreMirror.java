@@ -1,0 +1,260 @@
+package io.quorate.protocol.register;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.Empty;
+import io.quorate.protocol.core.Backoff;
+import io.quorate.protocol.core.Recovered;
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.wire.DecisionNames;
+import io.quorate.protocol.wire.ListDecisions;
+import io.quorate.protocol.wire.RegisterHead;
+import io.quorate.protocol.wire.StoreCommand;
+import io.quorate.protocol.wire.StoreEvent;
+import io.quorate.protocol.wire.StoredNames;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/**
+ * The register's copy in the site's store. A decision goes there after the journal has synced it, so a store that knows
+ * more than the journal shows the journal to be old. From each start the mirror goes through these phases:
+ *
+ * <ul>
+ *   <li>HEAD reads one small file. If there is one, that settles whether the journal is old, and the site may vote.
+ *   <li>LISTING asks for the stored names. Without a head, those and the jobs that have output settle it instead.
+ *   <li>RESTORING reads the decisions that only the store has. It waits until the site has caught up, so that the peers'
+ *       decisions come first, except in a rebuild.
+ *   <li>RESTING lasts for a scrub period, and leads to LISTING.
+ * </ul>
+ *
+ * <p>Beside all that, {@link DecisionWriter} saves what only the journal has.
+ */
+public final class StoreMirror {
+    private static final long COMMAND = DecisionWriter.COMMAND - 1;
+
+    /** Present from when the store may know of names that the journal lacks, until it is seen to know of none. */
+    private static final String SUSPECT = "register/store-suspect";
+
+    /** With the largest values, that is 32 MiB. */
+    private static final int NAMES_PER_READ = 16;
+
+    private enum Phase {
+        HEAD,
+        LISTING,
+        RESTORING,
+        RESTING
+    }
+
+    private final Register register;
+    private final Surroundings site;
+    private final DecisionWriter writer;
+    private final Backoff retries = new Backoff(250, 8_000);
+    private final int decidedAtStart;
+
+    /** Names of which the store has a trace, and the register no decision. */
+    private final SortedSet<String> unexplained = new TreeSet<>();
+
+    private final SortedSet<String> unread = new TreeSet<>();
+    private Phase phase = Phase.HEAD;
+    private Optional<StoreCommand> asked = Optional.empty();
+    private Optional<RegisterHead> head = Optional.empty();
+    private Optional<String> failure = Optional.empty();
+    private int storedCount;
+    private boolean isSuspect;
+    private boolean isChecked;
+    private boolean isReconciled;
+
+    /** Reads the journal's key for itself. It must be made before the register takes a message. */
+    public StoreMirror(Register register, Recovered journal) {
+        this.register = register;
+        site = register.site();
+        writer = new DecisionWriter(site);
+        decidedAtStart = site.log().size();
+        isSuspect = journal.entries().containsKey(SUSPECT);
+    }
+
+    /** Whether the event is for {@link #onAnswer}. */
+    public static boolean isAnswer(StoreEvent event) {
+        return event.getId() == COMMAND || event.getId() == DecisionWriter.COMMAND;
+    }
+
+    /** To be called last in each turn, so that a new decision leaves for the store with the turn's other effects. */
+    public void advance(long nowMillis) {
+        if (site.disk().isOld()) {
+            suspect();
+        }
+        if (asked.isEmpty() && retries.isDue(nowMillis)) {
+            asked = nextCommand().map(command -> command.setId(COMMAND).build());
+            asked.ifPresent(site.context().outbox()::command);
+        }
+        if (isChecked && register.mayVote()) {
+            writer.advance(nowMillis);
+        }
+    }
+
+    public void onAnswer(StoreEvent event, long nowMillis) {
+        if (event.getId() == DecisionWriter.COMMAND) {
+            writer.onAnswer(event, nowMillis);
+            return;
+        }
+        StoreCommand command = asked.orElseThrow();
+        asked = Optional.empty();
+        if (event.hasError()) {
+            failure = Optional.of(event.getError());
+            retries.startWait(nowMillis);
+            return;
+        }
+        failure = Optional.empty();
+        retries.reset();
+        if (command.hasReadRegisterHead()) {
+            onHead(event);
+        } else if (command.hasListDecisions()) {
+            onListing(command.getListDecisions(), event.getStoredNames());
+        } else {
+            event.getDecisions().getByNameMap().values().forEach(register::restore);
+            command.getReadDecisions().getNamesList().forEach(unread::remove);
+        }
+        if (phase == Phase.RESTORING && unread.isEmpty()) {
+            rest(nowMillis);
+        }
+    }
+
+    /** See {@link Register.Host#isStoreChecked}. */
+    public boolean isChecked() {
+        return isChecked;
+    }
+
+    /** Whether the register has taken in all that the store can give it. */
+    public boolean isReconciled() {
+        return isReconciled;
+    }
+
+    /** Files may be missing from the store, if other stores have made up for exactly those. */
+    public boolean isReadBack() {
+        return isReconciled
+                && head.filter(it -> storedCount >= it.getSaved()
+                                || site.log().fingerprint() == it.getFingerprint())
+                        .isPresent();
+    }
+
+    public boolean isSaved(String name) {
+        return writer.isSaved(name);
+    }
+
+    public boolean isAllSaved() {
+        return writer.isAllSaved();
+    }
+
+    /** Without a head, nothing shows whether the journal is the one that knew all of the store's files. */
+    public boolean mayHaveForgottenFiles() {
+        return phase == Phase.LISTING && !isChecked && decidedAtStart > 0;
+    }
+
+    /** Why the name can never be bound here: it was once, and no store has the decision. */
+    public Optional<String> whySpent(String name) {
+        return isReconciled && unexplained.contains(name)
+                ? Optional.of("the store of site %s shows that %s was in use before the register was lost; take another name"
+                        .formatted(site.self(), name.replace('/', ' ')))
+                : Optional.empty();
+    }
+
+    /** Why this site supports no value on the name, now or for good. */
+    public Optional<String> whyNotToSupport(String name) {
+        return !isReconciled && (isSuspect || unexplained.contains(name))
+                ? Optional.of("site " + site.self() + " is reading from its store which names are taken")
+                : whySpent(name);
+    }
+
+    /** For people: what the site waits for before its store can stand in for its journal. */
+    public Optional<String> describeWait() {
+        if (failure.isPresent()) {
+            return Optional.of("its store cannot show the register's decisions: " + failure.get());
+        }
+        return isReconciled
+                ? writer.describeWait()
+                : Optional.of("it is comparing the register's decisions with its store");
+    }
+
+    private Optional<StoreCommand.Builder> nextCommand() {
+        StoreCommand.Builder command = StoreCommand.newBuilder();
+        return switch (phase) {
+            case HEAD -> Optional.of(command.setReadRegisterHead(true));
+            case LISTING, RESTING -> {
+                writer.listingBegins();
+                yield Optional.of(command.setListDecisions(ListDecisions.newBuilder()
+                        .setVerify(isSuspect || phase == Phase.RESTING)
+                        .setWithOutputs(isSuspect)));
+            }
+            case RESTORING ->
+                register.mayVote() || site.disk().isRebuilding()
+                        ? Optional.of(command.setReadDecisions(
+                                DecisionNames.newBuilder().addAllNames(Iterables.limit(unread, NAMES_PER_READ))))
+                        : Optional.empty();
+        };
+    }
+
+    private void onHead(StoreEvent event) {
+        head = Optional.of(event.getRegisterHead())
+                .filter(it -> it.getFederationId().equals(site.federation().id()));
+        writer.foundHead(head);
+        phase = Phase.LISTING;
+        isChecked = head.isPresent();
+        if (head.isEmpty()) {
+            suspect();
+        } else if (site.disk().isOld() || head.get().getDecided() > decidedAtStart) {
+            exposeJournal();
+        }
+    }
+
+    private void onListing(ListDecisions request, StoredNames names) {
+        if (isSuspect && !request.getWithOutputs()) {
+            // The journal was exposed while the store was at it.
+            return;
+        }
+        Set<String> stored = new HashSet<>(names.getDecidedList());
+        Set<String> traces = new HashSet<>(stored);
+        names.getJobsWithOutputList().forEach(id -> traces.add(Names.JOB + id));
+        List<String> learnedSinceStart = site.log().arrivalsFrom(decidedAtStart);
+        unexplained.clear();
+        traces.stream().filter(name -> !site.log().contains(name)).forEach(unexplained::add);
+        if (!isChecked && (!unexplained.isEmpty() || learnedSinceStart.stream().anyMatch(traces::contains))) {
+            exposeJournal();
+        }
+        unexplained.stream().filter(stored::contains).forEach(unread::add);
+        storedCount = stored.size();
+        writer.listed(stored);
+        isChecked = true;
+        phase = Phase.RESTORING;
+    }
+
+    private void rest(long nowMillis) {
+        phase = Phase.RESTING;
+        retries.restartAt(nowMillis + site.context().timing().scrubMillis());
+        isReconciled = true;
+        unexplained.removeIf(site.log()::contains);
+        if (!unexplained.isEmpty()) {
+            suspect();
+        } else if (isSuspect && !site.disk().isOld()) {
+            isSuspect = false;
+            site.context().outbox().erase(SUSPECT);
+        }
+    }
+
+    /** A site that votes already has caught up from peers that had checked their stores. */
+    private void exposeJournal() {
+        suspect();
+        if (!register.mayVote()) {
+            site.disk().expose(head.map(RegisterHead::getSerial).orElse(0L));
+        }
+    }
+
+    private void suspect() {
+        if (!isSuspect) {
+            isSuspect = true;
+            site.context().outbox().save(SUSPECT, Empty.getDefaultInstance());
+        }
+    }
+}

@@ -1,0 +1,333 @@
+package io.quorate.protocol.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.core.Timing;
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.site.SiteCore;
+import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.Specification;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** More than f journals are lost. The oracle sees to it that no name gets a second value and no output is deleted. */
+class RebuildScenarioTest {
+    private static final long MINUTE = 60_000;
+    private static final String ALL = "abcd";
+
+    private final Map<Node, SortedMap<String, ByteString>> journalBackups = new HashMap<>();
+    private final Map<Node, FakeDecisionFiles> storeBackups = new HashMap<>();
+    private Scenario scenario = new Scenario();
+
+    @ParameterizedTest
+    @CsvSource({"ab,false", "abc,false", "abcd,false", "ab,true", "bcd,true", "abcd,true"})
+    void theSitesRefuseUntilTheRegisterIsRebuiltAndThenKnowEveryName(String lost, boolean hasBackup) {
+        backUp();
+        FakeJob first = runJobsOfEveryEnding();
+        Set<String> names = Set.copyOf(scenario.site("a").core().decidedNames(""));
+        sites(lost).forEach(Node::crash);
+        sites(lost).forEach(node -> node.replaceJournal(hasBackup ? journalBackups.get(node) : new TreeMap<>()));
+        sites(lost).forEach(Node::start);
+        FakeJob next = scenario.submit(scenario.job("next"));
+        scenario.pass(MINUTE);
+
+        assertThat(scenario.world.oracle().valueOf(Names.JOB + "next")).isEmpty();
+        assertThat(sites(ALL))
+                .allSatisfy(node -> assertThat(node.core().view().getRefusal())
+                        .contains(String.join(", ", lost.split("")), "quorate site rebuild"));
+        rebuild(ALL);
+        scenario.awaitCommit(next);
+        assertThat(sites(ALL)).allSatisfy(node -> {
+            assertThat(node.core().decidedNames("")).containsAll(names);
+            assertThat(node.core().view().getRefusal()).isEmpty();
+        });
+        assertThat(scenario.site("a").store().partsOf(first.id())).isPositive();
+    }
+
+    @Test
+    void aRefusalOutlastsRestartsAndDaysAndDeletesNothing() {
+        scenario = new Scenario(new World.Shape(4, 1, 2, new Timing(500, 4_000, 8_000, 10_000), 50), Scenario.MAPS);
+        FakeJob first = scenario.job("first");
+        scenario.run(first);
+        ByteString unknown = ByteString.copyFromUtf8("code of a job that only the lost journals knew");
+        scenario.site("d").store().addBlob(unknown);
+        loseJournals("abc");
+        sites(ALL).forEach(Node::crash);
+        sites(ALL).forEach(Node::start);
+        scenario.pass(10 * MINUTE);
+
+        assertThat(sites("abc")).noneMatch(Node::isCaughtUp);
+        assertThat(scenario.site("d").store().holdsBlob(unknown)).isTrue();
+        scenario.site("a").store().addBlob(unknown);
+        rebuild(ALL);
+        scenario.pass(10 * MINUTE);
+        assertThat(scenario.site("a").store().holdsBlob(unknown)).isTrue();
+    }
+
+    @Test
+    void threeStoresSufficeWithOneOldAmongThemAndTheFourthSiteJoinsAsANewOne() {
+        backUp();
+        runJobsOfEveryEnding();
+        Set<String> names = Set.copyOf(scenario.site("a").core().decidedNames(""));
+        loseJournals(ALL);
+        scenario.site("d").crash();
+        scenario.site("d").store().wipe();
+        scenario.site("a").store().decisions.replaceWith(storeBackups.get(scenario.site("a")));
+        rebuild("abc");
+        scenario.run(scenario.job("next"));
+        scenario.site("d").start();
+        scenario.await(scenario.site("d")::isReady);
+
+        assertThat(sites(ALL))
+                .allSatisfy(node -> assertThat(node.store().decisions.byName.keySet()).containsAll(names));
+    }
+
+    @Test
+    void theOneStoreThatIsNotOldIsWaitedForThoughItIsSlow() {
+        backUp();
+        runJobsOfEveryEnding();
+        loseJournals(ALL);
+        sites("abc").forEach(node -> node.store().decisions.replaceWith(storeBackups.get(node)));
+        scenario.site("d").store().latencyMillis = 2_000;
+        rebuild(ALL);
+
+        assertThat(sites(ALL)).allMatch(node -> node.core().decision(Names.JOB + "cancelled").isPresent());
+    }
+
+    @Test
+    void storesThatEachLostAnotherDecisionMakeUpForOneAnother() {
+        runJobsOfEveryEnding();
+        List<String> names = scenario.site("a").core().decidedNames("");
+        loseJournals(ALL);
+        IntStream.range(0, 4).forEach(i -> sites(ALL).get(i).store().decisions.byName.remove(names.get(i)));
+        rebuild(ALL);
+        scenario.await(() -> sites(ALL).stream().allMatch(Node::isReady));
+
+        assertThat(sites(ALL)).allSatisfy(node -> assertThat(node.store().decisions.byName.keySet()).containsAll(names));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"one decision everywhere", "two stores", "the stores of an earlier release"})
+    void tooFewWholeStoresRebuildNothing(String loss) {
+        runJobsOfEveryEnding();
+        loseJournals(ALL);
+        switch (loss) {
+            case "one decision everywhere" -> sites(ALL).forEach(node -> node.store().decisions.byName.remove(Names.JOB + "cancelled"));
+            case "two stores" -> sites("cd").forEach(node -> node.store().wipe());
+            default -> sites(ALL).forEach(node -> node.store().decisions.wipe());
+        }
+        orderRebuild(ALL);
+        scenario.pass(5 * MINUTE);
+
+        assertThat(sites(ALL)).noneMatch(Node::isCaughtUp);
+        assertThat(scenario.site("a").core().registerTrouble().orElseThrow()).contains("not whole");
+    }
+
+    @Test
+    void aLiarThatDeniesEveryDecisionSetsNoNameFree() {
+        backUp();
+        runJobsOfEveryEnding();
+        loseJournals(ALL);
+        Node liar = scenario.site("d");
+        liar.crash();
+        liar.turnByzantine();
+        liar.store().wipe();
+        liar.replaceJournal(journalBackups.get(liar));
+        liar.store().decisions.replaceWith(storeBackups.get(liar));
+        liar.start();
+        scenario.pass(MINUTE);
+        assertThat(sites("abc")).noneMatch(Node::isCaughtUp);
+
+        scenario.site("c").crash();
+        rebuild("abd");
+        assertThat(sites("ab")).allMatch(node -> node.core().decision(Names.JOB + "cancelled").isPresent());
+    }
+
+    static IntStream moments() {
+        return IntStream.concat(IntStream.range(0, 12).map(i -> 25 * i), IntStream.range(0, 40).map(i -> 5_500 + 50 * i));
+    }
+
+    /** The moments cover the binding, the tasks and the outcome. Two journals go at odd ones, and one site stays dark. */
+    @ParameterizedTest
+    @MethodSource("moments")
+    void aJobThatIsUnderWayAtTheLossEndsRightly(int afterMillis) {
+        FakeJob job = scenario.submit(scenario.job("open"));
+        scenario.pass(afterMillis);
+        boolean isOdd = afterMillis / 50 % 2 == 1;
+        String lost = isOdd ? "ab" : ALL;
+        String rebuilt = isOdd ? "abc" : ALL;
+        List<String> acknowledged = Stream.of(Names.JOB, Names.OUTCOME)
+                .map(kind -> kind + job.id())
+                .filter(name -> sites(ALL).stream().filter(node -> node.core().storageOf(name) != SiteCore.Storage.UNSAVED).count() >= 3)
+                .toList();
+        sites(ALL).forEach(Node::crash);
+        sites(lost).forEach(node -> node.replaceJournal(new TreeMap<>()));
+        Set<String> stored = sites(rebuilt).stream()
+                .flatMap(node -> node.store().decisions.byName.keySet().stream())
+                .collect(Collectors.toSet());
+        assertThat(stored).containsAll(acknowledged);
+        scenario.world.oracle().forgetAllBut(stored);
+        rebuild(rebuilt);
+        scenario.submit(job);
+
+        scenario.awaitCommit(job);
+    }
+
+    @Test
+    void storesOfAnEarlierReleaseGetTheirDecisionsBeforeTheSiteIsReady() {
+        runJobsOfEveryEnding();
+        List<String> names = scenario.site("a").core().decidedNames("");
+        sites(ALL).forEach(Node::crash);
+        sites(ALL).forEach(node -> node.store().decisions.wipe());
+        scenario.site("a").store().full = true;
+        sites(ALL).forEach(Node::start);
+        scenario.pass(MINUTE);
+        assertThat(scenario.site("a").core().view().getCustody().getRestoring()).contains("cannot save the register");
+        scenario.site("a").store().full = false;
+        scenario.await(scenario.site("a")::isReady);
+
+        assertThat(sites(ALL)).allSatisfy(node -> assertThat(node.store().decisions.byName.keySet()).containsAll(names));
+    }
+
+    @Test
+    void outputThatNoJournalMentionsShowsTheJournalsOfAnEarlierReleaseToBeOld() {
+        backUp();
+        scenario.run(scenario.job("first"));
+        for (Node node : sites(ALL)) {
+            node.crash();
+            node.store().decisions.wipe();
+            node.replaceJournal(journalBackups.get(node));
+        }
+        sites(ALL).forEach(Node::start);
+        scenario.pass(MINUTE);
+
+        assertThat(sites(ALL)).allMatch(node -> !node.core().view().getRefusal().isEmpty());
+        assertThat(scenario.fewestCopies()).isGreaterThanOrEqualTo(2);
+    }
+
+    @Test
+    void anIdWhoseOutputOutlivedItsDecisionsIsNeverBoundAgain() {
+        backUp();
+        FakeJob first = scenario.job("first");
+        scenario.run(first);
+        loseJournals(ALL);
+        sites(ALL).forEach(node -> node.store().decisions.replaceWith(storeBackups.get(node)));
+        rebuild(ALL);
+        scenario.submit(new FakeJob("first", "other code", scenario.dataset, List.of(4, 2)));
+        scenario.pass(MINUTE);
+
+        assertThat(sites(ALL)).noneMatch(node -> node.core().decision(Names.JOB + "first").isPresent());
+        assertThat(scenario.site("a").core().objectionTo(Names.JOB + "first", Specification.getDefaultInstance()).orElseThrow())
+                .contains("take another name");
+        assertThat(scenario.fewestCopies()).isGreaterThanOrEqualTo(2);
+    }
+
+    @Test
+    void oldJournalsDoNotVoteWhileTheStoresThatWouldExposeThemAreAway() {
+        backUp();
+        runJobsOfEveryEnding();
+        for (Node node : sites(ALL)) {
+            node.crash();
+            node.replaceJournal(journalBackups.get(node));
+            node.store().failing = true;
+        }
+        sites(ALL).forEach(Node::start);
+        scenario.pass(MINUTE);
+        assertThat(sites(ALL)).noneMatch(Node::isCaughtUp);
+
+        sites(ALL).forEach(node -> node.store().failing = false);
+        scenario.pass(MINUTE);
+        assertThat(sites(ALL)).allMatch(node -> !node.core().view().getRefusal().isEmpty());
+    }
+
+    @Test
+    void oneLostJournalHealsByItselfEvenWhileItsStoreIsAway() {
+        runJobsOfEveryEnding();
+        scenario.site("a").store().failing = true;
+        loseJournals("a");
+        scenario.await(scenario.site("a")::isCaughtUp);
+        assertThat(scenario.site("a").isReady()).isFalse();
+
+        scenario.site("a").store().failing = false;
+        scenario.await(scenario.site("a")::isReady);
+    }
+
+    @Test
+    void aStoreThatLosesItsDecisionsWhileTheSiteRunsGetsThemBack() {
+        runJobsOfEveryEnding();
+        FakeDecisionFiles files = scenario.site("a").store().decisions;
+        Set<String> names = Set.copyOf(files.byName.keySet());
+        files.wipe();
+        scenario.pass(scenario.world.timing().scrubMillis() + MINUTE);
+
+        assertThat(files.byName.keySet()).isEqualTo(names);
+        assertThat(files.readHead().hasRegisterHead()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0,a", "2,abc"})
+    void theSameHoldsForOneSiteAndForSeven(int faults, String lost) {
+        scenario = new Scenario(World.Shape.of(faults, 2), Scenario.MAPS);
+        scenario.run(scenario.job("first"));
+        loseJournals(lost);
+        scenario.pass(MINUTE);
+        assertThat(sites(lost)).noneMatch(Node::isCaughtUp);
+
+        rebuild(lost);
+        scenario.run(scenario.job("next"));
+    }
+
+    private FakeJob runJobsOfEveryEnding() {
+        FakeJob first = scenario.job("first");
+        scenario.run(first);
+        FakeJob cancelled = scenario.submit(scenario.job("cancelled"));
+        scenario.world.client().cancel(cancelled.id(), false);
+        Proposal outcome = scenario.outcome(cancelled);
+        assertThat(outcome.hasCancelled()).isTrue();
+        scenario.run(scenario.job("removed"));
+        scenario.world.client().removeOutput("removed");
+        scenario.pass(5_000);
+        return first;
+    }
+
+    private void backUp() {
+        for (Node node : scenario.world.nodes()) {
+            journalBackups.put(node, node.copyOfJournal());
+            storeBackups.put(node, node.store().decisions.copy());
+        }
+    }
+
+    private void loseJournals(String names) {
+        sites(names).forEach(Node::crash);
+        sites(names).forEach(node -> node.replaceJournal(new TreeMap<>()));
+        sites(names).forEach(Node::start);
+    }
+
+    private void orderRebuild(String names) {
+        sites(names).forEach(Node::crash);
+        sites(names).forEach(Node::orderRebuild);
+        sites(names).forEach(Node::start);
+    }
+
+    private void rebuild(String names) {
+        orderRebuild(names);
+        scenario.await(() -> sites(names).stream().allMatch(Node::isCaughtUp));
+    }
+
+    private List<Node> sites(String names) {
+        return Stream.of(names.split("")).map(scenario::site).toList();
+    }
+}

@@ -1,0 +1,111 @@
+package io.quorate.store;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.wire.RegisterHead;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * The register's decisions, one in each file, which nothing ever deletes. The name {@code job/night} is kept as
+ * {@code quorate-register/<first byte of the name's SHA-256>/job.night}, since a folder of HDFS holds a million files at
+ * most. The checksum needs no key, so the files outlive a site's keys; the signatures inside are what proves them.
+ *
+ * <pre>| SHA-256(path, content) (32) | content |</pre>
+ */
+public final class DecisionFiles {
+    private static final String HEAD = StorePaths.REGISTER + "/head";
+
+    private final Volume volume;
+
+    DecisionFiles(Volume volume) {
+        this.volume = volume;
+    }
+
+    /** Returns once it is synced. A good copy stays as it is, and one of another value is set aside. */
+    public void save(String name, Decision decision) throws IOException {
+        String path = pathOf(name);
+        Optional<Decision> present = read(name);
+        if (present.isPresent() && present.get().getProposal().equals(decision.getProposal())) {
+            volume.syncNamesIn(folderOf(name));
+            return;
+        }
+        if (present.isPresent()) {
+            write(path + "~" + Digests.hex(Digests.sha256(present.get().getProposal())), present.get());
+        }
+        write(path, decision);
+    }
+
+    /** Empty if it is missing or damaged. */
+    public Optional<Decision> read(String name) throws IOException {
+        Optional<ByteString> content = readChecked(pathOf(name));
+        return content.isEmpty() ? Optional.empty() : Optional.of(Decision.parseFrom(content.get()));
+    }
+
+    /** The names that have a file, none of which is read. A killed writer may not have synced them, so this does. */
+    public List<String> list() throws IOException {
+        List<String> names = new ArrayList<>();
+        Set<String> folders = new TreeSet<>();
+        for (StoredFile file : volume.list(StorePaths.REGISTER)) {
+            String name = file.path().substring(file.path().indexOf('/') + 1).replaceFirst("[.]", "/");
+            if (Names.isBindable(name)
+                    && pathOf(name).equals(StorePaths.REGISTER + "/" + file.path())
+                    && file.lengthBytes() > Digests.BYTES) {
+                names.add(name);
+                folders.add(folderOf(name));
+            }
+        }
+        for (String folder : folders) {
+            volume.syncNamesIn(folder);
+        }
+        return names;
+    }
+
+    /** Empty if it is missing or damaged. */
+    public Optional<RegisterHead> readHead() throws IOException {
+        Optional<ByteString> content = readChecked(HEAD);
+        return content.isEmpty() ? Optional.empty() : Optional.of(RegisterHead.parseFrom(content.get()));
+    }
+
+    public void saveHead(RegisterHead head) throws IOException {
+        write(HEAD, head);
+    }
+
+    private void write(String path, MessageLite message) throws IOException {
+        ByteString content = message.toByteString();
+        Draft.write(volume, path, checksum(path, content).concat(content).toByteArray());
+    }
+
+    /** Any other failure is passed on: a store that is away must not pass for one that lacks the file. */
+    private Optional<ByteString> readChecked(String path) throws IOException {
+        try {
+            ByteString all = volume.read(path, 0, Math.toIntExact(volume.lengthBytes(path)));
+            ByteString content = all.substring(Math.min(Digests.BYTES, all.size()));
+            return Optional.of(content).filter(unused -> all.startsWith(checksum(path, content)));
+        } catch (FileNotFoundException | NoSuchFileException | Volume.UnreadableException lost) {
+            return Optional.empty();
+        }
+    }
+
+    private static ByteString checksum(String path, ByteString content) {
+        return Digests.sha256(ByteString.copyFromUtf8(path + "\0").concat(content));
+    }
+
+    private static String folderOf(String name) {
+        return StorePaths.REGISTER + "/"
+                + Digests.hex(Digests.sha256(ByteString.copyFromUtf8(name))).substring(0, 2);
+    }
+
+    private static String pathOf(String name) {
+        return folderOf(name) + "/" + name.replace('/', '.');
+    }
+}

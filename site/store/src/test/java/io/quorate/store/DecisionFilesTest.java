@@ -1,0 +1,160 @@
+package io.quorate.store;
+
+import static io.quorate.powercut.PowerCuts.acknowledge;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.quorate.powercut.PowerCuts;
+import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.wire.RegisterHead;
+import io.quorate.protocol.wire.Tidy;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DecisionFilesTest {
+    private static final String STORE = "new/store";
+    private static final String NAME = "output-removal/night.1";
+    private static final Decision DECISION = decision("first");
+    private static final RegisterHead HEAD = RegisterHead.newBuilder().setDecided(1).build();
+
+    @TempDir
+    Path scratch;
+
+    @Test
+    void aDamagedFileCountsAsMissingAndIsReplaced() throws IOException {
+        DecisionFiles files = open("local", scratch).decisions();
+        files.save(NAME, DECISION);
+        assertThat(files.list()).containsExactly(NAME);
+        Path file = filesIn(scratch).get(0);
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[bytes.length - 1] ^= 1;
+        Files.write(file, bytes);
+
+        assertThat(files.read(NAME)).isEmpty();
+        files.save(NAME, DECISION);
+        assertThat(files.read(NAME)).contains(DECISION);
+    }
+
+    @Test
+    void aDecisionThatARebuildPassedOverIsSetAsideAndNotDeleted() throws IOException {
+        DecisionFiles files = open("local", scratch).decisions();
+        files.save(NAME, DECISION);
+        files.save(NAME, decision("second"));
+
+        assertThat(files.list()).containsExactly(NAME);
+        assertThat(files.read(NAME)).contains(decision("second"));
+        assertThat(filesIn(scratch)).hasSize(2);
+    }
+
+    @Test
+    void aSparedLeftoverIsNeverOneAgainAndNoDatasetMayLieAmongTheDecisions() throws IOException {
+        Store store = open("local", scratch);
+        assertThat(store.isUsed()).isFalse();
+        store.blobs().put(ByteString.copyFromUtf8("code"));
+        assertThat(store.isUsed()).isTrue();
+        store.decisions().save(NAME, DECISION);
+        store.leftovers().spare(store.leftovers().beyond(Tidy.getDefaultInstance()).first());
+
+        assertThat(store.leftovers().beyond(Tidy.getDefaultInstance())).isEmpty();
+        assertThat(store.decisions().list()).containsExactly(NAME);
+        assertThatThrownBy(() -> StorePaths.checkRoot(StorePaths.REGISTER)).isInstanceOf(IllegalArgumentException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"local", "hadoop", "hadoop without rename"})
+    void whatWasSavedSurvivesAPowerCut(String kind) throws Exception {
+        PowerCuts.check(
+                scratch,
+                kind.equals("local") ? PowerCuts.Names.WHEN_THEIR_FOLDER_IS_SYNCED : PowerCuts.Names.AT_ONCE,
+                this::examine,
+                Writer.class,
+                kind);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"lists", "saves"})
+    void soDoesWhatAKilledWriterLeftOnceItsSuccessorHasCountedIt(String how) throws Exception {
+        PowerCuts.check(scratch, PowerCuts.Names.WHEN_THEIR_FOLDER_IS_SYNCED, this::examine, Successor.class, how);
+    }
+
+    private void examine(Path disk, List<String> acknowledged) throws IOException {
+        try (Store store = open("local", disk.resolve(STORE))) {
+            if (acknowledged.contains("decision")) {
+                assertThat(store.decisions().read(NAME)).contains(DECISION);
+            }
+            if (acknowledged.contains("head")) {
+                assertThat(store.decisions().readHead()).contains(HEAD);
+            }
+            if (acknowledged.contains("spared")) {
+                assertThat(store.leftovers().beyond(Tidy.getDefaultInstance())).isEmpty();
+            }
+        }
+    }
+
+    private static Decision decision(String value) {
+        return Decision.newBuilder().setProposal(ByteString.copyFromUtf8(value)).build();
+    }
+
+    private static List<Path> filesIn(Path store) throws IOException {
+        try (Stream<Path> paths = Files.walk(store.resolve(StorePaths.REGISTER))) {
+            return paths.filter(Files::isRegularFile).toList();
+        }
+    }
+
+    private static Store open(String kind, Path folder) throws IOException {
+        return switch (kind) {
+            case "local" -> Store.open(folder.toString(), Map.of(), Fixtures.KEY);
+            case "hadoop" ->
+                Store.open(
+                        "raw://" + folder,
+                        Map.of("fs.raw.impl", StorePowerCutTest.RawFileSystem.class.getName()),
+                        Fixtures.KEY);
+            default -> NoRenameFileSystem.storeAt(folder);
+        };
+    }
+
+    static final class Writer {
+        public static void main(String[] arguments) throws IOException {
+            Store store = open(arguments[1], Path.of(arguments[0], STORE));
+            store.decisions().save(NAME, DECISION);
+            acknowledge("decision");
+            store.decisions().saveHead(HEAD);
+            acknowledge("head");
+            store.blobs().put(ByteString.copyFromUtf8("code"));
+            store.leftovers().spare(store.leftovers().beyond(Tidy.getDefaultInstance()).first());
+            acknowledge("spared");
+        }
+    }
+
+    /** Finds a file that was synced and renamed, in a folder that was not synced. */
+    static final class Successor {
+        public static void main(String[] arguments) throws IOException {
+            Path elsewhere = Path.of(arguments[0]).resolveSibling("elsewhere");
+            open("local", elsewhere).decisions().save(NAME, DECISION);
+            Path original = filesIn(elsewhere).get(0);
+            Path file = Path.of(arguments[0], STORE).resolve(elsewhere.relativize(original));
+            Files.createDirectories(file.getParent());
+            Files.write(file, Files.readAllBytes(original));
+            try (FileChannel channel = FileChannel.open(file)) {
+                channel.force(true);
+            }
+            DecisionFiles files = open("local", Path.of(arguments[0], STORE)).decisions();
+            if (arguments[1].equals("lists")) {
+                assertThat(files.list()).containsExactly(NAME);
+            } else {
+                files.save(NAME, DECISION);
+            }
+            acknowledge("decision");
+        }
+    }
+}
