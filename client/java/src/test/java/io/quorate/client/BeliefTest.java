@@ -38,6 +38,26 @@ class BeliefTest extends WithFakeSites {
     void oneSiteWithAProofIsEnough() {
         federation.commit("job", "x", "y");
         List.of("a", "b", "c").forEach(site -> federation.site(site).dark = true);
+        assertThat(federation.client().status("job").state()).isEqualTo(JobState.COMMITTED);
+    }
+
+    @Test
+    void anOutcomeIsAcknowledgedOnlyOnceAQuorumOfStoresHoldIt() {
+        federation.commit("job", "x", "y");
+        List.of("a", "b", "c").forEach(site -> federation.site(site).savedByQuorum = false);
+        List.of("a", "b").forEach(site -> federation.site(site).unsaved = true);
+        Client client = federation.client();
+        // Site d speaks for a quorum, which may be a lie.
+        assertThat(client.await("job", Duration.ofSeconds(2))).isEmpty();
+
+        federation.site("b").unsaved = false;
+        assertThat(client.await("job", AMPLE).map(Outcome::state)).contains(JobState.COMMITTED);
+    }
+
+    @Test
+    void twoSitesThatSpeakForAQuorumOfStoresAreEnough() {
+        federation.commit("job", "x", "y");
+        List.of("a", "b").forEach(site -> federation.site(site).dark = true);
         assertThat(federation.client().await("job", AMPLE).map(Outcome::state)).contains(JobState.COMMITTED);
     }
 

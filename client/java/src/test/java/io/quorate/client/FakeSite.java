@@ -95,6 +95,8 @@ final class FakeSite {
     volatile ClientRole role = ClientRole.OPERATE;
     volatile Optional<Status> offerFailure = Optional.empty();
     volatile String doubt = "";
+    volatile boolean unsaved;
+    volatile boolean savedByQuorum = true;
     volatile String javaVersion = "17.0.1";
 
     private final FakeFederation federation;
@@ -193,7 +195,7 @@ final class FakeSite {
 
         @Override
         public void lookup(LookupRequest request, StreamObserver<LookupReply> out) {
-            LookupReply.Builder reply = LookupReply.newBuilder().setDoubt(doubt);
+            LookupReply.Builder reply = LookupReply.newBuilder().setDoubt(doubt).setUnsaved(unsaved).setSavedByQuorum(savedByQuorum);
             lookup.apply(request.getName()).ifPresent(reply::setDecision);
             stream(List.of(reply.build()), out);
         }

@@ -108,6 +108,21 @@ class SubmitTest extends WithFakeSites {
     }
 
     @Test
+    void neitherANewIdNorARepeatIsAcknowledgedWhileTwoStoresLackTheDecision() {
+        List.of("a", "b", "c", "d").forEach(site -> federation.site(site).savedByQuorum = false);
+        List.of("c", "d").forEach(site -> federation.site(site).unsaved = true);
+        Client client = federation.client();
+        assertFails(
+                QuorateException.Kind.NO_ANSWER,
+                "its store has not saved it",
+                () -> client.submit(request("second"), Duration.ofSeconds(6)));
+        assertFails(
+                QuorateException.Kind.NO_ANSWER,
+                "not seen in the stores of 3 sites",
+                () -> client.submit(request("second"), Duration.ofSeconds(4)));
+    }
+
+    @Test
     void aSiteThatAbstainsOnTheIdIsQuotedWhenNoDecisionComes() {
         federation
                 .sites

@@ -116,7 +116,7 @@ public final class Main {
     }
 
     /** Keeps a journal that is there: its votes and locks still count, and a sound one is not affected. */
-    static void orderRebuild(SiteConfiguration site) throws IOException {
+    private static void orderRebuild(SiteConfiguration site) throws IOException {
         try (StateFolder state = StateFolder.lock(site.state())) {
             state.moveIn();
             try (Journal journal = Journal.open(state.journal(), site.journalOwner())) {

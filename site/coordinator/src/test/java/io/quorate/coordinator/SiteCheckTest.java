@@ -1,5 +1,7 @@
 package io.quorate.coordinator;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.quorate.store.Store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -57,6 +59,15 @@ class SiteCheckTest {
                         folder.resolve("store").toUri()));
         site = SiteConfiguration.read(siteFile);
         journal = site.state().resolve("journal.db");
+    }
+
+    @Test
+    void aStoreThatHasBeenUsedDoesNotPassForANewSites() throws Exception {
+        try (Store store = site.openStore()) {
+            store.blobs().put(ByteString.copyFromUtf8("code"));
+        }
+        assertThatThrownBy(() -> Main.initialise(siteFile)).hasMessageContaining("has been used");
+        assertThat(journal).doesNotExist();
     }
 
     @Test

@@ -269,7 +269,7 @@ public final class Site implements SiteCore {
         if (started) {
             return register.refusal();
         }
-        return Optional.of(register.refusal().map(why -> why + "; ").orElse("") + "it is catching up: " + register.catchUpStatus());
+        return Optional.of(register.refusal().map(why -> why + "; ").orElse("") + "the site is catching up: " + register.catchUpStatus());
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.quorate.protocol.simulation;
 
+import java.util.stream.Stream;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.stream.Collectors.joining;
 
@@ -40,8 +41,11 @@ final class PatchedBuild extends ClassLoader {
     }
 
     private Path apply(Edit edit) throws IOException {
-        String sources = edit.file().startsWith("simulation/") ? "src/test/java" : "src/main/java";
-        Path original = Path.of(sources, PACKAGE.replace('.', '/'), edit.file() + ".java");
+        Path original = Stream.of("src/main/java", "src/test/java", "../receipt/src/main/java")
+                .map(sources -> Path.of(sources, PACKAGE.replace('.', '/'), edit.file() + ".java"))
+                .filter(Files::exists)
+                .findFirst()
+                .orElseThrow();
         Path copy = folder.resolve(original.getFileName());
         Pattern text = Pattern.compile(edit.text()
                 .replace(" ", "")

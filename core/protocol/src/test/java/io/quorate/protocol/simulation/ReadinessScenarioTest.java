@@ -137,7 +137,9 @@ class ReadinessScenarioTest {
     void outputThatIsLostKeepsItsSignersUnreadyUntilItIsRemoved() {
         scenario.world.client().remove(scenario.dataset);
         scenario.pass(60_000);
-        List<Node> signers = List.of(wipe("a"), wipe("b"));
+        scenario.site("b").store().loseParts();
+        scenario.await(wipe("a")::isCaughtUp);
+        List<Node> signers = List.of(scenario.site("a"), wipe("b"));
         scenario.pass(600_000);
         assertThat(signers).allMatch(Node::isCaughtUp).noneMatch(Node::isReady);
 

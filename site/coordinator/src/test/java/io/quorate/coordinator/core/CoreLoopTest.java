@@ -47,6 +47,23 @@ class CoreLoopTest {
     }
 
     @Test
+    void aClientWaitsUntilTheStoreHasTheDecision() throws Exception {
+        core.storeWorks = false;
+        var answered = loop.awaitDecision("teller", "job/x", 60_000).thenRun(() -> {
+            happened.add("answered");
+            loop.stop();
+        });
+        var unused = loop.postAndPerform(DECIDING).thenRun(() -> {
+            happened.add("stored");
+            core.storeWorks = true;
+        });
+        loop.run(shell(false));
+
+        assertThat(answered).isCompleted();
+        assertThat(happened).containsExactly("synced", "sent", "stored", "answered");
+    }
+
+    @Test
     void aFailedSyncEndsTheLoopAndLetsNothingOut() {
         CompletableFuture<Optional<Decision>> waiter = loop.awaitDecision("teller", "job/x", 60_000);
         CompletableFuture<SiteCore.Answer> offer = loop.offer("teller", Proposal.getDefaultInstance());
@@ -119,6 +136,7 @@ class CoreLoopTest {
         private final Outbox outbox = new Outbox();
         private Optional<Decision> decision = Optional.empty();
         private boolean caughtUp = true;
+        private boolean storeWorks = true;
 
         @Override
         public void handle(Event event, long nowMillis) {
@@ -150,12 +168,12 @@ class CoreLoopTest {
 
         @Override
         public Optional<String> registerTrouble() {
-            return isCaughtUp() ? Optional.empty() : Optional.of("it is catching up");
+            return isCaughtUp() ? Optional.empty() : Optional.of("the site is catching up");
         }
 
         @Override
         public Storage storageOf(String name) {
-            return decision.isPresent() ? Storage.OWN_STORE : Storage.UNSAVED;
+            return decision.isPresent() && storeWorks ? Storage.OWN_STORE : Storage.UNSAVED;
         }
 
         @Override

@@ -63,6 +63,18 @@ class TidyingTest {
     }
 
     @Test
+    void whatNothingExplainedAfterALostJournalStaysForGood() throws IOException {
+        ByteString forgotten = upload("forgotten");
+        tidying.run(command.clone().setSpareLeftovers(true).build(), guard.order());
+        ByteString stray = store.blobs().put(ByteString.copyFromUtf8("stray"));
+        runForHours(50);
+
+        assertThat(folder.resolve(StorePaths.uploadRoot(forgotten))).exists();
+        assertThat(store.blobs().exists(forgotten)).isTrue();
+        assertThat(store.blobs().exists(stray)).isFalse();
+    }
+
+    @Test
     void whatAClientHasJustAskedAboutOrIsWritingStays() throws IOException {
         ByteString asked = store.blobs().put(ByteString.copyFromUtf8("code"));
         String written = StorePaths.uploadRoot(upload("slow"));
