@@ -331,7 +331,8 @@ final class Datasets {
                     QuorateException.Kind.CONFLICT,
                     "dataset " + name + " was removed, and a name is bound only once; choose another");
         }
-        return binding.map(any -> register.awaitSaved(Names.DATASET + name, soon).value());
+        return binding.map(
+                any -> register.awaitSaved(Names.DATASET + name, soon).value());
     }
 
     private static BindDataset withFiles(BindDataset.Builder request, Surveys.Agreement agreement) {

@@ -113,8 +113,10 @@ final class Register {
     /** For a request whose name was found to be bound already, perhaps only a moment ago. */
     Proof awaitSaved(String name, Deadline deadline) {
         return await(name, deadline)
-                .orElseThrow(() -> QuorateException.noAnswer(name.replace('/', ' ') + " is bound, but not seen in the stores of "
-                        + sites.federation().quorum() + " sites; `quorate doctor` says why. It is safe to repeat this"));
+                .orElseThrow(() ->
+                        QuorateException.noAnswer(name.replace('/', ' ') + " is bound, but not seen in the stores of "
+                                + sites.federation().quorum()
+                                + " sites; `quorate doctor` says why. It is safe to repeat this"));
     }
 
     /**
@@ -336,7 +338,8 @@ final class Register {
                             .filter(each -> each.proof().value().equals(proof.value()))
                             .toList();
                     return same.size() >= sites.federation().quorum()
-                            || same.stream().filter(Saved::byQuorum).count() >= sites.federation().witnesses();
+                            || same.stream().filter(Saved::byQuorum).count()
+                                    >= sites.federation().witnesses();
                 })
                 .findFirst();
     }

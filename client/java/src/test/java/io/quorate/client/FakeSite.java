@@ -195,7 +195,8 @@ final class FakeSite {
 
         @Override
         public void lookup(LookupRequest request, StreamObserver<LookupReply> out) {
-            LookupReply.Builder reply = LookupReply.newBuilder().setDoubt(doubt).setUnsaved(unsaved).setSavedByQuorum(savedByQuorum);
+            LookupReply.Builder reply =
+                    LookupReply.newBuilder().setDoubt(doubt).setUnsaved(unsaved).setSavedByQuorum(savedByQuorum);
             lookup.apply(request.getName()).ifPresent(reply::setDecision);
             stream(List.of(reply.build()), out);
         }

@@ -230,18 +230,23 @@ class OperatingIT {
         SITES.forEach(site -> DESKS.get(site).expect(0, run));
 
         String reason = "the journals of east, north, south, west are lost or old";
-        office.expect(0, "until quorate sites > sites.txt 2>&1; grep -q '%s' sites.txt; do sleep 1; done".formatted(reason));
+        office.expect(
+                0, "until quorate sites > sites.txt 2>&1; grep -q '%s' sites.txt; do sleep 1; done".formatted(reason));
         assertThat(office.expect(4, "quorate submit night-3 --input night --job wordcount --timeout 5s"))
                 .contains("quorate site rebuild");
         assertThat(office.expect(4, "quorate doctor")).contains(REBUILDING);
         DESKS.get("west").expect(0, "grep 'lacks commits' site.log; grep 'quorate site rebuild' site.log");
 
-        Guide.steps(GUIDE).stream().filter(step -> step.section().equals(REBUILDING)).forEach(OperatingIT::follow);
+        Guide.steps(GUIDE).stream()
+                .filter(step -> step.section().equals(REBUILDING))
+                .forEach(OperatingIT::follow);
         for (String id : List.of("night-1", "night-2", "failing")) {
             office.expect(3, "quorate submit %s --input night --job wordcount".formatted(id));
         }
         assertThat(office.expect(2, "quorate get night-1 removed")).contains("was removed");
-        office.expect(0, "quorate get night-2 kept; quorate submit night-3 --input night --job settlement; quorate get night-3 new");
+        office.expect(
+                0,
+                "quorate get night-2 kept; quorate submit night-3 --input night --job settlement; quorate get night-3 new");
         assertThat(root.resolve("office/kept/part-r-00000")).hasBinaryContent(answer);
         assertThat(root.resolve("office/new/part-r-00000")).hasBinaryContent(answer);
     }

@@ -162,7 +162,9 @@ final class ClientService extends ClientServiceGrpc.ClientServiceImplBase {
                         decision -> reply.setDecision(decision)
                                 .setUnsaved(core.storageOf(name) == SiteCore.Storage.UNSAVED)
                                 .setSavedByQuorum(core.storageOf(name) == SiteCore.Storage.QUORUM),
-                        () -> core.registerTrouble().or(() -> core.describeDoubt(name)).ifPresent(reply::setDoubt));
+                        () -> core.registerTrouble()
+                                .or(() -> core.describeDoubt(name))
+                                .ifPresent(reply::setDoubt));
         return reply.build();
     }
 

@@ -1,9 +1,5 @@
 package io.quorate.coordinator;
 
-import io.quorate.protocol.register.Register;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
-import java.util.ArrayList;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.grpc.Server;
@@ -26,6 +22,7 @@ import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.custody.Custody;
 import io.quorate.protocol.model.Notary;
 import io.quorate.protocol.model.Signer;
+import io.quorate.protocol.register.Register;
 import io.quorate.protocol.site.Event;
 import io.quorate.protocol.site.Site;
 import io.quorate.protocol.site.SiteCore;
@@ -37,12 +34,15 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.ServiceLoader;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -168,14 +168,17 @@ final class Coordinator implements Shell {
     }
 
     private void logRegister() {
-        var unused = loop.call(SiteCore::registerTrouble).thenAcceptAsync(trouble -> {
-            if (!trouble.orElse("").equals(loggedTrouble)) {
-                loggedTrouble = trouble.orElse("");
-                trouble.ifPresentOrElse(
-                        words -> LOG.warn("site {} binds no name: {}", site.name(), words),
-                        () -> LOG.info("site {} takes part in the register", site.name()));
-            }
-        }, watch);
+        var unused = loop.call(SiteCore::registerTrouble)
+                .thenAcceptAsync(
+                        trouble -> {
+                            if (!trouble.orElse("").equals(loggedTrouble)) {
+                                loggedTrouble = trouble.orElse("");
+                                trouble.ifPresentOrElse(
+                                        words -> LOG.warn("site {} binds no name: {}", site.name(), words),
+                                        () -> LOG.info("site {} takes part in the register", site.name()));
+                            }
+                        },
+                        watch);
     }
 
     private static ThreadFactory daemons(String nameFormat) {

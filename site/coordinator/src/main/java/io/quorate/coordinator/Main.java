@@ -1,12 +1,12 @@
 package io.quorate.coordinator;
 
-import io.quorate.protocol.model.Federation;
-import io.quorate.store.Store;
 import com.google.common.base.Throwables;
 import io.quorate.coordinator.core.Journal;
 import io.quorate.coordinator.engine.Sandbox;
 import io.quorate.protocol.core.Effects;
+import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.register.Register;
+import io.quorate.store.Store;
 import io.quorate.transport.ConfigurationException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -109,8 +109,9 @@ public final class Main {
     private static void requireUnusedStore(SiteConfiguration site) throws IOException {
         try (Store store = site.openStore()) {
             if (store.isUsed()) {
-                throw new ConfigurationException("the store of site " + site.name() + " has been used, so the site is not new."
-                        + " If it has lost its journal, run it without init; a new federation needs new stores");
+                throw new ConfigurationException(
+                        "the store of site " + site.name() + " has been used, so the site is not new."
+                                + " If it has lost its journal, run it without init; a new federation needs new stores");
             }
         }
     }
@@ -125,8 +126,9 @@ public final class Main {
                     journal.commit(List.of(Register.lostJournal(federation, site.name(), journal.recover())));
                 }
                 journal.commit(List.of(Register.rebuildOrder(federation, site.name(), journal.recover())));
-                System.out.println("site " + site.name() + " will rebuild the register at its next run, together with at least "
-                        + (federation.size() - federation.faults() - 1) + " other sites");
+                System.out.println(
+                        "site " + site.name() + " will rebuild the register at its next run, together with at least "
+                                + (federation.size() - federation.faults() - 1) + " other sites");
             }
         }
     }

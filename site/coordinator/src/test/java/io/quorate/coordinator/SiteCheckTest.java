@@ -1,15 +1,15 @@
 package io.quorate.coordinator;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.quorate.store.Store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import io.quorate.coordinator.core.Journal;
 import io.quorate.protocol.core.Effects;
 import io.quorate.protocol.core.JournalKeys;
+import io.quorate.store.Store;
 import io.quorate.transport.FederationFile;
 import io.quorate.transport.Identity;
 import io.quorate.transport.SiteEntry;

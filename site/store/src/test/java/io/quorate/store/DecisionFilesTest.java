@@ -25,7 +25,8 @@ class DecisionFilesTest {
     private static final String STORE = "new/store";
     private static final String NAME = "output-removal/night.1";
     private static final Decision DECISION = decision("first");
-    private static final RegisterHead HEAD = RegisterHead.newBuilder().setDecided(1).build();
+    private static final RegisterHead HEAD =
+            RegisterHead.newBuilder().setDecided(1).build();
 
     @TempDir
     Path scratch;
@@ -63,11 +64,13 @@ class DecisionFilesTest {
         store.blobs().put(ByteString.copyFromUtf8("code"));
         assertThat(store.isUsed()).isTrue();
         store.decisions().save(NAME, DECISION);
-        store.leftovers().spare(store.leftovers().beyond(Tidy.getDefaultInstance()).first());
+        store.leftovers()
+                .spare(store.leftovers().beyond(Tidy.getDefaultInstance()).first());
 
         assertThat(store.leftovers().beyond(Tidy.getDefaultInstance())).isEmpty();
         assertThat(store.decisions().list()).containsExactly(NAME);
-        assertThatThrownBy(() -> StorePaths.checkRoot(StorePaths.REGISTER)).isInstanceOf(IllegalArgumentException.class);
+        assertThatThrownBy(() -> StorePaths.checkRoot(StorePaths.REGISTER))
+                .isInstanceOf(IllegalArgumentException.class);
     }
 
     @ParameterizedTest
@@ -131,7 +134,8 @@ class DecisionFilesTest {
             store.decisions().saveHead(HEAD);
             acknowledge("head");
             store.blobs().put(ByteString.copyFromUtf8("code"));
-            store.leftovers().spare(store.leftovers().beyond(Tidy.getDefaultInstance()).first());
+            store.leftovers()
+                    .spare(store.leftovers().beyond(Tidy.getDefaultInstance()).first());
             acknowledge("spared");
         }
     }

@@ -1,7 +1,7 @@
 package io.quorate.protocol.custody;
 
-import io.quorate.protocol.core.Recovered;
 import com.google.common.collect.Sets;
+import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.wire.BindDataset;
 import io.quorate.protocol.wire.Proposal;
@@ -32,7 +32,13 @@ final class Tidier {
     private boolean isSparing;
 
     /** @param openJobs a live view */
-    Tidier(Surroundings site, BlobKeeper blobs, InputKeeper inputs, OutputKeeper outputs, Collection<Job> openJobs, Recovered journal) {
+    Tidier(
+            Surroundings site,
+            BlobKeeper blobs,
+            InputKeeper inputs,
+            OutputKeeper outputs,
+            Collection<Job> openJobs,
+            Recovered journal) {
         this.isSparing = journal.entries().containsKey(SPARING);
         this.site = site;
         this.blobs = blobs;

@@ -1,10 +1,10 @@
 package io.quorate.protocol.register;
 
-import io.quorate.protocol.wire.RegisterMessage.Memory;
 import com.google.common.collect.Iterables;
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.RegisterMessage;
+import io.quorate.protocol.wire.RegisterMessage.Memory;
 import io.quorate.protocol.wire.RegisterMessage.OpenInstance;
 import io.quorate.protocol.wire.RegisterMessage.OpenInstances;
 import io.quorate.protocol.wire.RegisterMessage.Survey;
@@ -205,7 +205,9 @@ final class CatchUp {
         if (site.disk().isOld()) {
             return "its journal is empty or older than its last vote";
         }
-        return site.host().isStoreChecked() ? "it has just started" : "it has just started, and its store has not answered";
+        return site.host().isStoreChecked()
+                ? "it has just started"
+                : "it has just started, and its store has not answered";
     }
 
     private String describeWait(Answer answer) {
@@ -258,7 +260,9 @@ final class CatchUp {
         }
         int peers = 2 * site.federation().faults();
         if (site.disk().isOld()) {
-            peers = reports().stream().anyMatch(OpenNames::hasUnauthorisedValue) ? answers.size() : site.peersAfterLoss();
+            peers = reports().stream().anyMatch(OpenNames::hasUnauthorisedValue)
+                    ? answers.size()
+                    : site.peersAfterLoss();
         }
         return isJournalUnsuspected() ? peers : Math.max(1, peers);
     }

@@ -1,6 +1,5 @@
 package io.quorate.protocol.register;
 
-import java.util.Collections;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Iterables;
@@ -12,6 +11,7 @@ import io.quorate.protocol.wire.RegisterMessage.Fetched;
 import io.quorate.protocol.wire.RegisterMessage.Listing;
 import io.quorate.protocol.wire.RegisterMessage.Poll;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;

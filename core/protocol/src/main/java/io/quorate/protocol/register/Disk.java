@@ -1,11 +1,10 @@
 package io.quorate.protocol.register;
 
-import java.util.function.UnaryOperator;
-import io.quorate.protocol.core.Effects;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
+import io.quorate.protocol.core.Effects;
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.wire.RegisterDisk;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 
 /**
  * Whether this site's journal can be believed. Every vote carries a serial number, and each site

@@ -53,7 +53,9 @@ final class Instances {
         this.decided = decided;
         journal.readAll(DOUBTS, RegisterDoubt.parser()).forEach((key, saved) -> {
             String name = key.substring(0, key.length() - 1);
-            doubts.put(name, new Doubt(Round.open(site.notary(), name, saved.getRoundProofList()), saved.getFromRebuild()));
+            doubts.put(
+                    name,
+                    new Doubt(Round.open(site.notary(), name, saved.getRoundProofList()), saved.getFromRebuild()));
         });
         for (String name : InstanceJournal.namesIn(journal)) {
             obtain(name).restore(journal, nowMillis);
@@ -77,7 +79,8 @@ final class Instances {
                 .save(
                         doubtKey(name),
                         RegisterDoubt.newBuilder()
-                                .addAllRoundProof(horizon.proof()).setFromRebuild(site.disk().isRebuilding())
+                                .addAllRoundProof(horizon.proof())
+                                .setFromRebuild(site.disk().isRebuilding())
                                 .build());
         // With the horizon's proof the instance opens, and its rounds can end even if no client asks again.
         (horizon.isWitnessed() ? Optional.of(obtain(name)) : find(name)).ifPresent(instance -> instance.doubt(doubt));

@@ -57,8 +57,9 @@ final class PeerStores {
         if (lost.size() <= site.federation().faults()) {
             return Optional.empty();
         }
-        return Optional.of(("the journals of %s are lost or old, which is more than f = %d, so no name is bound and nothing"
-                        + " is deleted until the operators have rebuilt the register from %d stores with `quorate site rebuild`")
-                .formatted(String.join(", ", lost), site.federation().faults(), site.allButFaulty()));
+        return Optional.of(
+                ("the journals of %s are lost or old, which is more than f = %d, so no name is bound and nothing"
+                                + " is deleted until the operators have rebuilt the register from %d stores with `quorate site rebuild`")
+                        .formatted(String.join(", ", lost), site.federation().faults(), site.allButFaulty()));
     }
 }

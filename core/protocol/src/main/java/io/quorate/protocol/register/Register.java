@@ -1,12 +1,12 @@
 package io.quorate.protocol.register;
 
-import io.quorate.protocol.core.Effects;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.quorate.protocol.core.Context;
+import io.quorate.protocol.core.Effects;
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.evidence.Decisions;
 import io.quorate.protocol.evidence.Verdict;
@@ -16,7 +16,6 @@ import io.quorate.protocol.model.Unpadded;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.RegisterMessage;
-import io.quorate.protocol.wire.RegisterMessage.Fetched;
 import io.quorate.protocol.wire.RegisterMessage.Want;
 import io.quorate.protocol.wire.Signed;
 import java.util.ArrayDeque;

@@ -135,8 +135,7 @@ public final class StoreMirror {
     /** Files may be missing from the store, if other stores have made up for exactly those. */
     public boolean isReadBack() {
         return isReconciled
-                && head.filter(it -> storedCount >= it.getSaved()
-                                || site.log().fingerprint() == it.getFingerprint())
+                && head.filter(it -> storedCount >= it.getSaved() || site.log().fingerprint() == it.getFingerprint())
                         .isPresent();
     }
 
@@ -156,8 +155,9 @@ public final class StoreMirror {
     /** Why the name can never be bound here: it was once, and no store has the decision. */
     public Optional<String> whySpent(String name) {
         return isReconciled && unexplained.contains(name)
-                ? Optional.of("the store of site %s shows that %s was in use before the register was lost; take another name"
-                        .formatted(site.self(), name.replace('/', ' ')))
+                ? Optional.of(
+                        "the store of site %s shows that %s was in use before the register was lost; take another name"
+                                .formatted(site.self(), name.replace('/', ' ')))
                 : Optional.empty();
     }
 

@@ -1,6 +1,5 @@
 package io.quorate.protocol.site;
 
-import io.quorate.protocol.register.StoreMirror;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.custody.Custody;
 import io.quorate.protocol.evidence.Evidence;
@@ -10,6 +9,7 @@ import io.quorate.protocol.evidence.Verdict;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.register.Register;
+import io.quorate.protocol.register.StoreMirror;
 import io.quorate.protocol.voting.Jobs;
 import io.quorate.protocol.voting.SiteOrder;
 import io.quorate.protocol.wire.Proposal;
@@ -38,7 +38,13 @@ final class Admission {
     private final Evidence evidence;
     private final List<WaitingOffer> waiting = new ArrayList<>();
 
-    Admission(Context context, Register register, StoreMirror mirror, Custody custody, SiteOrder order, Vacancies vacancies) {
+    Admission(
+            Context context,
+            Register register,
+            StoreMirror mirror,
+            Custody custody,
+            SiteOrder order,
+            Vacancies vacancies) {
         this.mirror = mirror;
         this.vacancies = vacancies;
         this.context = context;

@@ -1,6 +1,5 @@
 package io.quorate.protocol.site;
 
-import io.quorate.protocol.register.StoreMirror;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
@@ -13,6 +12,7 @@ import io.quorate.protocol.evidence.Verdict;
 import io.quorate.protocol.model.Corrections;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.register.Register;
+import io.quorate.protocol.register.StoreMirror;
 import io.quorate.protocol.voting.Heartbeats;
 import io.quorate.protocol.voting.Jobs;
 import io.quorate.protocol.voting.Presence;
@@ -269,7 +269,8 @@ public final class Site implements SiteCore {
         if (started) {
             return register.refusal();
         }
-        return Optional.of(register.refusal().map(why -> why + "; ").orElse("") + "the site is catching up: " + register.catchUpStatus());
+        return Optional.of(register.refusal().map(why -> why + "; ").orElse("") + "the site is catching up: "
+                + register.catchUpStatus());
     }
 
     @Override

@@ -228,7 +228,8 @@ class DoubtTest {
                         .toList();
                 OpenInstances.Builder answer = OpenInstances.newBuilder()
                         .setNonce(survey.getNonce())
-                        .setMemory(RegisterMessage.Memory.CAUGHT_UP).addAllInstances(page)
+                        .setMemory(RegisterMessage.Memory.CAUGHT_UP)
+                        .addAllInstances(page)
                         .setMore(page.size() == NAMES_PER_PAGE);
                 network.deliver(new Network.Packet(
                         d,

@@ -1,6 +1,5 @@
 package io.quorate.protocol.register;
 
-import io.quorate.protocol.wire.RegisterMessage;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
@@ -14,6 +13,7 @@ import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.JobBinding;
 import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.RegisterMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -117,8 +117,8 @@ final class Node implements Register.Host {
         }
         save(effects.journal());
         effects.messages()
-                .forEach(envelope ->
-                        network.send(this, envelope.to(), asTold(envelope.message().getRegister())));
+                .forEach(envelope -> network.send(
+                        this, envelope.to(), asTold(envelope.message().getRegister())));
     }
 
     private RegisterMessage asTold(RegisterMessage message) {

@@ -1,7 +1,5 @@
 package io.quorate.protocol.simulation;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.DecisionNames;
 import io.quorate.protocol.wire.ListDecisions;
@@ -11,7 +9,9 @@ import io.quorate.protocol.wire.StoreEvent;
 import io.quorate.protocol.wire.StoredNames;
 import io.quorate.protocol.wire.StoredPart;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -56,7 +56,9 @@ final class FakeDecisionFiles {
 
     StoreEvent.Builder read(DecisionNames names) {
         SaveDecisions.Builder found = SaveDecisions.newBuilder();
-        names.getNamesList().stream().filter(byName::containsKey).forEach(name -> found.putByName(name, byName.get(name)));
+        names.getNamesList().stream()
+                .filter(byName::containsKey)
+                .forEach(name -> found.putByName(name, byName.get(name)));
         return StoreEvent.newBuilder().setDecisions(found);
     }
 

@@ -1,9 +1,9 @@
 package io.quorate.protocol.simulation;
 
-import io.quorate.protocol.register.StoreMirror;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.register.StoreMirror;
 import io.quorate.protocol.wire.FetchedPiece;
 import io.quorate.protocol.wire.InputChunk;
 import io.quorate.protocol.wire.Part;
@@ -208,7 +208,8 @@ final class FakeStore {
                 tidy(command.getTidy());
                 yield event.setIntact(true);
             }
-            case SAVE_DECISIONS -> full ? event.setError("no space left on device") : decisions.save(command.getSaveDecisions());
+            case SAVE_DECISIONS ->
+                full ? event.setError("no space left on device") : decisions.save(command.getSaveDecisions());
             case READ_REGISTER_HEAD -> decisions.readHead();
             case READ_DECISIONS -> decisions.read(command.getReadDecisions());
             case LIST_DECISIONS -> decisions.list(command.getListDecisions(), parts);

@@ -1,6 +1,5 @@
 package io.quorate.protocol.simulation;
 
-import io.quorate.protocol.site.SiteCore;
 import static io.quorate.protocol.simulation.Violation.Promise.CAUGHT_UP_FIRST;
 import static io.quorate.protocol.simulation.Violation.Promise.NO_FALSE_FAILURE;
 import static io.quorate.protocol.simulation.Violation.Promise.NO_UNVOTED_RESULT;
@@ -14,6 +13,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import io.quorate.protocol.evidence.Receipts;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.site.SiteCore;
 import io.quorate.protocol.voting.Pledge;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.Decision;
@@ -276,7 +276,8 @@ final class Oracle {
             case OWN_STORE -> node.store().decisions.everSaved.contains(name);
             case QUORUM ->
                 world.nodes().stream()
-                                .filter(each -> each.isByzantine() || each.store().decisions.everSaved.contains(name))
+                                .filter(each -> each.isByzantine()
+                                        || each.store().decisions.everSaved.contains(name))
                                 .map(Node::site)
                                 .distinct()
                                 .count()

@@ -1,6 +1,5 @@
 package io.quorate.protocol.simulation;
 
-import java.util.stream.Stream;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.stream.Collectors.joining;
 
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 
 /** Loads a second copy of the module, with some sources edited. So no switch for a bug is in the real code. */

@@ -92,7 +92,8 @@ class RebuildScenarioTest {
         scenario.await(scenario.site("d")::isReady);
 
         assertThat(sites(ALL))
-                .allSatisfy(node -> assertThat(node.store().decisions.byName.keySet()).containsAll(names));
+                .allSatisfy(node ->
+                        assertThat(node.store().decisions.byName.keySet()).containsAll(names));
     }
 
     @Test
@@ -104,7 +105,8 @@ class RebuildScenarioTest {
         scenario.site("d").store().latencyMillis = 2_000;
         rebuild(ALL);
 
-        assertThat(sites(ALL)).allMatch(node -> node.core().decision(Names.JOB + "cancelled").isPresent());
+        assertThat(sites(ALL))
+                .allMatch(node -> node.core().decision(Names.JOB + "cancelled").isPresent());
     }
 
     @Test
@@ -112,11 +114,14 @@ class RebuildScenarioTest {
         runJobsOfEveryEnding();
         List<String> names = scenario.site("a").core().decidedNames("");
         loseJournals(ALL);
-        IntStream.range(0, 4).forEach(i -> sites(ALL).get(i).store().decisions.byName.remove(names.get(i)));
+        IntStream.range(0, 4)
+                .forEach(i -> sites(ALL).get(i).store().decisions.byName.remove(names.get(i)));
         rebuild(ALL);
         scenario.await(() -> sites(ALL).stream().allMatch(Node::isReady));
 
-        assertThat(sites(ALL)).allSatisfy(node -> assertThat(node.store().decisions.byName.keySet()).containsAll(names));
+        assertThat(sites(ALL))
+                .allSatisfy(node ->
+                        assertThat(node.store().decisions.byName.keySet()).containsAll(names));
     }
 
     @ParameterizedTest
@@ -125,7 +130,8 @@ class RebuildScenarioTest {
         runJobsOfEveryEnding();
         loseJournals(ALL);
         switch (loss) {
-            case "one decision everywhere" -> sites(ALL).forEach(node -> node.store().decisions.byName.remove(Names.JOB + "cancelled"));
+            case "one decision everywhere" ->
+                sites(ALL).forEach(node -> node.store().decisions.byName.remove(Names.JOB + "cancelled"));
             case "two stores" -> sites("cd").forEach(node -> node.store().wipe());
             default -> sites(ALL).forEach(node -> node.store().decisions.wipe());
         }
@@ -153,11 +159,13 @@ class RebuildScenarioTest {
 
         scenario.site("c").crash();
         rebuild("abd");
-        assertThat(sites("ab")).allMatch(node -> node.core().decision(Names.JOB + "cancelled").isPresent());
+        assertThat(sites("ab"))
+                .allMatch(node -> node.core().decision(Names.JOB + "cancelled").isPresent());
     }
 
     static IntStream moments() {
-        return IntStream.concat(IntStream.range(0, 12).map(i -> 25 * i), IntStream.range(0, 40).map(i -> 5_500 + 50 * i));
+        return IntStream.concat(
+                IntStream.range(0, 12).map(i -> 25 * i), IntStream.range(0, 40).map(i -> 5_500 + 50 * i));
     }
 
     /** The moments cover the binding, the tasks and the outcome. Two journals go at odd ones, and one site stays dark. */
@@ -171,7 +179,10 @@ class RebuildScenarioTest {
         String rebuilt = isOdd ? "abc" : ALL;
         List<String> acknowledged = Stream.of(Names.JOB, Names.OUTCOME)
                 .map(kind -> kind + job.id())
-                .filter(name -> sites(ALL).stream().filter(node -> node.core().storageOf(name) != SiteCore.Storage.UNSAVED).count() >= 3)
+                .filter(name -> sites(ALL).stream()
+                                .filter(node -> node.core().storageOf(name) != SiteCore.Storage.UNSAVED)
+                                .count()
+                        >= 3)
                 .toList();
         sites(ALL).forEach(Node::crash);
         sites(lost).forEach(node -> node.replaceJournal(new TreeMap<>()));
@@ -199,7 +210,9 @@ class RebuildScenarioTest {
         scenario.site("a").store().full = false;
         scenario.await(scenario.site("a")::isReady);
 
-        assertThat(sites(ALL)).allSatisfy(node -> assertThat(node.store().decisions.byName.keySet()).containsAll(names));
+        assertThat(sites(ALL))
+                .allSatisfy(node ->
+                        assertThat(node.store().decisions.byName.keySet()).containsAll(names));
     }
 
     @Test
@@ -229,8 +242,12 @@ class RebuildScenarioTest {
         scenario.submit(new FakeJob("first", "other code", scenario.dataset, List.of(4, 2)));
         scenario.pass(MINUTE);
 
-        assertThat(sites(ALL)).noneMatch(node -> node.core().decision(Names.JOB + "first").isPresent());
-        assertThat(scenario.site("a").core().objectionTo(Names.JOB + "first", Specification.getDefaultInstance()).orElseThrow())
+        assertThat(sites(ALL))
+                .noneMatch(node -> node.core().decision(Names.JOB + "first").isPresent());
+        assertThat(scenario.site("a")
+                        .core()
+                        .objectionTo(Names.JOB + "first", Specification.getDefaultInstance())
+                        .orElseThrow())
                 .contains("take another name");
         assertThat(scenario.fewestCopies()).isGreaterThanOrEqualTo(2);
     }

@@ -49,7 +49,8 @@ public final class HostRunner {
                 requireNotStarted(setup.plan().address(setup.plan().list().head(site), Port.COORDINATOR));
             }
             setup.writeConfiguration();
-            Process process = new ProcessBuilder(setup.coordinator("init", "--new-store").command())
+            Process process = new ProcessBuilder(
+                            setup.coordinator("init", "--new-store").command())
                     .redirectErrorStream(true)
                     .redirectOutput(setup.log("founding").toFile())
                     .start();
