@@ -25,6 +25,8 @@ So a poll also says that its sender has saved everything, and f+1 sites may spea
 | A file for each name | A listing of all names | Keeps no state: any loss is mended by comparing two sets |
 | **A file for each name, and a head** | One read before voting; the listing comes after, before `ready` | Chosen. The head is written beside each batch, not after it |
 
+The first version had one head. Hadoop deletes a file before it replaces it, so a crash just after an acknowledgement could have left stores without any. There are two now, written in turn.
+
 With a million names the listing and the hourly reading are still linear, off the core thread. Both can be cut into the 256 folders.
 
 ## The rebuild

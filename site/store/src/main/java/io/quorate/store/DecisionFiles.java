@@ -10,10 +10,10 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.regex.Pattern;
 
 /**
  * The register's decisions, one in each file, which nothing ever deletes. The name {@code job/night} is kept as
@@ -23,7 +23,12 @@ import java.util.TreeSet;
  * <pre>| SHA-256(path, content) (32) | content |</pre>
  */
 public final class DecisionFiles {
-    private static final String HEAD = StorePaths.REGISTER + "/head";
+    private static final String HEAD = StorePaths.REGISTER + "/head-";
+
+    /** Hadoop deletes a file before it replaces it, and a store without a head counts for nothing in a rebuild. */
+    private static final int HEAD_SLOTS = 2;
+
+    private static final Pattern SHARD = Pattern.compile("[0-9a-f]{2}");
 
     private final Volume volume;
 
@@ -54,30 +59,35 @@ public final class DecisionFiles {
     /** The names that have a file, none of which is read. A killed writer may not have synced them, so this does. */
     public List<String> list() throws IOException {
         List<String> names = new ArrayList<>();
-        Set<String> folders = new TreeSet<>();
-        for (StoredFile file : volume.list(StorePaths.REGISTER)) {
-            String name = file.path().substring(file.path().indexOf('/') + 1).replaceFirst("[.]", "/");
-            if (Names.isBindable(name)
-                    && pathOf(name).equals(StorePaths.REGISTER + "/" + file.path())
-                    && file.lengthBytes() > Digests.BYTES) {
-                names.add(name);
-                folders.add(folderOf(name));
+        for (String shard : volume.namesIn(StorePaths.REGISTER)) {
+            if (SHARD.matcher(shard).matches()) {
+                String folder = StorePaths.REGISTER + "/" + shard;
+                for (StoredFile file : volume.list(folder)) {
+                    String name = file.path().replaceFirst("[.]", "/");
+                    if (Names.isBindable(name) && folderOf(name).equals(folder) && file.lengthBytes() > Digests.BYTES) {
+                        names.add(name);
+                    }
+                }
+                volume.syncNamesIn(folder);
             }
-        }
-        for (String folder : folders) {
-            volume.syncNamesIn(folder);
         }
         return names;
     }
 
-    /** Empty if it is missing or damaged. */
+    /** The latest that is intact. */
     public Optional<RegisterHead> readHead() throws IOException {
-        Optional<ByteString> content = readChecked(HEAD);
-        return content.isEmpty() ? Optional.empty() : Optional.of(RegisterHead.parseFrom(content.get()));
+        List<RegisterHead> heads = new ArrayList<>();
+        for (int slot = 0; slot < HEAD_SLOTS; slot++) {
+            Optional<ByteString> content = readChecked(HEAD + slot);
+            if (content.isPresent()) {
+                heads.add(RegisterHead.parseFrom(content.get()));
+            }
+        }
+        return heads.stream().max(Comparator.comparingLong(RegisterHead::getGeneration));
     }
 
     public void saveHead(RegisterHead head) throws IOException {
-        write(HEAD, head);
+        write(HEAD + head.getGeneration() % HEAD_SLOTS, head);
     }
 
     private void write(String path, MessageLite message) throws IOException {

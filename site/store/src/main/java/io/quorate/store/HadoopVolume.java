@@ -38,6 +38,7 @@ import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.util.functional.FutureIO;
+import org.apache.hadoop.util.functional.RemoteIterators;
 
 /** A store on HDFS, an object store, or anything else that Hadoop can open. */
 final class HadoopVolume implements Volume {
@@ -299,6 +300,17 @@ final class HadoopVolume implements Volume {
         return status instanceof EtagSource tagged
                 ? Strings.nullToEmpty(tagged.getEtag()).replaceAll("[\" ]", "")
                 : "";
+    }
+
+    @Override
+    public List<String> namesIn(String folder) throws IOException {
+        try {
+            return RemoteIterators.toList(RemoteIterators.mappingRemoteIterator(
+                    fileSystem.listStatusIterator(resolve(folder)),
+                    status -> status.getPath().getName()));
+        } catch (FileNotFoundException none) {
+            return List.of();
+        }
     }
 
     @Override

@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /**
  * A {@code file://} store. Hadoop's own local file system will not do: it cannot sync a folder, it
@@ -155,6 +156,15 @@ final class LocalVolume implements Volume {
     private List<StoredFile> list(String folder, FileListLimit limit, BiConsumer<Path, String> skipped)
             throws IOException {
         return new LocalListing(fence, stamps, base.resolve(folder), limit, skipped).files();
+    }
+
+    @Override
+    public List<String> namesIn(String folder) throws IOException {
+        try (Stream<Path> entries = Files.list(base.resolve(folder))) {
+            return entries.map(entry -> entry.getFileName().toString()).toList();
+        } catch (NoSuchFileException none) {
+            return List.of();
+        }
     }
 
     @Override

@@ -67,13 +67,10 @@ public final class Outputs {
         return copies;
     }
 
-    /** The IDs of the jobs that have a file here, in order. */
+    /** The IDs of the jobs that have a folder here, in order. */
     public List<String> jobs() throws IOException {
-        return volume.list(StorePaths.OUTPUTS).stream()
-                .filter(file -> file.path().contains("/"))
-                .map(file -> file.path().substring(0, file.path().indexOf('/')))
+        return volume.namesIn(StorePaths.OUTPUTS).stream()
                 .filter(Names::isValid)
-                .distinct()
                 .sorted()
                 .toList();
     }

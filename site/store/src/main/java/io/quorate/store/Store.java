@@ -81,7 +81,7 @@ public final class Store implements Closeable {
     /** Whether a site has kept decisions, output, code or uploads here. */
     public boolean isUsed() throws IOException {
         for (String folder : List.of(StorePaths.REGISTER, StorePaths.BLOBS, StorePaths.UPLOADS)) {
-            if (!volume.list(folder).isEmpty()) {
+            if (!volume.namesIn(folder).isEmpty()) {
                 return true;
             }
         }

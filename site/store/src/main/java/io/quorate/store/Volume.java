@@ -64,6 +64,9 @@ interface Volume extends Closeable {
         return list(folder, limit);
     }
 
+    /** The names directly in the folder, in no order, without a look below them. Empty if there is no folder. */
+    List<String> namesIn(String folder) throws IOException;
+
     /** Unbounded for a file system that has quotas of its own. */
     default long freeBytes() throws IOException {
         return Long.MAX_VALUE;

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -25,8 +26,6 @@ class DecisionFilesTest {
     private static final String STORE = "new/store";
     private static final String NAME = "output-removal/night.1";
     private static final Decision DECISION = decision("first");
-    private static final RegisterHead HEAD =
-            RegisterHead.newBuilder().setDecided(1).build();
 
     @TempDir
     Path scratch;
@@ -96,7 +95,8 @@ class DecisionFilesTest {
                 assertThat(store.decisions().read(NAME)).contains(DECISION);
             }
             if (acknowledged.contains("head")) {
-                assertThat(store.decisions().readHead()).contains(HEAD);
+                assertThat(store.decisions().readHead().orElseThrow().getGeneration())
+                        .isGreaterThanOrEqualTo(Collections.frequency(acknowledged, "head"));
             }
             if (acknowledged.contains("spared")) {
                 assertThat(store.leftovers().beyond(Tidy.getDefaultInstance())).isEmpty();
@@ -131,8 +131,13 @@ class DecisionFilesTest {
             Store store = open(arguments[1], Path.of(arguments[0], STORE));
             store.decisions().save(NAME, DECISION);
             acknowledge("decision");
-            store.decisions().saveHead(HEAD);
-            acknowledge("head");
+            for (int generation = 1; generation <= 3; generation++) {
+                store.decisions()
+                        .saveHead(RegisterHead.newBuilder()
+                                .setGeneration(generation)
+                                .build());
+                acknowledge("head");
+            }
             store.blobs().put(ByteString.copyFromUtf8("code"));
             store.leftovers()
                     .spare(store.leftovers().beyond(Tidy.getDefaultInstance()).first());

@@ -39,6 +39,7 @@ final class DecisionWriter {
     private Optional<SaveDecisions> batch = Optional.empty();
     private Optional<RegisterHead> head = Optional.empty();
     private Optional<String> failure = Optional.empty();
+    private long generation;
     private int queued;
     private boolean isListed;
 
@@ -50,8 +51,9 @@ final class DecisionWriter {
         queued = site.log().size();
     }
 
-    void foundHead(Optional<RegisterHead> found) {
+    void foundHead(Optional<RegisterHead> found, long lastGeneration) {
         head = found;
+        generation = lastGeneration;
     }
 
     void listingBegins() {
@@ -139,6 +141,7 @@ final class DecisionWriter {
         savedBesideListing.ifPresent(saved -> saved.addAll(names));
         if (done.hasHead()) {
             head = Optional.of(done.getHead());
+            generation++;
         }
     }
 
@@ -174,6 +177,7 @@ final class DecisionWriter {
                 .setFingerprint(site.log().fingerprint())
                 .setSaved(countSaved())
                 .setSerial(site.disk().serial())
+                .setGeneration(generation + 1)
                 .build();
     }
 }

@@ -13,9 +13,9 @@ import io.quorate.protocol.wire.StoreEvent;
 import io.quorate.protocol.wire.StoredNames;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeSet;
 
 /**
@@ -55,15 +55,16 @@ public final class StoreMirror {
     private final int decidedAtStart;
 
     /** Names of which the store has a trace, and the register no decision. */
-    private final SortedSet<String> unexplained = new TreeSet<>();
+    private final NavigableSet<String> unexplained = new TreeSet<>();
 
-    private final SortedSet<String> unread = new TreeSet<>();
+    private final NavigableSet<String> unread = new TreeSet<>();
     private Phase phase = Phase.HEAD;
     private Optional<StoreCommand> asked = Optional.empty();
     private Optional<RegisterHead> head = Optional.empty();
     private Optional<String> failure = Optional.empty();
     private int storedCount;
     private boolean isSuspect;
+    private boolean hasForgottenFiles;
     private boolean isChecked;
     private boolean isReconciled;
 
@@ -147,9 +148,11 @@ public final class StoreMirror {
         return writer.isAllSaved();
     }
 
-    /** Without a head, nothing shows whether the journal is the one that knew all of the store's files. */
-    public boolean mayHaveForgottenFiles() {
-        return phase == Phase.LISTING && !isChecked && decidedAtStart > 0;
+    /** True once, after the start has shown that the store may have files of names which the journal has lost. */
+    public boolean takeForgottenFiles() {
+        boolean found = hasForgottenFiles;
+        hasForgottenFiles = false;
+        return found;
     }
 
     /** Why the name can never be bound here: it was once, and no store has the decision. */
@@ -184,9 +187,8 @@ public final class StoreMirror {
             case HEAD -> Optional.of(command.setReadRegisterHead(true));
             case LISTING, RESTING -> {
                 writer.listingBegins();
-                yield Optional.of(command.setListDecisions(ListDecisions.newBuilder()
-                        .setVerify(isSuspect || phase == Phase.RESTING)
-                        .setWithOutputs(isSuspect)));
+                yield Optional.of(command.setListDecisions(
+                        ListDecisions.newBuilder().setVerify(isSuspect || phase == Phase.RESTING)));
             }
             case RESTORING ->
                 register.mayVote() || site.disk().isRebuilding()
@@ -199,10 +201,11 @@ public final class StoreMirror {
     private void onHead(StoreEvent event) {
         head = Optional.of(event.getRegisterHead())
                 .filter(it -> it.getFederationId().equals(site.federation().id()));
-        writer.foundHead(head);
+        writer.foundHead(head, event.getRegisterHead().getGeneration());
         phase = Phase.LISTING;
         isChecked = head.isPresent();
         if (head.isEmpty()) {
+            hasForgottenFiles = decidedAtStart > 0;
             suspect();
         } else if (site.disk().isOld() || head.get().getDecided() > decidedAtStart) {
             exposeJournal();
@@ -210,7 +213,7 @@ public final class StoreMirror {
     }
 
     private void onListing(ListDecisions request, StoredNames names) {
-        if (isSuspect && !request.getWithOutputs()) {
+        if (isSuspect && !request.getVerify()) {
             // The journal was exposed while the store was at it.
             return;
         }
@@ -223,6 +226,7 @@ public final class StoreMirror {
         if (!isChecked && (!unexplained.isEmpty() || learnedSinceStart.stream().anyMatch(traces::contains))) {
             exposeJournal();
         }
+        hasForgottenFiles |= !isReconciled && !unexplained.isEmpty();
         unexplained.stream().filter(stored::contains).forEach(unread::add);
         storedCount = stored.size();
         writer.listed(stored);

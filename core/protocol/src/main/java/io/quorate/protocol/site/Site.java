@@ -157,7 +157,7 @@ public final class Site implements SiteCore {
         if (register.isJournalLost()) {
             custody.journalLost();
         }
-        if (mirror.mayHaveForgottenFiles()) {
+        if (mirror.takeForgottenFiles()) {
             custody.spareLeftovers();
         }
         register.tick(clock.millis());

@@ -2,7 +2,6 @@ package io.quorate.protocol.simulation;
 
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.DecisionNames;
-import io.quorate.protocol.wire.ListDecisions;
 import io.quorate.protocol.wire.RegisterHead;
 import io.quorate.protocol.wire.SaveDecisions;
 import io.quorate.protocol.wire.StoreEvent;
@@ -10,14 +9,14 @@ import io.quorate.protocol.wire.StoredNames;
 import io.quorate.protocol.wire.StoredPart;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** The register's folder in a {@link FakeStore}. */
 final class FakeDecisionFiles {
-    final SortedMap<String, Decision> byName = new TreeMap<>();
+    final NavigableMap<String, Decision> byName = new TreeMap<>();
 
     /** Also those that a fault has taken since. */
     final Set<String> everSaved = new HashSet<>();
@@ -62,11 +61,9 @@ final class FakeDecisionFiles {
         return StoreEvent.newBuilder().setDecisions(found);
     }
 
-    StoreEvent.Builder list(ListDecisions request, Collection<StoredPart> parts) {
+    StoreEvent.Builder list(Collection<StoredPart> parts) {
         StoredNames.Builder names = StoredNames.newBuilder().addAllDecided(byName.keySet());
-        if (request.getWithOutputs()) {
-            parts.stream().map(StoredPart::getJobId).distinct().sorted().forEach(names::addJobsWithOutput);
-        }
+        parts.stream().map(StoredPart::getJobId).distinct().sorted().forEach(names::addJobsWithOutput);
         return StoreEvent.newBuilder().setStoredNames(names);
     }
 }

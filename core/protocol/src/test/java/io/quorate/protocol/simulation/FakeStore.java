@@ -212,7 +212,7 @@ final class FakeStore {
                 full ? event.setError("no space left on device") : decisions.save(command.getSaveDecisions());
             case READ_REGISTER_HEAD -> decisions.readHead();
             case READ_DECISIONS -> decisions.read(command.getReadDecisions());
-            case LIST_DECISIONS -> decisions.list(command.getListDecisions(), parts);
+            case LIST_DECISIONS -> decisions.list(parts);
             default -> throw new IllegalStateException("the fake store does not know " + command);
         };
     }

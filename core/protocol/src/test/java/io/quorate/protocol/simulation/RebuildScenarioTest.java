@@ -231,13 +231,20 @@ class RebuildScenarioTest {
         assertThat(scenario.fewestCopies()).isGreaterThanOrEqualTo(2);
     }
 
-    @Test
-    void anIdWhoseOutputOutlivedItsDecisionsIsNeverBoundAgain() {
+    /** With journals from the same backup as the decisions, the output is all that shows the loss. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anIdWhoseOutputOutlivedItsDecisionsIsNeverBoundAgain(boolean hasBackup) {
         backUp();
         FakeJob first = scenario.job("first");
         scenario.run(first);
         loseJournals(ALL);
         sites(ALL).forEach(node -> node.store().decisions.replaceWith(storeBackups.get(node)));
+        if (hasBackup) {
+            sites(ALL).forEach(Node::crash);
+            sites(ALL).forEach(node -> node.replaceJournal(journalBackups.get(node)));
+            scenario.world.oracle().forgetAllBut(Set.of(Names.DATASET + scenario.dataset.name()));
+        }
         rebuild(ALL);
         scenario.submit(new FakeJob("first", "other code", scenario.dataset, List.of(4, 2)));
         scenario.pass(MINUTE);
@@ -249,7 +256,7 @@ class RebuildScenarioTest {
                         .objectionTo(Names.JOB + "first", Specification.getDefaultInstance())
                         .orElseThrow())
                 .contains("take another name");
-        assertThat(scenario.fewestCopies()).isGreaterThanOrEqualTo(2);
+        assertThat(sites("ab")).allMatch(node -> node.store().partsOf(first.id()) == 2);
     }
 
     @Test

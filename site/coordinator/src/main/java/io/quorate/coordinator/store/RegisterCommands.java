@@ -58,10 +58,7 @@ final class RegisterCommands {
                 names.addDecided(name);
             }
         }
-        if (request.getWithOutputs()) {
-            names.addAllJobsWithOutput(store.outputs().jobs());
-        }
-        return names.build();
+        return names.addAllJobsWithOutput(store.outputs().jobs()).build();
     }
 
     SaveDecisions read(DecisionNames names) throws IOException {
