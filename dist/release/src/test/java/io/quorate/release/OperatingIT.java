@@ -235,7 +235,10 @@ class OperatingIT {
         assertThat(office.expect(4, "quorate submit night-3 --input night --job wordcount --timeout 5s"))
                 .contains("quorate site rebuild");
         assertThat(office.expect(4, "quorate doctor")).contains(REBUILDING);
-        DESKS.get("west").expect(0, "grep 'lacks commits' site.log; grep 'quorate site rebuild' site.log");
+        DESKS.get("west")
+                .expect(
+                        0,
+                        "grep 'lacks commits' site.log; until grep 'quorate site rebuild' site.log; do sleep 1; done");
 
         Guide.steps(GUIDE).stream()
                 .filter(step -> step.section().equals(REBUILDING))

@@ -121,7 +121,7 @@ final class Coordinator implements Shell {
         }
         engine.start();
         peers.start();
-        var unused = watch.scheduleWithFixedDelay(this::logRegister, 1, 2, TimeUnit.SECONDS);
+        var unused = watch.scheduleWithFixedDelay(this::logRegister, 3, 3, TimeUnit.SECONDS);
         LOG.info(
                 "site {} listens on {}; release {}, federation {}",
                 site.name(),
@@ -167,6 +167,7 @@ final class Coordinator implements Shell {
         effects.store().forEach(store::perform);
     }
 
+    /** An ordinary catch-up is over before the first look. */
     private void logRegister() {
         var unused = loop.call(SiteCore::registerTrouble)
                 .thenAcceptAsync(

@@ -52,7 +52,7 @@ public final class DecisionFiles {
 
     /** Empty if it is missing or damaged. */
     public Optional<Decision> read(String name) throws IOException {
-        Optional<ByteString> content = readChecked(pathOf(name));
+        Optional<ByteString> content = readChecked(pathOf(name), true);
         return content.isEmpty() ? Optional.empty() : Optional.of(Decision.parseFrom(content.get()));
     }
 
@@ -74,11 +74,11 @@ public final class DecisionFiles {
         return names;
     }
 
-    /** The latest that is intact. */
-    public Optional<RegisterHead> readHead() throws IOException {
+    /** The latest that is intact. Unless told to skip it, one that the medium cannot produce now is an error. */
+    public Optional<RegisterHead> readHead(boolean skipUnreadable) throws IOException {
         List<RegisterHead> heads = new ArrayList<>();
         for (int slot = 0; slot < HEAD_SLOTS; slot++) {
-            Optional<ByteString> content = readChecked(HEAD + slot);
+            Optional<ByteString> content = readChecked(HEAD + slot, skipUnreadable);
             if (content.isPresent()) {
                 heads.add(RegisterHead.parseFrom(content.get()));
             }
@@ -96,13 +96,18 @@ public final class DecisionFiles {
     }
 
     /** Any other failure is passed on: a store that is away must not pass for one that lacks the file. */
-    private Optional<ByteString> readChecked(String path) throws IOException {
+    private Optional<ByteString> readChecked(String path, boolean skipUnreadable) throws IOException {
         try {
             ByteString all = volume.read(path, 0, Math.toIntExact(volume.lengthBytes(path)));
             ByteString content = all.substring(Math.min(Digests.BYTES, all.size()));
             return Optional.of(content).filter(unused -> all.startsWith(checksum(path, content)));
-        } catch (FileNotFoundException | NoSuchFileException | Volume.UnreadableException lost) {
+        } catch (FileNotFoundException | NoSuchFileException lost) {
             return Optional.empty();
+        } catch (Volume.UnreadableException perhapsAway) {
+            if (skipUnreadable) {
+                return Optional.empty();
+            }
+            throw new IOException("cannot read " + path + "; delete it if its blocks are lost for good", perhapsAway);
         }
     }
 

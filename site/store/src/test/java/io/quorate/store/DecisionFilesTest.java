@@ -4,6 +4,7 @@ import static io.quorate.powercut.PowerCuts.acknowledge;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import io.quorate.powercut.PowerCuts;
 import io.quorate.protocol.wire.Decision;
@@ -43,6 +44,16 @@ class DecisionFilesTest {
         assertThat(files.read(NAME)).isEmpty();
         files.save(NAME, DECISION);
         assertThat(files.read(NAME)).contains(DECISION);
+    }
+
+    @Test
+    void aHeadWhoseBlocksAreAwayDoesNotPassForNone() throws IOException {
+        DecisionFiles files = new DecisionFiles(Reflection.newProxy(Volume.class, (proxy, method, arguments) -> {
+            throw new Volume.UnreadableException(new IOException("no live DataNode"));
+        }));
+
+        assertThatThrownBy(() -> files.readHead(false)).hasMessageContaining("quorate-register/head-0");
+        assertThat(files.readHead(true)).isEmpty();
     }
 
     @Test
@@ -95,7 +106,7 @@ class DecisionFilesTest {
                 assertThat(store.decisions().read(NAME)).contains(DECISION);
             }
             if (acknowledged.contains("head")) {
-                assertThat(store.decisions().readHead().orElseThrow().getGeneration())
+                assertThat(store.decisions().readHead(false).orElseThrow().getGeneration())
                         .isGreaterThanOrEqualTo(Collections.frequency(acknowledged, "head"));
             }
             if (acknowledged.contains("spared")) {

@@ -48,6 +48,7 @@ final class CatchUp {
         long nonce;
         long dueMillis;
         boolean isSurveyed;
+        boolean hasAnswered;
         Memory memory = Memory.UNPROVEN;
     }
 
@@ -153,6 +154,7 @@ final class CatchUp {
             ask(peer, answer, nowMillis);
         } else {
             answer.isSurveyed = true;
+            answer.hasAnswered = true;
             followers.get(peer).startOver(nowMillis);
         }
     }
@@ -211,11 +213,8 @@ final class CatchUp {
     }
 
     private String describeWait(Answer answer) {
-        if (!answer.isSurveyed) {
-            return "";
-        }
-        if (counts(answer)) {
-            return " (sending decisions)";
+        if (!answer.hasAnswered || counts(answer)) {
+            return answer.isSurveyed ? " (sending decisions)" : "";
         }
         return site.disk().isRebuilding() ? " (not rebuilding, or its store is not whole)" : " (not caught up itself)";
     }

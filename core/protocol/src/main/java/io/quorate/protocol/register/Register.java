@@ -209,6 +209,10 @@ public final class Register {
         return site.disk().isOld();
     }
 
+    public boolean isRebuilding() {
+        return site.disk().isRebuilding();
+    }
+
     /** For people: why no name can be bound, while more than f sites say that their journals are lost. */
     public Optional<String> refusal() {
         return peerStores.refusal();

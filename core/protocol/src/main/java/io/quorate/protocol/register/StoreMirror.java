@@ -7,6 +7,7 @@ import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.DecisionNames;
 import io.quorate.protocol.wire.ListDecisions;
+import io.quorate.protocol.wire.ReadRegisterHead;
 import io.quorate.protocol.wire.RegisterHead;
 import io.quorate.protocol.wire.StoreCommand;
 import io.quorate.protocol.wire.StoreEvent;
@@ -27,7 +28,7 @@ import java.util.TreeSet;
  *   <li>LISTING asks for the stored names. Without a head, those and the jobs that have output settle it instead.
  *   <li>RESTORING reads the decisions that only the store has. It waits until the site has caught up, so that the peers'
  *       decisions come first, except in a rebuild.
- *   <li>RESTING lasts for a scrub period, and leads to LISTING.
+ *   <li>RESTING leads to LISTING after a scrub period, or sooner while a rebuild waits for files that may only be away.
  * </ul>
  *
  * <p>Beside all that, {@link DecisionWriter} saves what only the journal has.
@@ -184,7 +185,9 @@ public final class StoreMirror {
     private Optional<StoreCommand.Builder> nextCommand() {
         StoreCommand.Builder command = StoreCommand.newBuilder();
         return switch (phase) {
-            case HEAD -> Optional.of(command.setReadRegisterHead(true));
+            case HEAD ->
+                Optional.of(command.setReadRegisterHead(
+                        ReadRegisterHead.newBuilder().setSkipUnreadable(register.mayVote())));
             case LISTING, RESTING -> {
                 writer.listingBegins();
                 yield Optional.of(command.setListDecisions(
@@ -236,8 +239,12 @@ public final class StoreMirror {
 
     private void rest(long nowMillis) {
         phase = Phase.RESTING;
-        retries.restartAt(nowMillis + site.context().timing().scrubMillis());
         isReconciled = true;
+        boolean isUrgent = site.disk().isRebuilding() && !isReadBack();
+        retries.restartAt(nowMillis
+                + (isUrgent
+                        ? site.context().timing().allowanceMillis()
+                        : site.context().timing().scrubMillis()));
         unexplained.removeIf(site.log()::contains);
         if (!unexplained.isEmpty()) {
             suspect();

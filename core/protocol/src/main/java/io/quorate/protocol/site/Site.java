@@ -266,11 +266,9 @@ public final class Site implements SiteCore {
 
     @Override
     public Optional<String> registerTrouble() {
-        if (started) {
-            return register.refusal();
-        }
-        return Optional.of(register.refusal().map(why -> why + "; ").orElse("") + "the site is catching up: "
-                + register.catchUpStatus());
+        Optional<String> catchingUp = Optional.of("the site is catching up: " + register.catchUpStatus())
+                .filter(unused -> !started);
+        return register.isRebuilding() ? catchingUp : register.refusal().or(() -> catchingUp);
     }
 
     @Override

@@ -88,7 +88,10 @@ final class StoreCommands {
                 case PURGE -> event.setIntact(purge(command.getPurge(), order));
                 case WITHDRAW_DELETIONS -> event.setIntact(true);
                 case READ_REGISTER_HEAD ->
-                    store.decisions().readHead().map(event::setRegisterHead).orElseGet(() -> event.setIntact(false));
+                    store.decisions()
+                            .readHead(command.getReadRegisterHead().getSkipUnreadable())
+                            .map(event::setRegisterHead)
+                            .orElseGet(() -> event.setIntact(false));
                 case LIST_DECISIONS -> event.setStoredNames(register.list(command.getListDecisions()));
                 case READ_DECISIONS -> event.setDecisions(register.read(command.getReadDecisions()));
                 case SAVE_DECISIONS -> {
