@@ -114,7 +114,11 @@ class OperatingIT {
 
     @Test
     void privateKeysNeverTravelled() {
-        DESKS.get("office").expect(1, "grep -r private_ $MAIL ../*/site.log ../*/state/engine");
+        // An engine that is warming up deletes scratch files while grep walks them.
+        String places = "$MAIL ../*/site.log ../*/state/engine";
+        assertThat(DESKS.get("office")
+                        .expect(0, "ls -d %1$s > /dev/null; grep -rs private_ %1$s || true".formatted(places)))
+                .isEmpty();
     }
 
     /** The same script runs at a site's own desk, to show that each of its tries can succeed. */
