@@ -11,6 +11,7 @@ import io.quorate.protocol.wire.RegisterMessage.Fetched;
 import io.quorate.protocol.wire.RegisterMessage.Listing;
 import io.quorate.protocol.wire.RegisterMessage.Poll;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
@@ -56,6 +57,15 @@ final class DecisionLog {
                 "the journal has lost the decision on %s; move it away and restart to catch up from peers",
                 name);
         return decision;
+    }
+
+    int size() {
+        return byArrival.size();
+    }
+
+    /** Those of the journal at the start come first. */
+    List<String> arrivalsFrom(int position) {
+        return Collections.unmodifiableList(byArrival.subList(position, size()));
     }
 
     List<String> namesStartingWith(String prefix) {

@@ -47,6 +47,23 @@ class CoreLoopTest {
     }
 
     @Test
+    void aClientWaitsUntilTheStoreHasTheDecision() throws Exception {
+        core.storeWorks = false;
+        var answered = loop.awaitDecision("teller", "job/x", 60_000).thenRun(() -> {
+            happened.add("answered");
+            loop.stop();
+        });
+        var unused = loop.postAndPerform(DECIDING).thenRun(() -> {
+            happened.add("stored");
+            core.storeWorks = true;
+        });
+        loop.run(shell(false));
+
+        assertThat(answered).isCompleted();
+        assertThat(happened).containsExactly("synced", "sent", "stored", "answered");
+    }
+
+    @Test
     void aFailedSyncEndsTheLoopAndLetsNothingOut() {
         CompletableFuture<Optional<Decision>> waiter = loop.awaitDecision("teller", "job/x", 60_000);
         CompletableFuture<SiteCore.Answer> offer = loop.offer("teller", Proposal.getDefaultInstance());
@@ -119,6 +136,7 @@ class CoreLoopTest {
         private final Outbox outbox = new Outbox();
         private Optional<Decision> decision = Optional.empty();
         private boolean caughtUp = true;
+        private boolean storeWorks = true;
 
         @Override
         public void handle(Event event, long nowMillis) {
@@ -146,6 +164,16 @@ class CoreLoopTest {
         public Answer offer(Proposal proposal, long nowMillis) {
             handle(DECIDING, nowMillis);
             return new Taken();
+        }
+
+        @Override
+        public Optional<String> registerTrouble() {
+            return isCaughtUp() ? Optional.empty() : Optional.of("the site is catching up");
+        }
+
+        @Override
+        public Storage storageOf(String name) {
+            return decision.isPresent() && storeWorks ? Storage.OWN_STORE : Storage.UNSAVED;
         }
 
         @Override
