@@ -3,7 +3,7 @@ package io.quorate.api;
 /** Turns the lines of one split into pairs. The order in which it emits them changes nothing. */
 @FunctionalInterface
 public interface Mapper extends Lifecycle {
-    /** The line comes without its LF, and is valid only during the call. */
+    /** The line comes without its LF or CRLF, and is valid only during the call. See also {@link Plan#byteLines}. */
     void map(Bytes line, Context context) throws Exception;
 
     /**

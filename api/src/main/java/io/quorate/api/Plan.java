@@ -11,9 +11,10 @@ import java.util.function.Supplier;
  * What a job consists of. Immutable; start with {@link #map}.
  *
  * @param mapper makes a mapper for each task
- * @param longestLineBytes longer lines, LF excluded, go to {@link Mapper#skipLongLine}
+ * @param longestLineBytes longer lines, counted as the mapper would get them, go to {@link Mapper#skipLongLine}
  * @param format how the last round's pairs become the bytes of a part
  * @param raw see {@link #rawInput}
+ * @param hasByteLines see {@link #byteLines}
  * @param stripeKey see {@link #stripedBy}
  */
 public record Plan(
@@ -22,6 +23,7 @@ public record Plan(
         List<Round> rounds,
         Format format,
         boolean raw,
+        boolean hasByteLines,
         Optional<StripeKey> stripeKey) {
     /** Far beyond ordinary text, yet small enough for every core of a machine to hold a few copies. */
     public static final int DEFAULT_LONGEST_LINE_BYTES = 16 << 20;
@@ -45,19 +47,28 @@ public record Plan(
     }
 
     public static Plan map(Supplier<? extends Mapper> mapper) {
-        return new Plan(mapper, DEFAULT_LONGEST_LINE_BYTES, List.of(), Format.KEY_TAB_VALUE, false, Optional.empty());
+        return new Plan(mapper, DEFAULT_LONGEST_LINE_BYTES, List.of(), Format.KEY_TAB_VALUE, false, false, Optional.empty());
     }
 
     public Plan longestLine(int bytes) {
-        return new Plan(mapper, bytes, rounds, format, raw, stripeKey);
+        return new Plan(mapper, bytes, rounds, format, raw, hasByteLines, stripeKey);
     }
 
     /**
-     * Gives the mapper each file's bytes as they are stored. Without this, gzip, bzip2, zstd and xz are decoded, and a
-     * file in a known binary format, such as Parquet, fails the job. {@link HiddenFiles} are left out either way.
+     * Declares that a line may hold any bytes but LF, and that the mapper judges them. A CR is then an ordinary byte, so a
+     * file with CRs and no LF is one line. Compressed files are still decoded, a UTF-8 byte order mark at a file's start
+     * is still dropped, and a file in a known format, such as tar or UTF-16, still fails the job.
+     */
+    public Plan byteLines() {
+        return new Plan(mapper, longestLineBytes, rounds, format, raw, true, stripeKey);
+    }
+
+    /**
+     * Gives the mapper each file's bytes as they are stored, with any CR and byte order mark. Nothing is decoded, and no
+     * file is refused. {@link HiddenFiles} are still left out.
      */
     public Plan rawInput() {
-        return new Plan(mapper, longestLineBytes, rounds, format, true, stripeKey);
+        return new Plan(mapper, longestLineBytes, rounds, format, true, true, stripeKey);
     }
 
     /**
@@ -69,23 +80,23 @@ public record Plan(
      * and a job of one round a new combiner too. A job of several rounds has one stripe: see {@link Jobs#mayHaveStripes}.
      */
     public Plan stripedBy(StripeKey ofLine) {
-        return new Plan(mapper, longestLineBytes, rounds, format, raw, Optional.of(ofLine));
+        return new Plan(mapper, longestLineBytes, rounds, format, raw, hasByteLines, Optional.of(ofLine));
     }
 
     /** The same plan with another mapper. */
     public Plan mappedBy(Supplier<? extends Mapper> newMapper) {
-        return new Plan(newMapper, longestLineBytes, rounds, format, raw, stripeKey);
+        return new Plan(newMapper, longestLineBytes, rounds, format, raw, hasByteLines, stripeKey);
     }
 
     /** Adds a round, which reads what the map or the round before it emits. */
     public Plan reduce(Round round) {
         List<Round> longer = new ArrayList<>(rounds);
         longer.add(round);
-        return new Plan(mapper, longestLineBytes, longer, format, raw, stripeKey);
+        return new Plan(mapper, longestLineBytes, longer, format, raw, hasByteLines, stripeKey);
     }
 
     public Plan writtenAs(Format newFormat) {
-        return new Plan(mapper, longestLineBytes, rounds, newFormat, raw, stripeKey);
+        return new Plan(mapper, longestLineBytes, rounds, newFormat, raw, hasByteLines, stripeKey);
     }
 
     /** The plan that runs if the first round has so many partitions: see {@link Round#gathering}. */
@@ -98,7 +109,7 @@ public record Plan(
                 sized.add(round.inPartitions(firstPartitions / round.fanIn()));
             }
         }
-        return new Plan(mapper, longestLineBytes, sized, format, raw, stripeKey);
+        return new Plan(mapper, longestLineBytes, sized, format, raw, hasByteLines, stripeKey);
     }
 
     /** The number of partitions in each round that runs, given the number that the submitter asked for. */

@@ -44,6 +44,7 @@ public final class Settlement implements Job {
     @Override
     public Plan plan(Parameters parameters) {
         return Plan.map(Parse::new)
+                .byteLines()
                 .longestLine(LONGEST_LINE_BYTES)
                 .stripedBy(new SetOfLine())
                 .reduce(Round.of(Match::new)

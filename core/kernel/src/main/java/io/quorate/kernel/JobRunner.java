@@ -41,7 +41,7 @@ final class JobRunner {
         Blame blame = context.task.blame();
         InputFiles files = new InputFiles(dataset, context.task);
         LineReader lines = new LineReader(
-                dataset, plan.longestLineBytes(), context.task.workspace().inputBuffer(), plan.raw());
+                dataset, plan.longestLineBytes(), context.task.workspace().inputBuffer(), plan.raw(), plan.hasByteLines());
         AdapterRun adapter = new AdapterRun(context, place, Optional.of(dataset));
         run(plan.mapper(), context, mapper -> {
             for (Split split : splits) {

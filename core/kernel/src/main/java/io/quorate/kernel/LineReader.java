@@ -2,6 +2,7 @@ package io.quorate.kernel;
 
 import io.quorate.api.Bytes;
 import java.io.IOException;
+import java.util.Arrays;
 
 /** Reads the lines that start within a split, holding no more than the longest one that the job allows. */
 final class LineReader {
@@ -15,9 +16,12 @@ final class LineReader {
 
     static final int BUFFER_BYTES = READ_BYTES + CHUNK_BYTES;
 
+    private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+
     private final Dataset dataset;
     private final int longestLineBytes;
     private final boolean raw;
+    private final boolean dropsCarriageReturns;
     private final Bytes line = new Bytes();
     private final LineFeeds lineFeeds = new LineFeeds();
 
@@ -42,7 +46,12 @@ final class LineReader {
 
     /** Unless the input is raw, a line that starts compressed data throws {@link UnreadableInputException}. */
     LineReader(Dataset dataset, int longestLineBytes, byte[] buffer, boolean raw) {
+        this(dataset, longestLineBytes, buffer, raw, true);
+    }
+
+    LineReader(Dataset dataset, int longestLineBytes, byte[] buffer, boolean raw, boolean byteLines) {
         this.raw = raw;
+        this.dropsCarriageReturns = !byteLines;
         this.dataset = dataset;
         this.longestLineBytes = longestLineBytes;
         this.buffer = buffer;
@@ -67,16 +76,20 @@ final class LineReader {
         position = (int) (limit - (readEnd - first));
         if (split.offsetBytes() > 0) {
             skipRestOfLine();
+        } else {
+            skipByteOrderMark();
         }
     }
 
     /** Reads the lines that start within the first {@code lengthBytes} of a compressed file's content. */
-    void open(int newFile, DecodedFile content, long lengthBytes) {
+    void open(int newFile, DecodedFile content, long lengthBytes) throws IOException {
         file = newFile;
         decoded = content;
         fileLength = UNKNOWN_LENGTH;
         splitEnd = lengthBytes;
         startAt(0);
+        read();
+        skipByteOrderMark();
     }
 
     boolean next() throws IOException {
@@ -96,7 +109,8 @@ final class LineReader {
         int end = findLineFeed(position);
         while (end == limit && readEnd < fileLength) {
             int searched = limit - position;
-            if (searched > longestLineBytes) {
+            // The last byte may turn out to be the CR of a CRLF.
+            if (searched - 1 > longestLineBytes) {
                 tooLong = true;
                 skipRestOfLine();
                 return true;
@@ -107,8 +121,7 @@ final class LineReader {
             }
             end = findLineFeed(searched);
         }
-        tooLong = end - position > longestLineBytes;
-        line.view(buffer, position, end - position);
+        tooLong = view(position, end).length() > longestLineBytes;
         position = Math.min(end + 1, limit);
         return true;
     }
@@ -139,7 +152,7 @@ final class LineReader {
 
     Bytes lineAt(int[] starts, int index) {
         lineStart = readEnd - (limit - starts[index]);
-        return line.view(buffer, starts[index], starts[index + 1] - starts[index] - 1);
+        return view(starts[index], starts[index + 1] - 1);
     }
 
     boolean isTooLong() {
@@ -151,8 +164,27 @@ final class LineReader {
         return line;
     }
 
+    /** Where the current line starts in its file, or in the decoded content of a compressed one. */
+    long offsetBytes() {
+        return lineStart;
+    }
+
     String describePlace() {
         return " on the line at byte " + lineStart + " of file " + file;
+    }
+
+    private Bytes view(int start, int end) {
+        boolean hasCarriageReturn = dropsCarriageReturns && end > start && buffer[end - 1] == '\r';
+        return line.view(buffer, start, end - start - (hasCarriageReturn ? 1 : 0));
+    }
+
+    private void skipByteOrderMark() {
+        int length = BYTE_ORDER_MARK.length;
+        if (!raw && Arrays.equals(buffer, 0, Math.min(limit, length), BYTE_ORDER_MARK, 0, length)) {
+            position = length;
+            // The first line is the first split's, however short that is.
+            splitEnd = Math.min(fileLength, Math.max(splitEnd, length + 1));
+        }
     }
 
     private void refuseAppendedStream(int start) {
@@ -186,7 +218,7 @@ final class LineReader {
         int unread = limit - position;
         byte[] target = buffer;
         if (unread + length > buffer.length) {
-            target = new byte[(int) Math.min(2L * buffer.length, (long) longestLineBytes + BUFFER_BYTES)];
+            target = new byte[(int) Math.min(2L * buffer.length, longestLineBytes + 1L + BUFFER_BYTES)];
         }
         if (position > 0 || target != buffer) {
             System.arraycopy(buffer, position, target, 0, unread);
