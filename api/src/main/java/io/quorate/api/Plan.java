@@ -47,7 +47,8 @@ public record Plan(
     }
 
     public static Plan map(Supplier<? extends Mapper> mapper) {
-        return new Plan(mapper, DEFAULT_LONGEST_LINE_BYTES, List.of(), Format.KEY_TAB_VALUE, false, false, Optional.empty());
+        return new Plan(
+                mapper, DEFAULT_LONGEST_LINE_BYTES, List.of(), Format.KEY_TAB_VALUE, false, false, Optional.empty());
     }
 
     public Plan longestLine(int bytes) {

@@ -26,12 +26,12 @@ public interface RawSplit {
     int read(long positionBytes, byte[] target, int offset, int length);
 
     /**
-     * This split without compression. If the file is in gzip, bzip2, zstd or xz, its first split becomes one that spans
+     * This split without compression. If the file is compressed, its first split becomes one that spans
      * all of the decoded content, and its other splits become empty. That content is best read from start to end,
      * since going back decodes it again. Throws, to fail the job, if the file cannot be decoded to its very end.
      */
     Optional<RawSplit> decoded();
 
-    /** Throws, to fail the job with the names of the file and of its format, if the file is in a known binary format. */
+    /** Throws, to fail the job with the file's name and the cause, if the file is binary or in another format than text. */
     void requireText();
 }

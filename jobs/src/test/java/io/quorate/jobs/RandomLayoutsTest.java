@@ -69,7 +69,8 @@ class RandomLayoutsTest {
         random = new Random(seed);
         int longest = oneOf(1, 17, 64, 9_000, CHUNK_BYTES, 1 << 20);
         Plan sort = new Sort().plan(NONE);
-        Plan plan = sort.longestLine(longest)
+        Plan plan = sort.byteLines()
+                .longestLine(longest)
                 .mappedBy(() -> countingLongLines(sort.mapper().get()));
         List<String> lines = anyLines(longest);
 

@@ -21,14 +21,16 @@ class SortTest {
     @Property(tries = 100)
     void joinedPartsAreTheLinesInByteOrder(@ForAll long seed) throws Exception {
         Random random = new Random(seed);
-        List<String> lines = new ArrayList<>();
+        // Without the first, a few such lines could be a text in UTF-16.
+        List<String> lines = new ArrayList<>(List.of("\0\0\0\0"));
         for (int left = random.nextInt(3000); left > 0; left--) {
             StringBuilder line = new StringBuilder();
             random.ints(random.nextInt(12), 0, 4).forEach(index -> line.append("\0\ra\u00ff".charAt(index)));
             lines.add(line.toString());
         }
-        LocalRun run =
-                new LocalRun(new Sort(), List.of(file(lines)), 1 + random.nextInt(20), 500 + random.nextInt(9000));
+        // With CRLF, a CR before it is data.
+        byte[] saved = file(lines.stream().map(line -> line + "\r").toList());
+        LocalRun run = new LocalRun(new Sort(), List.of(saved), 1 + random.nextInt(20), 500 + random.nextInt(9000));
         assertThat(run.result()).isEqualTo(file(lines.stream().sorted().toList()));
     }
 

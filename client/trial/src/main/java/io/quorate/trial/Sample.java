@@ -2,15 +2,14 @@ package io.quorate.trial;
 
 import io.quorate.api.HiddenFiles;
 import io.quorate.kernel.Dataset;
-import io.quorate.kernel.FileFormat;
 import io.quorate.kernel.Split;
+import io.quorate.kernel.input.StoredFile;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -47,22 +46,21 @@ final class Sample implements Dataset {
         return files;
     }
 
-    /** They include the start of a file of each binary format, so that a trial refuses what the sites would. */
+    /** They include the start of a file of each kind that is not text, so that a trial refuses what the sites would. */
     List<Split> splits(long splitBytes, long sampleBytes) throws IOException {
         this.splitBytes = splitBytes;
         List<Split> all = new ArrayList<>();
-        Map<FileFormat, Split> binary = new EnumMap<>(FileFormat.class);
+        Map<String, Split> binary = new TreeMap<>();
         long totalBytes = 0;
         for (int file = 0; file < lengths.length; file++) {
             if (HiddenFiles.isHidden(names.get(file))) {
                 continue;
             }
-            FileFormat format = FileFormat.of(this, file);
-            if (format != FileFormat.TEXT && !format.isDecoded()) {
-                binary.putIfAbsent(format, new Split(file, 0, Math.min(splitBytes, lengths[file])));
-            }
+            StoredFile stored = file(file);
+            Split first = new Split(file, 0, Math.min(splitBytes, lengths[file]));
+            stored.problemInHead().ifPresent(problem -> binary.putIfAbsent(problem, first));
             // Only the first split of a compressed file has records.
-            long end = format.isDecoded() ? 0 : lengths[file];
+            long end = stored.isCompressed() ? 0 : lengths[file];
             for (long offset = 0; offset == 0 || offset < end; offset += splitBytes) {
                 all.add(new Split(file, offset, Math.min(splitBytes, lengths[file] - offset)));
             }

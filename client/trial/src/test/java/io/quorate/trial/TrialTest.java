@@ -133,7 +133,7 @@ class TrialTest {
 
     @Test
     void aBinaryFileFailsTheTrialHoweverSmallTheSample() throws Exception {
-        Path binary = Files.writeString(folder.resolve("binary"), "Obj\1");
+        Path binary = Files.writeString(folder.resolve("binary"), "Obj\1\4\26avro.schema");
         assertThat(trial("none").input(Map.of("z", binary)).sampleBytes(1).run().describe())
                 .contains("z is in the format Avro");
     }

@@ -82,7 +82,11 @@ final class AdapterRun implements AdapterContext {
     public boolean isCompressed(int file) {
         task.reusableWith = Optional.empty();
         Objects.checkIndex(file, dataset().files());
-        return new InputFiles(dataset(), task).formatOf(file).isDecoded();
+        try {
+            return dataset().file(file).isCompressed();
+        } catch (Throwable thrown) {
+            throw task.blame().onMachine(thrown);
+        }
     }
 
     @Override

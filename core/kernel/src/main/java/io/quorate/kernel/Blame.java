@@ -1,5 +1,6 @@
 package io.quorate.kernel;
 
+import io.quorate.kernel.input.ReadingTask;
 import java.io.IOException;
 
 /**
@@ -9,7 +10,7 @@ import java.io.IOException;
  * may wrap or swallow it. So the kernel notes trouble here before it throws it through the job's frames, and
  * noted trouble ends the task, whatever the job made of it.
  */
-final class Blame {
+final class Blame implements ReadingTask {
     /** Often enough for slow jobs to show life, and seldom enough to cost fast ones nothing. */
     private static final int STEPS_PER_REPORT = 64;
     /** Causes can form a cycle. */
@@ -46,7 +47,8 @@ final class Blame {
     }
 
     /** For kernel code that the job has called: throw what this returns. */
-    RuntimeException onMachine(Throwable thrown) {
+    @Override
+    public RuntimeException onMachine(Throwable thrown) {
         if (trouble == null) {
             trouble = thrown;
         }
@@ -54,7 +56,8 @@ final class Blame {
     }
 
     /** For a rule that the job has broken: throw what this returns. The task fails even if the job swallows it. */
-    RuntimeException insistOn(RuntimeException broken) {
+    @Override
+    public RuntimeException insistOn(RuntimeException broken) {
         if (brokenRule == null) {
             brokenRule = broken;
         }
@@ -68,7 +71,8 @@ final class Blame {
     }
 
     /** Keeps a job that has swallowed trouble away from whatever the trouble left half done. */
-    void refuseAfterTrouble() {
+    @Override
+    public void refuseAfterTrouble() {
         if (trouble != null) {
             throw new Interruption(trouble);
         }
@@ -120,7 +124,8 @@ final class Blame {
     }
 
     /** For kernel code that the job may have called. A cancellation is then not taken for the job's failure. */
-    void reportProgress() {
+    @Override
+    public void reportProgress() {
         try {
             progress.run();
         } catch (Throwable thrown) {

@@ -1,5 +1,6 @@
 package io.quorate.kernel;
 
+import io.quorate.kernel.input.StoredFile;
 import java.io.IOException;
 
 /** The job's input files, in the manifest's order. One task uses it at a time. */
@@ -24,4 +25,11 @@ public interface Dataset {
      * as the same object.
      */
     void read(int file, long positionBytes, byte[] target, int offset, int length) throws IOException;
+
+    default StoredFile file(int file) {
+        return new StoredFile(
+                path(file),
+                lengthBytes(file),
+                (position, target, offset, length) -> read(file, position, target, offset, length));
+    }
 }

@@ -10,6 +10,10 @@ import io.quorate.api.Plan;
 import io.quorate.api.RawSplit;
 import io.quorate.api.Reducer;
 import io.quorate.api.SplitMapper;
+import io.quorate.kernel.input.LineReader;
+import io.quorate.kernel.input.RawSplits;
+import io.quorate.kernel.input.StoredFile;
+import io.quorate.kernel.input.UnreadableInputException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -39,37 +43,30 @@ final class JobRunner {
             AdapterRun.Place place)
             throws IOException, JobFailure {
         Blame blame = context.task.blame();
-        InputFiles files = new InputFiles(dataset, context.task);
-        LineReader lines = new LineReader(
-                dataset, plan.longestLineBytes(), context.task.workspace().inputBuffer(), plan.raw(), plan.hasByteLines());
+        RawSplits rawSplits = new RawSplits(plan, blame, context.task::onClose);
+        LineReader lines = new LineReader(plan, context.task.workspace().inputBuffer(), blame);
         AdapterRun adapter = new AdapterRun(context, place, Optional.of(dataset));
         run(plan.mapper(), context, mapper -> {
+            int number = -1;
+            StoredFile file = null;
             for (Split split : splits) {
-                String path = dataset.path(split.file());
-                if (HiddenFiles.isHidden(path)) {
+                if (HiddenFiles.isHidden(dataset.path(split.file()))) {
                     continue;
+                }
+                if (split.file() != number) {
+                    number = split.file();
+                    file = dataset.file(number);
                 }
                 if (mapper instanceof SplitMapper whole) {
-                    blame.run(() -> mapSplit(whole, files.open(split), plan.raw(), adapter));
+                    RawSplit stored = rawSplits.open(file, split.offsetBytes(), split.lengthBytes());
+                    blame.run(() -> mapSplit(whole, stored, plan.raw(), adapter));
                     continue;
                 }
-                FileFormat format = plan.raw() ? FileFormat.TEXT : blame.call(() -> files.formatOf(split.file()));
-                if (!format.isDecoded()) {
-                    blame.run(() -> format.requireText(path));
-                    try {
-                        lines.open(split);
-                        mapLines(mapper, lines, context);
-                    } catch (UnreadableInputException e) {
-                        throw blame.onJob(e, "");
-                    }
-                } else if (split.offsetBytes() == 0) {
-                    try (DecodedFile content = files.decode(split.file())) {
-                        content.format().requireText(path);
-                        lines.open(split.file(), content, decodedBytes.applyAsLong(split));
-                        mapLines(mapper, lines, context);
-                    } catch (UnreadableInputException | Blame.Interruption e) {
-                        throw blame.onJob(e, "");
-                    }
+                try (lines) {
+                    lines.open(file, split.offsetBytes(), split.lengthBytes(), decodedBytes.applyAsLong(split));
+                    mapLines(mapper, lines, context);
+                } catch (UnreadableInputException | Blame.Interruption e) {
+                    throw blame.onJob(e, "");
                 }
             }
         });

@@ -86,7 +86,7 @@ final class KeySample extends TaskContext {
         for (Map.Entry<Integer, List<Split>> file : windows.stream()
                 .collect(groupingBy(Split::file, TreeMap::new, toList()))
                 .entrySet()) {
-            if (FileFormat.of(dataset, file.getKey()).isDecoded()) {
+            if (dataset.file(file.getKey()).isCompressed()) {
                 long lengthBytes =
                         file.getValue().stream().mapToLong(Split::lengthBytes).sum();
                 joined.add(new Split(file.getKey(), 0, lengthBytes));

@@ -12,6 +12,7 @@ import io.quorate.api.Plan;
 import io.quorate.api.Reducer;
 import io.quorate.api.Round;
 import io.quorate.api.StripeKey;
+import io.quorate.kernel.input.LineReader;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;

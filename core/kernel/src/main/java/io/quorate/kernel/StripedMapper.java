@@ -10,6 +10,7 @@ import io.quorate.api.Plan;
 import io.quorate.api.SplitMapper;
 import io.quorate.api.StripeKey;
 import io.quorate.api.ValidatingMapper;
+import io.quorate.kernel.input.LineReader;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.function.ToIntFunction;

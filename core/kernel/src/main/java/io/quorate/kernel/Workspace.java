@@ -1,5 +1,6 @@
 package io.quorate.kernel;
 
+import io.quorate.kernel.input.LineReader;
 import java.lang.ref.SoftReference;
 import java.util.ArrayDeque;
 import java.util.Deque;

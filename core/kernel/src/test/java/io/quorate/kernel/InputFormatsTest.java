@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdOutputStream;
 import io.quorate.api.Bytes;
 import io.quorate.api.Context;
 import io.quorate.api.Mapper;
@@ -17,54 +16,26 @@ import io.quorate.api.SplitMapper;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import java.util.zip.DeflaterOutputStream;
-import java.util.zip.GZIPOutputStream;
+import java.util.zip.CRC32;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
-import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
-import org.apache.commons.compress.archivers.tar.TarArchiveOutputStream;
-import org.apache.commons.compress.compressors.bzip2.BZip2CompressorOutputStream;
+import org.apache.commons.compress.compressors.lz4.FramedLZ4CompressorOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.tukaani.xz.LZMA2Options;
-import org.tukaani.xz.XZOutputStream;
 
 /** A mapper of lines and a mapper of splits get all of a file's content exactly once, or the job fails. Text is Latin-1. */
-class InputFormatsTest {
-    private static final List<String> COMPRESSIONS = List.of("gzip", "bzip2", "zstd", "xz");
-    private static final String LINES =
-            new Random(1).longs(40_000).mapToObj(each -> each + "\n").collect(Collectors.joining());
-
-    private static final String RECORD =
-            "00000000-9a47-4d06-b5e1-0c7d2a96f3b8,BK01DEFF,BK01DEFF,BK02GB2L,EUR,5,2027-01-05,NEW,,,\n";
-
-    private final StringBuilder seen = new StringBuilder();
-    private final Mapper ofLines =
-            (line, context) -> seen.append(Tasks.text(line)).append('\n');
-    private final SplitMapper ofSplits = (split, context) -> {
-        byte[] bytes = new byte[(int) split.lengthBytes()];
-        for (int done = 0; done < bytes.length; ) {
-            done += split.read(split.offsetBytes() + done, bytes, done, bytes.length - done);
-        }
-        seen.append(new String(bytes, ISO_8859_1));
-    };
-
-    private int splitBytes = 50_000;
-    private Runnable progress = () -> {};
-    private Tasks.Content beforeRead = (position, target, offset, length) -> {};
-    private UnaryOperator<Plan> option = UnaryOperator.identity();
+class InputFormatsTest extends InputFixture {
+    private static final List<String> COMPRESSIONS = List.of("gzip", "bzip2", "zstd", "xz", "LZ4", "deflate");
 
     static List<String> compressions() {
         return COMPRESSIONS;
@@ -118,7 +89,7 @@ class InputFormatsTest {
                 text.append(Character.toString('a' + left).repeat(Math.max(0, length)));
                 text.append(left > 1 || random.nextBoolean() ? "\n" : "");
             }
-            String compression = COMPRESSIONS.get(random.nextInt(4));
+            String compression = COMPRESSIONS.get(random.nextInt(COMPRESSIONS.size()));
             int cut = random.nextInt(text.length() + 1);
             String stored = pack(compression, text.substring(0, cut))
                     + pack(compression, "").repeat(random.nextInt(3))
@@ -175,11 +146,13 @@ class InputFormatsTest {
     }
 
     @ParameterizedTest
-    @MethodSource("compressions")
+    @ValueSource(strings = {"gzip", "bzip2", "zstd", "xz", "LZ4", "zip"})
     void compressedDataThatWasAppendedToTextFailsTheJob(String compression) throws Exception {
         // A header may hold a LF: here in gzip's time.
         String packed = pack(compression, "last\n").replace("\u008b\b\0\0", "\u008b\b\0\n");
         splitBytes = 1 << 20;
+        assertRefused("a", RECORD + packed, "compressed data after lines");
+        option = Plan::byteLines;
         for (int before : List.of(0, 1, 2, 5, 12, 20, 200_000, 4 * 65_536 - 2)) {
             String text = LINES.substring(0, 4 * 65_536 - before - 1) + "\n";
             assertRefused("a", text + packed, "compressed data after lines");
@@ -225,7 +198,7 @@ class InputFormatsTest {
         String first = pack(compression, LINES.substring(0, 600));
         String whole = first + pack(compression, "last\n");
         String name = "bank." + compression;
-        for (int length = 0; length < whole.length(); length++) {
+        for (int length = 1; length < whole.length(); length++) {
             if (length != first.length()) {
                 assertRefused(name, whole.substring(0, length), "cannot be decoded as " + compression);
             }
@@ -247,10 +220,89 @@ class InputFormatsTest {
     }
 
     @Test
-    void aWindowBeyondTheLimitIsRefusedOnEveryMachine() throws Exception {
+    void everyWindowOfZstdIsReadAndALargerOneIsRefusedOnEveryMachine() throws Exception {
         char[] zstd = pack("zstd", LINES).toCharArray();
-        zstd[5] = (28 - 10) << 3;
-        assertRefused("a", new String(zstd), "too much memory");
+        zstd[5] = (31 - 10) << 3;
+        assertReads("a", new String(zstd), LINES);
+        zstd[5] = (32 - 10) << 3;
+        assertRefused("a.zst", new String(zstd), "too much memory");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"gz", "bz2", "zst", "xz", "lz4", "deflate", "zip", "snappy"})
+    void aFileOfNoBytesHasNoLines(String suffix) throws Exception {
+        assertReads("a." + suffix, "", "");
+    }
+
+    @Test
+    void zerosMayPadGzipButNotStandBetweenMembers() throws Exception {
+        String padded = pack("gzip", "one\n") + "\0".repeat(700);
+        assertReads("a", padded, "one\n");
+        assertRefused("a", padded + pack("gzip", "two\n"), "follow the zeros");
+    }
+
+    @Test
+    void lz4MayHaveLinkedBlocksAndSkippableFramesButNoLinesInThose() throws Exception {
+        String lines = RECORD.repeat(800);
+        ByteArrayOutputStream linked = new ByteArrayOutputStream();
+        try (OutputStream out = new FramedLZ4CompressorOutputStream(
+                linked,
+                new FramedLZ4CompressorOutputStream.Parameters(
+                        FramedLZ4CompressorOutputStream.BlockSize.K64, true, true, true))) {
+            out.write(lines.getBytes(ISO_8859_1));
+        }
+        String skippable = "Q*M\u0018\4\0\0\0size";
+        assertReads("a", skippable + linked.toString(ISO_8859_1) + skippable, lines);
+        String hiding = "P*M\u0018" + littleEndian(RECORD.length(), 4) + RECORD;
+        assertRefused("a", pack("LZ4", "one\n") + hiding, "decoding would skip");
+    }
+
+    @Test
+    void deflateThatNeedsADictionaryIsNotTakenForEmpty() {
+        assertRefused("a.deflate", "x\u00bb\0\0\0\1K\u00e4\2\0\0\u00ce\0l", "needs a dictionary");
+    }
+
+    @Test
+    void theOneFileOfAZipIsReadBesideFoldersAndTheFindersFiles() throws Exception {
+        assertReads("a", pack("zip", LINES), LINES);
+        assertReads("a.zip", zip(), "");
+        assertReads("a", zip("day/", "", "day/a", LINES, "day/.DS_Store", "\0\1", "__MACOSX/day/._a", "\0\5"), LINES);
+        assertReads("a.zip.gz", pack("gzip", zip("a.gz", pack("gzip", LINES))), LINES);
+        assertRefused("a", zip("one.csv", "1\n", "two.csv", "2\n"), "several files, such as one.csv and two.csv");
+        assertRefused("a", zip("one.csv", "1\n", "day/", "2\n"), "several files");
+    }
+
+    @Test
+    void aZipThatIsCutDamagedOrFollowedByAnythingFailsTheJob() throws Exception {
+        for (String whole : List.of(zip("a", RECORD), pack("zip", RECORD), zip("a", RECORD, "b", RECORD))) {
+            for (int length = 1; length < whole.length(); length++) {
+                assertRefused("a.zip", whole.substring(0, length), "cannot be decoded as zip");
+            }
+            for (String tail : List.of("\n", RECORD, whole, LINES)) {
+                assertRefused("a", whole + tail, "cannot be decoded as zip");
+            }
+        }
+        assertRefused("a", zip() + RECORD, "cannot be decoded as zip");
+        assertRefused("a", zip("a", RECORD).replace("EUR", "USD"), "checksum");
+    }
+
+    /** An archive that stores each content, which follows its name, as it is. */
+    private static String zip(String... namesAndContents) throws IOException {
+        ByteArrayOutputStream stored = new ByteArrayOutputStream();
+        try (ZipOutputStream zip = new ZipOutputStream(stored)) {
+            for (int index = 0; index < namesAndContents.length; index += 2) {
+                byte[] content = namesAndContents[index + 1].getBytes(ISO_8859_1);
+                CRC32 checksum = new CRC32();
+                checksum.update(content);
+                ZipEntry entry = new ZipEntry(namesAndContents[index]);
+                entry.setMethod(ZipEntry.STORED);
+                entry.setSize(content.length);
+                entry.setCrc(checksum.getValue());
+                zip.putNextEntry(entry);
+                zip.write(content);
+            }
+        }
+        return stored.toString(ISO_8859_1);
     }
 
     @ParameterizedTest
@@ -312,7 +364,7 @@ class InputFormatsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"gzip", "bzip2", "zstd"})
+    @ValueSource(strings = {"gzip", "bzip2", "zstd", "LZ4", "deflate"})
     void aDecoderThatIsFedWithoutYieldingAByteFailsTheJob(String compression) throws Exception {
         String empty = pack(compression, "");
         String emptyMembers = pack("zstd", empty.repeat((20 << 20) / empty.length()));
@@ -334,10 +386,7 @@ class InputFormatsTest {
                 Arguments.of("ORC", "ORC\u0011\0\0\n"),
                 Arguments.of("Avro", "Obj\1\4\u0016avro.schema"),
                 Arguments.of("SequenceFile", "SEQ\6\u0019org.apache.hadoop.io.Text"),
-                Arguments.of("zip", pack("zip", "a\n")),
                 Arguments.of("tar", pack("tar", "a\n")),
-                Arguments.of("deflate", pack("deflate", "a\n")),
-                Arguments.of("deflate", "x^\u008c\u00bd\u00d9\u0096\3"),
                 Arguments.of("Arrow", "\u00ff\u00ff\u00ff\u00ffx\1\0\0\u0010\0\0\0"),
                 Arguments.of("pickle", "\u0080\4\u0095\u000f\0\1\0\0\0\0\0]"),
                 Arguments.of("NumPy", "\u0093NUMPY\1\0v\0{"),
@@ -349,12 +398,12 @@ class InputFormatsTest {
                 Arguments.of("OpenSSL or age encryption", "U2FsdGVkX1/9Lu3YBI0NSXo24lkxXZuwOxeP\n"),
                 Arguments.of(
                         "EBCDIC", new String("BK07DEFF,EUR,1250075\n".repeat(9).getBytes("IBM037"), ISO_8859_1)),
-                Arguments.of("UTF-32", new String(LINES.getBytes("UTF-32LE"), ISO_8859_1)),
-                Arguments.of("UTF-32", new String(LINES.getBytes("UTF-32BE"), ISO_8859_1)),
-                Arguments.of("LZ4", "\4\"M\u0018d@"),
+                Arguments.of("UTF-32LE", new String(LINES.getBytes("UTF-32LE"), ISO_8859_1)),
+                Arguments.of("UTF-32BE", new String(LINES.getBytes("UTF-32BE"), ISO_8859_1)),
+                Arguments.of("LZ4 without frames", "\2!L\u0018"),
                 Arguments.of("PGP", "-----BEGIN PGP MESSAGE-----\n"),
                 Arguments.of("UTF-16", new String("a,b\n".getBytes(UTF_16), ISO_8859_1)),
-                Arguments.of("UTF-16", new String(LINES.getBytes(UTF_16LE), ISO_8859_1)));
+                Arguments.of("UTF-16LE", new String(LINES.getBytes(UTF_16LE), ISO_8859_1)));
     }
 
     @ParameterizedTest(name = "{0}")
@@ -369,7 +418,7 @@ class InputFormatsTest {
 
     @Test
     void everySplitOfABinaryFileIsRefused() {
-        Dataset dataset = dataset("a", "Obj\1" + LINES);
+        Dataset dataset = dataset("a", "Obj\1\4\u0016avro.schema" + LINES);
         LoadedJob job = Tasks.job(Plan.map(() -> ofLines).reduce(Tasks.copying()), 1);
         assertThatThrownBy(() -> job.map(3, dataset, new Split(0, 300_000, 100), Tasks.resources(Tasks.ROOMY, false)))
                 .isInstanceOf(JobFailure.class);
@@ -377,14 +426,16 @@ class InputFormatsTest {
 
     @Test
     void aFileThatIsNotWhatItsNameSaysIsNotTakenForText() throws Exception {
-        assertRefused("a.gz", "plain\n", "cannot be decoded as gzip");
-        assertRefused("a.Snappy", "plain\n", "Snappy");
-        assertRefused("a.snappy.gz", pack("gzip", "plain\n"), "Snappy");
+        assertRefused("a.gz", "\0\0" + pack("gzip", "plain\n").substring(2), "cannot be decoded as gzip");
+        assertRefused("a.Snappy", "\0\0\0\6plain\n", "Snappy");
+        assertRefused("a.snappy.gz", pack("gzip", "\0\0\0\6plain\n"), "snappy");
+        assertReads("a.gz", "plain\n", "plain\n");
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"br", "pdf", "xls", "zip", "tar", "tgz", "pgp", "snappy", "gz", "bz2", "zst", "xz"})
     void recordsAreTextWhateverTheirFileIsCalled(String suffix) throws Exception {
+        option = Plan::byteLines;
         String longest = RECORD.replace(",5,", "," + "9".repeat(18) + ",").replace(",,,", ",\0,\u00ff,\r");
         for (String records : List.of(RECORD, longest.repeat(600))) {
             assertReads("bank." + suffix, records, records);
@@ -395,8 +446,8 @@ class InputFormatsTest {
     @Test
     void recordsThatAFormatStoresAsTheyAreDoNotMakeItText() throws Exception {
         String records = RECORD.repeat(9);
-        assertRefused("a.br", "\u008b\u0087\u0081" + records + "\3", "Brotli");
-        assertRefused("a.snappy", "\u0098\6\u00f4\u0017\3" + records, "Snappy");
+        assertRefused("a.br", "\u008b\u0087\u0081" + records + "\3", "the format .br");
+        assertRefused("a.snappy", "\u0098\6\u00f4\u0017\3" + records, "the format .snappy");
         assertRefused("a.gz", "\0" + records, "cannot be decoded as gzip");
         assertRefused("a", pack("tar", records), "the format tar,");
         for (String encoding : List.of("UTF-16", "UTF-16LE", "UTF-16BE", "UTF-32LE", "UTF-32BE")) {
@@ -407,17 +458,17 @@ class InputFormatsTest {
     @ParameterizedTest
     @ValueSource(strings = {"UTF-16", "x-UTF-16LE-BOM", "UTF-16BE", "UTF-16LE", "UTF-32BE", "UTF-32LE"})
     void recordsAfterOneLineInAWideEncodingAreText(String encoding) throws Exception {
+        option = Plan::byteLines;
         String text = new String("an export of 2027-01-05".getBytes(encoding), ISO_8859_1) + "\n" + RECORD.repeat(9);
         assertReads("a.csv", text, text);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "a file of text whose first line starts with a binary format's signature fails the job",
-            withExceptions = AssertionError.class)
-    void aFirstLineThatImitatesASignatureIsOnlyALine() {
-        String text = "PK\3\4 is no zip file\n" + RECORD.repeat(9);
-        assertThatCode(() -> assertReads("bank.csv", text, text)).doesNotThrowAnyException();
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"PK\3\4", "\u001f\u008b\b", "(\u00b5/\u00fd", "P*M\u0018", "\4\"M\u0018", "BZh91AY&SY", "x^"})
+    void aFirstLineThatImitatesASignatureIsOnlyALine(String signature) throws Exception {
+        String text = signature + " is no zip file\n" + RECORD.repeat(9);
+        assertReads("bank.csv", text, text);
     }
 
     @Test
@@ -448,11 +499,11 @@ class InputFormatsTest {
                 "\u00ff\u00fe bad",
                 "\u00ff\u00fe\0",
                 "\u001f\u008b",
-                "\0\0\0\0",
-                "\u00ef\u00bb\u00bfa"
+                "\0\0\0\0"
             })
     void aLineThatOnlyStartsLikeABinaryFormatIsText(String line) throws Exception {
-        String text = line + "\nan ordinary line\n\0\1\2\n" + line + "\n";
+        option = Plan::byteLines;
+        String text = line + "\n" + RECORD + "\0\1\2\n" + line + "\n";
         assertReads("a.csv", text, text);
     }
 
@@ -485,90 +536,5 @@ class InputFormatsTest {
                 .pieces();
         assertThat(pieces.stream().filter(piece -> piece.length() > 10_000).map(Piece::partition))
                 .contains(0, 1, 2, 3);
-    }
-
-    private void assertReads(String name, String stored, String content) throws IOException, JobFailure {
-        for (Mapper mapper : List.of(ofLines, ofSplits)) {
-            assertThat(read(mapper, name, stored).equals(content)).as(name).isTrue();
-        }
-    }
-
-    private void assertRefused(String name, String stored, String reason) {
-        List<Digest> digests = new ArrayList<>();
-        for (Mapper mapper : List.of(ofLines, ofSplits)) {
-            assertThatThrownBy(() -> read(mapper, name, stored), "%s bytes", stored.length())
-                    .isInstanceOfSatisfying(JobFailure.class, failure -> digests.add(failure.digest()))
-                    .hasMessageContainingAll("the input file " + name, reason);
-        }
-        assertThat(digests.get(0)).isEqualTo(digests.get(1));
-    }
-
-    private String read(Mapper mapper, String name, String stored) throws IOException, JobFailure {
-        seen.setLength(0);
-        LoadedJob job = Tasks.job(option.apply(Plan.map(() -> mapper)).reduce(Tasks.copying()), 1);
-        Resources resources = new Resources(Tasks.ROOMY, Tasks.SCRATCH, false, Tamper.NONE, progress);
-        for (long offset = 0; offset == 0 || offset < stored.length(); offset += splitBytes) {
-            Tasks.finish(job.map(0, dataset(name, stored), new Split(0, offset, splitBytes), resources));
-        }
-        return seen.toString();
-    }
-
-    private Dataset dataset(String name, String stored) {
-        Dataset bytes = Tasks.dataset(stored);
-        return new Dataset() {
-            @Override
-            public int files() {
-                return 1;
-            }
-
-            @Override
-            public String path(int file) {
-                return name;
-            }
-
-            @Override
-            public long lengthBytes(int file) {
-                return stored.length();
-            }
-
-            @Override
-            public void read(int file, long position, byte[] target, int offset, int length) throws IOException {
-                beforeRead.read(position, target, offset, length);
-                bytes.read(file, position, target, offset, length);
-            }
-        };
-    }
-
-    private static String pack(String format, String content) throws IOException {
-        ByteArrayOutputStream packed = new ByteArrayOutputStream();
-        try (OutputStream out = packer(format, packed, content.length())) {
-            out.write(content.getBytes(ISO_8859_1));
-            if (out instanceof TarArchiveOutputStream tar) {
-                tar.closeArchiveEntry();
-            }
-        }
-        return packed.toString(ISO_8859_1);
-    }
-
-    private static OutputStream packer(String format, OutputStream out, int lengthBytes) throws IOException {
-        return switch (format) {
-            case "gzip" -> new GZIPOutputStream(out);
-            case "bzip2" -> new BZip2CompressorOutputStream(out, 1);
-            case "zstd" -> new ZstdOutputStream(out).setChecksum(true);
-            case "xz" -> new XZOutputStream(out, new LZMA2Options(0));
-            case "deflate" -> new DeflaterOutputStream(out);
-            case "zip" -> {
-                ZipOutputStream zip = new ZipOutputStream(out);
-                zip.putNextEntry(new ZipEntry("a"));
-                yield zip;
-            }
-            default -> {
-                TarArchiveOutputStream tar = new TarArchiveOutputStream(out);
-                TarArchiveEntry entry = new TarArchiveEntry("a");
-                entry.setSize(lengthBytes);
-                tar.putArchiveEntry(entry);
-                yield tar;
-            }
-        };
     }
 }

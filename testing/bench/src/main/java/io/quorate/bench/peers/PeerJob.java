@@ -73,7 +73,13 @@ record PeerJob(String name, boolean bySet, int partitions, List<byte[]> boundari
 
     private static Plan withRounds(Plan plan, Round... rounds) {
         return new Plan(
-                plan.mapper(), plan.longestLineBytes(), List.of(rounds), plan.format(), plan.raw(), plan.hasByteLines(), plan.stripeKey());
+                plan.mapper(),
+                plan.longestLineBytes(),
+                List.of(rounds),
+                plan.format(),
+                plan.raw(),
+                plan.hasByteLines(),
+                plan.stripeKey());
     }
 
     private Partitioner ranges() {

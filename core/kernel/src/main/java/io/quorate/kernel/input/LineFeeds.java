@@ -1,4 +1,4 @@
-package io.quorate.kernel;
+package io.quorate.kernel.input;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;

@@ -1,24 +1,28 @@
-package io.quorate.kernel;
+package io.quorate.kernel.input;
 
 import io.quorate.api.Bytes;
+import io.quorate.api.Plan;
 import java.io.IOException;
 import java.util.Arrays;
 
-/** Reads the lines that start within a split, holding no more than the longest one that the job allows. */
-final class LineReader {
-    private static final int CHUNK_BYTES = InputFiles.CHUNK_BYTES;
+/**
+ * Reads the lines that start within a split, holding no more than the longest one that the job allows. Unless the job's
+ * input is raw, a file that is not text throws {@link UnreadableInputException}.
+ */
+public final class LineReader implements AutoCloseable {
+    private static final int CHUNK_BYTES = StoredFile.CHUNK_BYTES;
 
     /** Stands for the length of decoded content until its end is found. Adding a chunk to it cannot overflow. */
-    static final long UNKNOWN_LENGTH = Long.MAX_VALUE / 2;
+    public static final long UNKNOWN_LENGTH = Long.MAX_VALUE / 2;
 
     /** Small enough to still be in the cache when its lines are mapped. */
     private static final int READ_BYTES = 4 * CHUNK_BYTES;
 
-    static final int BUFFER_BYTES = READ_BYTES + CHUNK_BYTES;
+    public static final int BUFFER_BYTES = READ_BYTES + CHUNK_BYTES;
 
     private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
-    private final Dataset dataset;
+    private final ReadingTask task;
     private final int longestLineBytes;
     private final boolean raw;
     private final boolean dropsCarriageReturns;
@@ -28,7 +32,7 @@ final class LineReader {
     private byte[] buffer;
     private int position;
     private int limit;
-    private int file = -1;
+    private StoredFile file;
     private long fileLength;
 
     /** Null unless the lines are those of a compressed file. */
@@ -40,32 +44,57 @@ final class LineReader {
     private long lineStart;
     private boolean tooLong;
 
-    LineReader(Dataset dataset, int longestLineBytes, byte[] buffer) {
-        this(dataset, longestLineBytes, buffer, true);
-    }
-
-    /** Unless the input is raw, a line that starts compressed data throws {@link UnreadableInputException}. */
-    LineReader(Dataset dataset, int longestLineBytes, byte[] buffer, boolean raw) {
-        this(dataset, longestLineBytes, buffer, raw, true);
-    }
-
-    LineReader(Dataset dataset, int longestLineBytes, byte[] buffer, boolean raw, boolean byteLines) {
-        this.raw = raw;
-        this.dropsCarriageReturns = !byteLines;
-        this.dataset = dataset;
-        this.longestLineBytes = longestLineBytes;
+    public LineReader(Plan plan, byte[] buffer, ReadingTask task) {
+        this.raw = plan.raw();
+        this.dropsCarriageReturns = !raw && !plan.hasByteLines();
+        this.longestLineBytes = plan.longestLineBytes();
         this.buffer = buffer;
+        this.task = task;
     }
 
-    void open(Split split) throws IOException {
+    /**
+     * Starts on a split. Call {@link #close} before the next.
+     *
+     * @param decodedBytes how much of a compressed file's content its first split reads; the others read nothing
+     */
+    public void open(StoredFile newFile, long offsetBytes, long lengthBytes, long decodedBytes) throws IOException {
+        TextCheck check = dropsCarriageReturns ? TextCheck.LINES : TextCheck.BYTE_LINES;
+        if (raw) {
+            openStored(newFile, offsetBytes, lengthBytes);
+        } else if (!newFile.isCompressed()) {
+            newFile.requireText(check, offsetBytes == 0, task);
+            openStored(newFile, offsetBytes, lengthBytes);
+        } else if (offsetBytes > 0) {
+            openStored(newFile, offsetBytes, 0);
+        } else {
+            file = newFile;
+            decoded = new DecodedFile(file, task);
+            decoded.requireText(check);
+            fileLength = UNKNOWN_LENGTH;
+            splitEnd = decodedBytes;
+            startAt(0);
+            read();
+            skipByteOrderMark();
+        }
+    }
+
+    /** Frees what decoding the split took. The reader may be opened again. */
+    @Override
+    public void close() {
+        if (decoded != null) {
+            decoded.close();
+            decoded = null;
+        }
+    }
+
+    private void openStored(StoredFile newFile, long offsetBytes, long lengthBytes) throws IOException {
         // A line starts at the split's first byte only if the byte before is LF.
-        long first = Math.max(0, split.offsetBytes() - 1);
-        boolean buffered = split.file() == file && first >= readEnd - limit && first < readEnd;
-        file = split.file();
-        decoded = null;
-        fileLength = dataset.lengthBytes(file);
-        splitEnd = Math.min(fileLength, split.offsetBytes() + split.lengthBytes());
-        if (split.offsetBytes() >= splitEnd) {
+        long first = Math.max(0, offsetBytes - 1);
+        boolean buffered = newFile.equals(file) && first >= readEnd - limit && first < readEnd;
+        file = newFile;
+        fileLength = file.lengthBytes();
+        splitEnd = Math.min(fileLength, offsetBytes + lengthBytes);
+        if (offsetBytes >= splitEnd) {
             startAt(splitEnd);
             return;
         }
@@ -74,31 +103,20 @@ final class LineReader {
             read();
         }
         position = (int) (limit - (readEnd - first));
-        if (split.offsetBytes() > 0) {
+        if (offsetBytes > 0) {
             skipRestOfLine();
         } else {
             skipByteOrderMark();
         }
     }
 
-    /** Reads the lines that start within the first {@code lengthBytes} of a compressed file's content. */
-    void open(int newFile, DecodedFile content, long lengthBytes) throws IOException {
-        file = newFile;
-        decoded = content;
-        fileLength = UNKNOWN_LENGTH;
-        splitEnd = lengthBytes;
-        startAt(0);
-        read();
-        skipByteOrderMark();
-    }
-
-    boolean next() throws IOException {
+    public boolean next() throws IOException {
         lineStart = readEnd - (limit - position);
         if (lineStart >= splitEnd) {
             return false;
         }
         if (!raw) {
-            if (limit - position < AppendedStreams.HEADER_BYTES && readEnd < fileLength) {
+            if (limit - position < CompressionFormat.HEADER_BYTES && readEnd < fileLength) {
                 read();
                 if (lineStart == fileLength) {
                     return false;
@@ -132,9 +150,9 @@ final class LineReader {
      *
      * @param starts gets where each starts, and then where the line after them does
      */
-    int nextLines(int[] starts) {
+    public int nextLines(int[] starts) {
         // A line that starts in the last bytes of the buffer is left to next(), which reads on to see a whole header.
-        long stop = Math.min(limit - (readEnd - splitEnd), limit - AppendedStreams.HEADER_BYTES);
+        long stop = Math.min(limit - (readEnd - splitEnd), limit - CompressionFormat.HEADER_BYTES);
         starts[0] = position;
         int found = position < stop ? lineFeeds.findStarts(buffer, limit, starts) : 0;
         // Usually all of them together are short enough, and lie within the split.
@@ -150,27 +168,27 @@ final class LineReader {
         return count;
     }
 
-    Bytes lineAt(int[] starts, int index) {
+    public Bytes lineAt(int[] starts, int index) {
         lineStart = readEnd - (limit - starts[index]);
         return view(starts[index], starts[index + 1] - 1);
     }
 
-    boolean isTooLong() {
+    public boolean isTooLong() {
         return tooLong;
     }
 
     /** Only if it is not too long. */
-    Bytes line() {
+    public Bytes line() {
         return line;
     }
 
     /** Where the current line starts in its file, or in the decoded content of a compressed one. */
-    long offsetBytes() {
+    public long offsetBytes() {
         return lineStart;
     }
 
-    String describePlace() {
-        return " on the line at byte " + lineStart + " of file " + file;
+    public String describePlace() {
+        return " on the line at byte " + lineStart + " of file " + file.path();
     }
 
     private Bytes view(int start, int end) {
@@ -189,7 +207,7 @@ final class LineReader {
 
     private void refuseAppendedStream(int start) {
         if (AppendedStreams.startsAt(buffer, start, limit)) {
-            throw AppendedStreams.foundIn(dataset.path(file));
+            throw AppendedStreams.foundIn(file.path());
         }
     }
 
@@ -225,9 +243,9 @@ final class LineReader {
         }
         buffer = target;
         if (decoded == null) {
-            dataset.read(file, readEnd, buffer, unread, length);
+            file.read(readEnd, buffer, unread, length);
         } else {
-            int count = decoded.read(buffer, unread, length);
+            int count = decoded.readNBytes(buffer, unread, length);
             if (count < length) {
                 length = count;
                 fileLength = readEnd + count;

@@ -1,7 +1,10 @@
-package io.quorate.kernel;
+package io.quorate.kernel.input;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.api.Bytes;
+import io.quorate.api.Plan;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +15,7 @@ import org.junit.jupiter.api.Test;
 
 class LineReaderTest {
     private static final String TOO_LONG = "<too long>";
+    private static final Plan PLAN = Plan.map(() -> (line, context) -> {});
 
     @Property(tries = 300)
     void everyLineBelongsToExactlyOneSplit(@ForAll long seed) throws IOException {
@@ -63,14 +67,14 @@ class LineReaderTest {
         Random random = new Random(seed);
         StringBuilder text = new StringBuilder();
         for (int chunk = 1, chunks = random.nextInt(1, 10); chunk <= chunks; chunk++) {
-            int edge = chunk * InputFiles.CHUNK_BYTES;
+            int edge = chunk * StoredFile.CHUNK_BYTES;
             text.append("x".repeat(edge - random.nextInt(40) - text.length()));
             for (int end = edge + random.nextInt(-20, 40); text.length() < end; ) {
                 text.append(random.nextInt(5) == 0 ? '\n' : (char) random.nextInt('a', 'x'));
             }
         }
         int longest = List.of(3, 65_500, 1 << 20).get(random.nextInt(3));
-        int splitBytes = random.nextInt(1, 7) * InputFiles.CHUNK_BYTES + random.nextInt(-20, 20) * random.nextInt(2);
+        int splitBytes = random.nextInt(1, 7) * StoredFile.CHUNK_BYTES + random.nextInt(-20, 20) * random.nextInt(2);
 
         List<String> expected = text.toString()
                 .lines()
@@ -86,20 +90,64 @@ class LineReaderTest {
 
     private static List<String> readInBatches(String text, int longest, int splitBytes, int[] starts, boolean raw)
             throws IOException {
-        LineReader reader = new LineReader(Tasks.dataset(text), longest, new byte[LineReader.BUFFER_BYTES], raw);
+        LineReader reader = reader(longest, raw);
+        StoredFile file = file(text);
         List<String> lines = new ArrayList<>();
         for (long offset = 0; offset < text.length(); offset += splitBytes) {
-            reader.open(new Split(0, offset, splitBytes));
+            reader.open(file, offset, splitBytes, 0);
             while (reader.next()) {
-                lines.add(reader.isTooLong() ? TOO_LONG : Tasks.text(reader.line()));
+                lines.add(reader.isTooLong() ? TOO_LONG : text(reader.line()));
                 for (int count = reader.nextLines(starts); count > 0; count = reader.nextLines(starts)) {
                     for (int index = 0; index < count; index++) {
-                        lines.add(Tasks.text(reader.lineAt(starts, index)));
+                        lines.add(text(reader.lineAt(starts, index)));
                     }
                 }
             }
         }
         return lines;
+    }
+
+    /** The limit is often a line's very length, and a CR often the last byte of a split or of the buffer. */
+    @Property(tries = 500)
+    void aMarkAndTheCrOfACrlfAreNoPartOfALineWhereverTheBordersFall(@ForAll long seed) throws IOException {
+        Random random = new Random(seed);
+        int scale = List.of(2, 16, 18).get(random.nextInt(3));
+        StringBuilder text = new StringBuilder(random.nextBoolean() ? "\u00ef\u00bb\u00bf" : "");
+        int longest = Math.max(1, nearPowerOfTwo(random, scale));
+        List<String> expected = new ArrayList<>();
+        for (int count = random.nextInt(6), index = 0; index < count; index++) {
+            int toEdge = (1 << scale) - text.length() % (1 << scale);
+            int length = List.of(0, longest, toEdge).get(random.nextInt(3)) + random.nextInt(-2, 2);
+            String line = (index > 0 && length == 1 ? "\u00ef\u00bb\u00bf\rx" : "a").repeat(Math.max(0, length));
+            expected.add(line.length() > longest ? TOO_LONG : line);
+            text.append(line).append(random.nextBoolean() ? "\r\n" : "\n");
+        }
+        int splitBytes = Math.max(1 + text.length() / 50, nearPowerOfTwo(random, scale));
+
+        StoredFile file = file(text.toString());
+        LineReader reader =
+                new LineReader(PLAN.longestLine(longest), new byte[LineReader.BUFFER_BYTES], new LoneTask());
+        int[] starts = new int[1 + random.nextInt(4)];
+        List<String> lines = new ArrayList<>();
+        for (long offset = 0; offset < text.length(); offset += splitBytes) {
+            reader.open(file, offset, splitBytes, 0);
+            while (reader.next()) {
+                lines.add(reader.isTooLong() ? TOO_LONG : text(reader.line()));
+                for (int count = reader.nextLines(starts), index = 0; index < count; index++) {
+                    lines.add(text(reader.lineAt(starts, index)));
+                }
+            }
+        }
+        assertThat(lines.equals(expected)).isTrue();
+    }
+
+    @Test
+    void byteLinesKeepTheirCrAndTheMarkDoesNotCountTowardsTheLimit() throws IOException {
+        String text = "\u00ef\u00bb\u00bfab\r\nabc\r\n";
+        for (int splitBytes = 1; splitBytes < text.length(); splitBytes++) {
+            assertThat(read(text, 3, splitBytes, false, false)).containsExactly("ab\r", TOO_LONG);
+            assertThat(read(text, 9, splitBytes, false, true)).containsExactly("\u00ef\u00bb\u00bfab\r", "abc\r");
+        }
     }
 
     @Test
@@ -111,14 +159,35 @@ class LineReaderTest {
     @Test
     void aSplitAtTheStartOrInTheMiddleOfAnEndlessLineReadsLittleBeyondItself() throws IOException {
         long[] readBytes = {0};
-        Dataset endless = Tasks.dataset(1L << 50, (position, target, offset, length) -> readBytes[0] += length);
-        LineReader reader = new LineReader(endless, 1000, new byte[LineReader.BUFFER_BYTES]);
-        reader.open(new Split(0, 0, 1 << 20));
+        StoredFile endless =
+                new StoredFile("a", 1L << 50, (position, target, offset, length) -> readBytes[0] += length);
+        LineReader reader = reader(1000, true);
+        reader.open(endless, 0, 1 << 20, 0);
         assertThat(reader.next() && reader.isTooLong()).isTrue();
         assertThat(reader.next()).isFalse();
-        reader.open(new Split(0, 1L << 40, 1 << 20));
+        reader.open(endless, 1L << 40, 1 << 20, 0);
         assertThat(reader.next()).isFalse();
         assertThat(readBytes[0]).isLessThan(3 << 20);
+    }
+
+    private static LineReader reader(int longest, boolean raw) {
+        Plan plan = PLAN.longestLine(longest);
+        return new LineReader(
+                raw ? plan.rawInput() : plan.byteLines(), new byte[LineReader.BUFFER_BYTES], new LoneTask());
+    }
+
+    private static StoredFile file(String text) {
+        byte[] bytes = text.getBytes(ISO_8859_1);
+        return new StoredFile("a", bytes.length, (position, target, offset, length) -> {
+            assertThat(position % StoredFile.CHUNK_BYTES).isZero();
+            assertThat(length % StoredFile.CHUNK_BYTES == 0 || position + length == bytes.length)
+                    .isTrue();
+            System.arraycopy(bytes, (int) position, target, offset, length);
+        });
+    }
+
+    private static String text(Bytes bytes) {
+        return new String(bytes.toArray(), ISO_8859_1);
     }
 
     private static int nearPowerOfTwo(Random random, int largestExponent) {
@@ -127,15 +196,14 @@ class LineReaderTest {
 
     private static List<String> read(String text, int longest, int splitBytes, boolean oneReader, boolean raw)
             throws IOException {
-        Dataset dataset = Tasks.dataset(text);
-        byte[] buffer = new byte[LineReader.BUFFER_BYTES];
-        LineReader shared = new LineReader(dataset, longest, buffer, raw);
+        StoredFile file = file(text);
+        LineReader shared = reader(longest, raw);
         List<String> lines = new ArrayList<>();
         for (long offset = 0; offset == 0 || offset < text.length(); offset += splitBytes) {
-            LineReader reader = oneReader ? shared : new LineReader(dataset, longest, buffer, raw);
-            reader.open(new Split(0, offset, splitBytes));
+            LineReader reader = oneReader ? shared : reader(longest, raw);
+            reader.open(file, offset, splitBytes, 0);
             while (reader.next()) {
-                lines.add(reader.isTooLong() ? TOO_LONG : Tasks.text(reader.line()));
+                lines.add(reader.isTooLong() ? TOO_LONG : text(reader.line()));
             }
         }
         return lines;

@@ -1,78 +1,54 @@
-package io.quorate.kernel;
+package io.quorate.kernel.input;
 
+import io.quorate.api.Plan;
 import io.quorate.api.RawSplit;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 
-/**
- * Gives one task the content of its dataset's files, the same for every kind of job. A compressed file cannot be cut,
- * so its first split reads all of it and its other splits read nothing. All that fails in the store is noted in
- * {@link Blame} as the machine's trouble.
- */
-final class InputFiles {
-    /** A dataset is read in whole chunks of this size. */
-    static final int CHUNK_BYTES = 64 * 1024;
+/** Shows splits to a mapper that finds its own records. All that fails in the store is noted as the machine's trouble. */
+public final class RawSplits {
+    private static final int CHUNK_BYTES = StoredFile.CHUNK_BYTES;
 
     /** A LF and a header. */
-    private static final int SEAM_BYTES = 1 + AppendedStreams.HEADER_BYTES;
+    private static final int SEAM_BYTES = 1 + CompressionFormat.HEADER_BYTES;
 
-    private final Dataset dataset;
-    private final Task task;
-    private int lastFile = -1;
-    private FileFormat lastFormat = FileFormat.TEXT;
+    @FunctionalInterface
+    private interface Reading<T> {
+        T get() throws IOException;
+    }
 
-    InputFiles(Dataset dataset, Task task) {
-        this.dataset = dataset;
+    private final TextCheck check;
+    private final ReadingTask task;
+    private final Consumer<Runnable> onClose;
+
+    /** @param onClose is given what must run when the task ends */
+    public RawSplits(Plan plan, ReadingTask task, Consumer<Runnable> onClose) {
+        this.check = plan.hasByteLines() && !plan.raw() ? TextCheck.BYTE_LINES : TextCheck.OWN_RECORDS;
         this.task = task;
-    }
-
-    /** The format as stored. The last answer is kept, since a sample reads many windows of each file. */
-    FileFormat formatOf(int file) {
-        if (file != lastFile) {
-            try {
-                lastFormat = FileFormat.of(dataset, file);
-            } catch (Throwable thrown) {
-                throw task.blame().onMachine(thrown);
-            }
-            lastFile = file;
-        }
-        return lastFormat;
-    }
-
-    /** Starts to read a compressed file. The caller closes the result. */
-    DecodedFile decode(int file) {
-        RawSplit stored = open(new Split(file, 0, dataset.lengthBytes(file)));
-        InputStream bytes = new InputStream() {
-            private long position;
-
-            @Override
-            public int read() {
-                byte[] one = new byte[1];
-                return read(one, 0, 1) < 0 ? -1 : one[0] & 0xFF;
-            }
-
-            @Override
-            public int read(byte[] target, int offset, int length) {
-                // A decoder may read for long without any output, as it does in a skippable frame.
-                task.blame().reportProgress();
-                int count = stored.read(position, target, offset, length);
-                position += Math.max(0, count);
-                return count;
-            }
-        };
-        return new DecodedFile(dataset.path(file), formatOf(file), bytes, dataset.lengthBytes(file), task.blame());
+        this.onClose = onClose;
     }
 
     /** The split's bytes as they are stored. */
-    RawSplit open(Split split) {
-        return new StoredSplit(split);
+    public RawSplit open(StoredFile file, long offsetBytes, long lengthBytes) {
+        return new StoredSplit(file, offsetBytes, lengthBytes);
+    }
+
+    /** The file's own faults are the job's, and all others the machine's. */
+    private <T> T blaming(Reading<T> reading) {
+        try {
+            return reading.get();
+        } catch (UnreadableInputException e) {
+            throw e;
+        } catch (Throwable thrown) {
+            throw task.onMachine(thrown);
+        }
     }
 
     private abstract class BufferedSplit implements RawSplit {
-        final int file;
+        final StoredFile file;
 
         /** Not the workspace's, which a thread that the job left behind could spoil for the next task. */
         final byte[] buffer = new byte[4 * CHUNK_BYTES];
@@ -81,7 +57,7 @@ final class InputFiles {
         private int held;
         private boolean isText;
 
-        BufferedSplit(int file) {
+        BufferedSplit(StoredFile file) {
             this.file = file;
         }
 
@@ -90,7 +66,7 @@ final class InputFiles {
 
         @Override
         public String path() {
-            return dataset.path(file);
+            return file.path();
         }
 
         @Override
@@ -101,7 +77,7 @@ final class InputFiles {
                 return -1;
             }
             if (positionBytes < start || positionBytes >= start + held) {
-                task.blame().refuseAfterTrouble();
+                task.refuseAfterTrouble();
                 long heldEnd = start + held;
                 byte[] seam = Arrays.copyOfRange(buffer, Math.max(0, held - SEAM_BYTES), held);
                 held = 0;
@@ -110,7 +86,7 @@ final class InputFiles {
                 try {
                     fill(start, wanted);
                 } catch (Throwable thrown) {
-                    throw task.blame().onMachine(thrown);
+                    throw task.onMachine(thrown);
                 }
                 held = wanted;
                 if (isText) {
@@ -122,9 +98,15 @@ final class InputFiles {
             return count;
         }
 
-        /** From now on, reading fails the job where a line starts compressed data. */
-        final void requireText(FileFormat format) {
-            format.requireText(path());
+        abstract void checkStart() throws IOException;
+
+        /** From now on, reading also fails the job where a line starts compressed data. */
+        @Override
+        public final void requireText() {
+            blaming(() -> {
+                checkStart();
+                return this;
+            });
             isText = true;
             refuseAppendedStream(new byte[0]);
         }
@@ -134,50 +116,57 @@ final class InputFiles {
             byte[] seam = Arrays.copyOf(before, before.length + Math.min(held, SEAM_BYTES));
             System.arraycopy(buffer, 0, seam, before.length, seam.length - before.length);
             if (AppendedStreams.isIn(seam, seam.length) || AppendedStreams.isIn(buffer, held)) {
-                throw task.blame().insistOn(AppendedStreams.foundIn(path()));
+                throw task.insistOn(AppendedStreams.foundIn(path()));
             }
         }
     }
 
     private final class StoredSplit extends BufferedSplit {
-        private final Split split;
+        private final long offsetBytes;
+        private final long lengthBytes;
 
-        StoredSplit(Split split) {
-            super(split.file());
-            this.split = split;
+        StoredSplit(StoredFile file, long offsetBytes, long lengthBytes) {
+            super(file);
+            this.offsetBytes = offsetBytes;
+            this.lengthBytes = lengthBytes;
         }
 
         @Override
         public long fileLengthBytes() {
-            return dataset.lengthBytes(file);
+            return file.lengthBytes();
         }
 
         @Override
         public long offsetBytes() {
-            return split.offsetBytes();
+            return offsetBytes;
         }
 
         @Override
         public long lengthBytes() {
-            return Math.min(split.lengthBytes(), fileLengthBytes() - offsetBytes());
+            return Math.min(lengthBytes, fileLengthBytes() - offsetBytes());
         }
 
         @Override
         public Optional<RawSplit> decoded() {
-            if (!formatOf(file).isDecoded()) {
+            if (!blaming(file::isCompressed)) {
                 return Optional.of(this);
             }
-            return offsetBytes() == 0 ? Optional.of(new DecodedSplit(file)) : Optional.empty();
+            return offsetBytes() == 0 ? Optional.of(blaming(() -> new DecodedSplit(file))) : Optional.empty();
         }
 
         @Override
-        public void requireText() {
-            requireText(formatOf(file));
+        void checkStart() throws IOException {
+            if (file.isCompressed()) {
+                throw new UnreadableInputException(
+                        path(),
+                        "is compressed with " + file.compression().orElseThrow() + ", which this job does not decode");
+            }
+            file.requireText(check, offsetBytes == 0, task);
         }
 
         @Override
         void fill(long positionBytes, int length) throws IOException {
-            dataset.read(file, positionBytes, buffer, 0, length);
+            file.read(positionBytes, buffer, 0, length);
         }
     }
 
@@ -190,10 +179,10 @@ final class InputFiles {
         private DecodedFile content;
         private long decodedBytes;
 
-        DecodedSplit(int file) {
+        DecodedSplit(StoredFile file) throws IOException {
             super(file);
-            content = decode(file);
-            task.onClose(() -> content.close());
+            content = new DecodedFile(file, task);
+            onClose.accept(() -> content.close());
             skipTo(Long.MAX_VALUE);
             lengthBytes = decodedBytes;
         }
@@ -219,27 +208,31 @@ final class InputFiles {
         }
 
         @Override
-        public void requireText() {
-            requireText(content.format());
+        void checkStart() throws IOException {
+            content.requireText(check);
         }
 
         @Override
         void fill(long positionBytes, int length) throws IOException {
             if (positionBytes < decodedBytes) {
                 content.close();
-                content = decode(file);
+                content = new DecodedFile(file, task);
                 decodedBytes = 0;
             }
             skipTo(positionBytes);
-            decodedBytes += content.read(buffer, 0, length);
+            decodedBytes += content.readNBytes(buffer, 0, length);
             if (decodedBytes != positionBytes + length) {
                 throw new IOException(path() + " was shorter when it was decoded again");
             }
+            if (decodedBytes == lengthBytes) {
+                // The task may go on to many other files.
+                content.close();
+            }
         }
 
-        private void skipTo(long positionBytes) {
+        private void skipTo(long positionBytes) throws IOException {
             for (int count = 1; count > 0 && decodedBytes < positionBytes; decodedBytes += count) {
-                count = content.read(buffer, 0, (int) Math.min(buffer.length, positionBytes - decodedBytes));
+                count = content.readNBytes(buffer, 0, (int) Math.min(buffer.length, positionBytes - decodedBytes));
             }
         }
     }

@@ -1,4 +1,4 @@
-package io.quorate.kernel;
+package io.quorate.kernel.input;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -7,7 +7,7 @@ import java.io.InputStream;
  * What one decoder yields, up to a bound. The bounds follow from the length of the stored file alone, so every site
  * refuses the same files.
  */
-final class BoundedLayer extends InputStream {
+final class BoundedLayer extends BlockInputStream {
     /** One layer of gzip, xz or zstd cannot do better, whatever it holds. A line that is repeated for ever gets 11,000. */
     private static final long CONTENT_RATIO = 1 << 15;
 
@@ -24,14 +24,14 @@ final class BoundedLayer extends InputStream {
 
     private final InputStream decoder;
     private final long storedBytes;
-    private final Blame blame;
+    private final ReadingTask task;
     private long mostBytes;
     private long yieldedBytes;
 
-    BoundedLayer(InputStream decoder, long storedBytes, Blame blame) {
+    BoundedLayer(InputStream decoder, long storedBytes, ReadingTask task) {
         this.decoder = decoder;
         this.storedBytes = Math.min(storedBytes, MOST_CONTENT_BYTES);
-        this.blame = blame;
+        this.task = task;
         this.mostBytes = Math.min(MOST_CONTENT_BYTES, FREE_CONTENT_BYTES + CONTENT_RATIO * this.storedBytes);
     }
 
@@ -41,14 +41,8 @@ final class BoundedLayer extends InputStream {
     }
 
     @Override
-    public int read() throws IOException {
-        byte[] one = new byte[1];
-        return read(one, 0, 1) < 0 ? -1 : one[0] & 0xFF;
-    }
-
-    @Override
-    public int read(byte[] target, int offset, int length) throws IOException {
-        blame.reportProgress();
+    int readSome(byte[] target, int offset, int length) throws IOException {
+        task.reportProgress();
         int count = decoder.read(target, offset, length);
         yieldedBytes += Math.max(0, count);
         if (yieldedBytes > mostBytes) {

@@ -1,4 +1,4 @@
-package io.quorate.kernel;
+package io.quorate.kernel.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

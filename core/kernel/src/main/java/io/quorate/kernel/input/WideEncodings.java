@@ -1,0 +1,87 @@
+package io.quorate.kernel.input;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.charset.Charset;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Recognises UTF-16 and UTF-32 in any script. It asks nothing of Unicode's tables, which differ between JDKs. */
+final class WideEncodings {
+    private WideEncodings() {}
+
+    static Optional<String> ofMark(byte[] head) {
+        String start = new String(head, 0, Math.min(head.length, 4), ISO_8859_1);
+        if (start.equals("\u00ff\u00fe\0\0") || start.equals("\0\0\u00fe\u00ff")) {
+            return Optional.of("UTF-32");
+        }
+        return start.startsWith("\u00ff\u00fe") || start.startsWith("\u00fe\u00ff")
+                ? Optional.of("UTF-16")
+                : Optional.empty();
+    }
+
+    /** The encoding in which the head makes sense, if it makes none in UTF-8. */
+    static Optional<String> withoutMark(byte[] head) {
+        // Each wide LF has a zero byte. So this spares all ordinary text the rest.
+        if (TextCheck.has(head, '\n') && !TextCheck.has(head, '\0')) {
+            return Optional.empty();
+        }
+        return Stream.of("UTF-32LE", "UTF-32BE", "UTF-16LE", "UTF-16BE")
+                .filter(encoding -> isIn(Charset.forName(encoding), head))
+                .findFirst();
+    }
+
+    /** The same for a head without a LF, together with the later chunk that has the first. */
+    static Optional<String> withoutMark(byte[] head, byte[] later) {
+        byte[] both = Arrays.copyOf(head, head.length + later.length);
+        System.arraycopy(later, 0, both, head.length, later.length);
+        return withoutMark(both);
+    }
+
+    private static boolean isIn(Charset encoding, byte[] bytes) {
+        int unitBytes = "\n".getBytes(encoding).length;
+        String text = new String(bytes, 0, bytes.length - bytes.length % unitBytes, encoding);
+        // A chunk's edge may cut a character, and a few bad ones prove nothing.
+        if (text.isEmpty() || count(text, "\0\ufffd") > text.length() / 100) {
+            return false;
+        }
+        if (unitBytes == 4) {
+            return text.codePoints().allMatch(each -> each < 0x40000 || each >= 0xE0000);
+        }
+        long lineEnds = count(text, "\n\r");
+        long lineFeedBytes = count(new String(bytes, ISO_8859_1), "\n");
+        // Most alphabets lie below U+2000, so that every other byte is a control.
+        long letters = text.chars()
+                .filter(unit -> unit < 0x2000 && unit >> 8 != (unit & 0xFF))
+                .count();
+        boolean isAlphabetic = 3 * letters > 2L * text.length();
+        if (lineEnds == 0) {
+            return bytes.length % 2 == 0
+                    && isNoUtf8(bytes)
+                    && ((isAlphabetic && lineFeedBytes == 0) || count(text, " ") > Math.max(1, text.length() / 16));
+        }
+        // Text in single bytes can have a zero beside a LF too. But then it has such pairs across the units' borders as
+        // well, or many other LFs. In UTF-16 those are halves of characters: of ideographs, or of the scripts at
+        // U+0A00.
+        if (count(new String(bytes, 1, bytes.length - 1, encoding), "\n\r") >= lineEnds) {
+            return false;
+        }
+        return 2 * lineEnds >= lineFeedBytes
+                || (isNoUtf8(bytes) && (isAlphabetic || text.chars().noneMatch(unit -> unit >> 8 == '\n')));
+    }
+
+    /** Whether over one in 32 bytes is a control other than white space, or is no part of a character. */
+    private static boolean isNoUtf8(byte[] bytes) {
+        return new String(bytes, UTF_8)
+                        .chars()
+                        .filter(each -> each == '\ufffd' || (each < ' ' && "\t\n\r".indexOf(each) < 0))
+                        .count()
+                > bytes.length / 32;
+    }
+
+    private static long count(String text, String wanted) {
+        return text.chars().filter(each -> wanted.indexOf(each) >= 0).count();
+    }
+}
