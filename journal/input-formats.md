@@ -1,7 +1,7 @@
 # Hidden, compressed and binary input
 
 Date: 2027-01-05
-Status: In use.
+Status: In use, but [ordinary-files](ordinary-files.md) has replaced the evidence for a format, and added three compressions.
 Problem: Each kind of job had its own idea of its input, and a Java job read a compressed or binary file as lines and committed.
 Options: Decode when a dataset is made; decode in each adapter; decode in the kernel, judging by name or by content.
 Result: The kernel leaves out hidden files, decodes four compressions and refuses known binary formats, for every kind of job.

@@ -16,8 +16,8 @@ Tar was known by eight bytes that lie where a line's free text can be, and other
 - A suffix does not count against a file that starts as a line of settlement does: with 64 printable bytes and seven commas. UTF-16 and UTF-32 do not count if a line in the first 512 bytes starts so.
 - Hadoop goes by the suffix, and its codecs for LZ4 and Snappy can end on text without an error. So `SplitReading` still refuses text with those suffixes.
 
-The other signatures still count, since zip, tar and Parquet can hold valid lines as they are, and reading those as text would lose the rest in silence. So an invalid first line
-that imitates a signature fails the job, by name, where the rule of settlement would only reject that line. `aFirstLineThatImitatesASignatureIsOnlyALine` shows it, and is expected to fail.
+The other signatures still count, since zip, tar and Parquet can hold valid lines as they are, and reading those as text would lose the rest in silence.
+A first line that only imitates a signature was [mended later](../ordinary-files.md).
 
 ## The test
 

@@ -29,6 +29,7 @@ public interface RawSplit {
      * This split without compression. If the file is compressed, its first split becomes one that spans
      * all of the decoded content, and its other splits become empty. That content is best read from start to end,
      * since going back decodes it again. Throws, to fail the job, if the file cannot be decoded to its very end.
+     * A zip archive stays as it is if the plan has {@link Plan#rawInput}.
      */
     Optional<RawSplit> decoded();
 

@@ -273,6 +273,16 @@ class InputFormatsTest extends InputFixture {
     }
 
     @Test
+    void aJobWithRawInputIsLeftToReadAnArchiveItself() throws Exception {
+        option = Plan::rawInput;
+        SplitMapper decoding = (split, context) -> ofSplits.mapSplit(split.decoded().orElseThrow(), context);
+        String archive = zip("one.csv", "1\n", "two.csv", "2\n");
+        assertThat(read(decoding, "a.zip", archive)).isEqualTo(archive);
+        assertThatThrownBy(() -> read((SplitMapper) (split, context) -> split.requireText(), "a.zip", archive))
+                .hasMessageContaining("a.zip is compressed with zip");
+    }
+
+    @Test
     void aZipThatIsCutDamagedOrFollowedByAnythingFailsTheJob() throws Exception {
         for (String whole : List.of(zip("a", RECORD), pack("zip", RECORD), zip("a", RECORD, "b", RECORD))) {
             for (int length = 1; length < whole.length(); length++) {

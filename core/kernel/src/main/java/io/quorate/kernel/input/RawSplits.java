@@ -20,13 +20,15 @@ public final class RawSplits {
         T get() throws IOException;
     }
 
+    private final boolean raw;
     private final TextCheck check;
     private final ReadingTask task;
     private final Consumer<Runnable> onClose;
 
     /** @param onClose is given what must run when the task ends */
     public RawSplits(Plan plan, ReadingTask task, Consumer<Runnable> onClose) {
-        this.check = plan.hasByteLines() && !plan.raw() ? TextCheck.BYTE_LINES : TextCheck.OWN_RECORDS;
+        this.raw = plan.raw();
+        this.check = plan.hasByteLines() && !raw ? TextCheck.BYTE_LINES : TextCheck.OWN_RECORDS;
         this.task = task;
         this.onClose = onClose;
     }
@@ -148,7 +150,9 @@ public final class RawSplits {
 
         @Override
         public Optional<RawSplit> decoded() {
-            if (!blaming(file::isCompressed)) {
+            // A job with raw input may read an archive's entries itself, as Hadoop's formats for zip and workbooks do.
+            Optional<CompressionFormat> compression = blaming(file::compression);
+            if (compression.isEmpty() || (raw && compression.get() == CompressionFormat.ZIP)) {
                 return Optional.of(this);
             }
             return offsetBytes() == 0 ? Optional.of(blaming(() -> new DecodedSplit(file))) : Optional.empty();
