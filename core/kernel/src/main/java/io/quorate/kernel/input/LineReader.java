@@ -182,11 +182,6 @@ public final class LineReader implements AutoCloseable {
         return line;
     }
 
-    /** Where the current line starts in its file, or in the decoded content of a compressed one. */
-    public long offsetBytes() {
-        return lineStart;
-    }
-
     public String describePlace() {
         return " on the line at byte " + lineStart + " of file " + file.path();
     }
