@@ -182,7 +182,8 @@ class InputFormatsTest extends InputFixture {
 
     @Test
     void linesAreNotTakenForTarEvenIfTheyHoldItsSignatureAndChecksum() throws Exception {
-        String signed = "x".repeat(100) + "0000644\0" + "x".repeat(149) + "ustar  \0\n" + LINES.substring(0, 600) + "\n";
+        String signed =
+                "x".repeat(100) + "0000644\0" + "x".repeat(149) + "ustar  \0\n" + LINES.substring(0, 600) + "\n";
         assertReads("a.csv", signed, signed);
 
         String record = "00000000-9a47-4d06-b5e1-0c7d2a96f3b8,BK01DEFF,BK01DEFF,BK02GB2L,EUR,5,2027-01-05,NEW,,,";
@@ -275,7 +276,8 @@ class InputFormatsTest extends InputFixture {
     @Test
     void aJobWithRawInputIsLeftToReadAnArchiveItself() throws Exception {
         option = Plan::rawInput;
-        SplitMapper decoding = (split, context) -> ofSplits.mapSplit(split.decoded().orElseThrow(), context);
+        SplitMapper decoding =
+                (split, context) -> ofSplits.mapSplit(split.decoded().orElseThrow(), context);
         String archive = zip("one.csv", "1\n", "two.csv", "2\n");
         assertThat(read(decoding, "a.zip", archive)).isEqualTo(archive);
         assertThatThrownBy(() -> read((SplitMapper) (split, context) -> split.requireText(), "a.zip", archive))
@@ -461,7 +463,8 @@ class InputFormatsTest extends InputFixture {
         assertRefused("a.gz", "\0" + records, "cannot be decoded as gzip");
         assertRefused("a", pack("tar", records), "the format tar,");
         // The oldest tar has no signature. Moving its bytes keeps the checksum.
-        assertRefused("a", pack("tar", records).replace("ustar\0", "\0ustar"), "the format tar,");
+        String oldest = pack("tar", records).replace("ustar\0", "\0ustar").replace("\0000100644 ", " 0100644\0");
+        assertRefused("a", oldest, "the format tar,");
         for (String encoding : List.of("UTF-16", "UTF-16LE", "UTF-16BE", "UTF-32LE", "UTF-32BE")) {
             assertRefused("a", new String(records.getBytes(encoding), ISO_8859_1), encoding.substring(0, 6));
         }

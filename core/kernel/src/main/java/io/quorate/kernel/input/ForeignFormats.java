@@ -54,9 +54,9 @@ final class ForeignFormats {
     private static final Pattern SUFFIX =
             Pattern.compile("(?i)\\.(br|snappy|lzo|lzo_deflate|lzma|parquet|orc|avro|tar|pgp|gpg|p7m)\\z");
 
-    /** A name of 100 bytes, then the file's mode. A line can hold the rest of a header, so the name must not have many fields. */
-    private static final Pattern TAR =
-            Pattern.compile("(?!([^,]{0,64},){7}(?<=\\A.{0,104})).{100}[0-7 ]{7}\\x00.{404}", Pattern.DOTALL);
+    /** Tar's signature, or in its oldest form the mode. A line can hold either, so the name before must not have many fields. */
+    private static final Pattern TAR = Pattern.compile(
+            "(?!([^,]{0,64},){7}(?<=\\A.{0,104}))(?=.{512})(.{257}ustar|.{100}[0-7 ]{7}\\x00)", Pattern.DOTALL);
 
     private ForeignFormats() {}
 
