@@ -166,6 +166,17 @@ class JobsIT {
 
     @Test
     @Execution(CONCURRENT)
+    void javaAndStreamingJobsReadZipLz4DeflateALongWindowAndAFileOfNoBytes() throws IOException {
+        lab.run("dataset put others %s", PackedFiles.writeOthers(lab, "others")).expect(0);
+        lab.commit("others-java", "--input others --job sort --split-size 16");
+        lab.commit("others-script", "--input others --mapper cat --reducer cat");
+        assertThat(List.of(
+                        lab.result("others-java"), lab.result("others-script").replace("\t", "")))
+                .containsOnly("deflate\nlong\nlz4\nzip\n");
+    }
+
+    @Test
+    @Execution(CONCURRENT)
     void inputThatAJobCannotReadIsRefusedByName() {
         lab.put("columns", Map.of("bank 1", "a line\n", "bank 2", "Obj\1\4\26avro.schema"));
         assertThat(lab.run("submit columns --input columns --job settlement")

@@ -19,11 +19,30 @@ final class PackedFiles {
             "d.XZ", "/Td6WFoAAATm1rRGAgAhARYAAAB0L+WjAQACeHoKAACY3ghqvuMzRwABGwMLL7kQH7bzfQEAAAAABFla",
             "f.gz", "H4sIAAAAAAAAA0uvyizgAgD/fF5hBQAAAA==");
 
+    /** Those that Hadoop does not read as they are named. The zip's line has a byte order mark and a CRLF. */
+    private static final Map<String, String> OTHERS_BASE64 = Map.of(
+            "a.zip",
+                    "UEsDBAoAAAAAADttKF667foCCAAAAAgAAAABAAAAeu+7v3ppcA0KUEsBAh4DCgAAAAAAO20oXrrt+gIIAAAACAAAAAEAAAAA"
+                            + "AAAAAQAAAKSBAAAAAHpQSwUGAAAAAAEAAQAvAAAAJwAAAAAA",
+            "b.lz4", "BCJNGGRApwQAAIBsejQKAAAAAKTTZ+s=",
+            "c.zst", "KLUv/QSoKQAAbG9uZwqUPDIA",
+            "d", "eJxLSU3LSSxJ5QIADh8C4A==",
+            "e.gz", "");
+
     private PackedFiles() {}
 
     static Path write(Lab lab, String name) throws IOException {
         Path folder = lab.write(name, Map.of("e", "plain\n", "_RECEIPT", "hidden\n", ".e.crc", "hidden\n"));
-        for (Map.Entry<String, String> file : BASE64.entrySet()) {
+        return add(BASE64, folder);
+    }
+
+    /** Their lines are "zip", "lz4", "long" and "deflate". */
+    static Path writeOthers(Lab lab, String name) throws IOException {
+        return add(OTHERS_BASE64, Files.createDirectories(lab.file(name)));
+    }
+
+    private static Path add(Map<String, String> base64, Path folder) throws IOException {
+        for (Map.Entry<String, String> file : base64.entrySet()) {
             Files.write(folder.resolve(file.getKey()), Base64.getDecoder().decode(file.getValue()));
         }
         return folder;
