@@ -48,6 +48,7 @@ public final class Settlement implements Job {
     public Plan plan(Parameters parameters) {
         parameters.allowOnly(RejectLimit.PARAMETER);
         return Plan.map(Parse::new)
+                .byteLines()
                 .longestLine(LONGEST_LINE_BYTES)
                 .stripedBy(new SetOfLine())
                 .reduce(Round.of(Match::new)
