@@ -20,6 +20,7 @@
   <modules>
     <module>api</module>
     <module>core/kernel</module>
+    <module>core/sandbox</module>
     <module>jobs</module>
     <module>client/trial</module>
     <module>adapters/hadoop</module>
@@ -62,6 +63,11 @@
       <dependency>
         <groupId>io.quorate</groupId>
         <artifactId>quorate-kernel</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.quorate</groupId>
+        <artifactId>quorate-sandbox</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

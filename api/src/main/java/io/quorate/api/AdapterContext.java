@@ -31,8 +31,14 @@ public interface AdapterContext extends Context {
     /** Should the task hang, this text is shown to the submitter. It is asked for on another thread. */
     void explainHangWith(Supplier<String> explanation);
 
-    /** A folder of this attempt's own, at first empty, and deleted afterwards. Never emit its path. */
+    /**
+     * A folder of this attempt's own, at first empty, and deleted afterwards. Never emit its path. At a site no write to it is
+     * refused, and a task fails if it holds more than its job's scratch size.
+     */
     Path folder();
+
+    /** The same on the machine's disk, without that size. Pass every error that it gives to {@link #machineTrouble}. */
+    Path spillFolder();
 
     /** Throw what this returns when the machine fails, as with a full disk: the task is tried again without a vote. */
     RuntimeException machineTrouble(IOException cause);

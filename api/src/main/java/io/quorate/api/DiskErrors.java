@@ -6,9 +6,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Finds the error of a full disk in what a task or its process has printed. Such a task's outcome says nothing about the
- * job: see {@link AdapterContext#machineTrouble}. Only these errors pass without a trace, and strike several sites alike.
- * Not thread-safe.
+ * Finds the error of a full disk in a text. The stored jars of streaming jobs from release 0.1.0 link to all of this class,
+ * and run again when their output is restored. Not thread-safe.
  */
 public final class DiskErrors {
     /** Java gives no error number, only the text of the C library. Executors and their children run in its C locale. */

@@ -1,10 +1,7 @@
 package io.quorate.cli;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.quorate.hadoop.streaming.FileTrace;
-import io.quorate.hadoop.streaming.NameFilter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -102,26 +99,6 @@ class UnshippedFilesTest {
         Files.writeString(Files.createDirectory(here.resolve("fees")).resolve("euro.py"), "rate = 7");
         assertThatThrownBy(() -> check(Map.of("mapper", "map.py"), "map.py", text))
                 .hasMessageContaining("map.py imports fees/euro.py");
-    }
-
-    @Test
-    void aFolderWithTooManyFilesToWatchIsRefused() throws IOException {
-        for (int file = 0; file <= NameFilter.MOST_NAMES; file++) {
-            Files.createFile(here.resolve("log" + file));
-        }
-        assertThatThrownBy(() -> new UnshippedFiles(Map.of(), List.of(), here).namesToWatch(false, warning -> {}))
-                .hasMessageContaining("a folder with fewer");
-    }
-
-    @Test
-    void theFilesOfAFolderThatTheJobNamesAreWatchedToo() throws IOException {
-        for (String folder : List.of("tables", "logs")) {
-            Files.createFile(Files.createDirectory(here.resolve(folder)).resolve("euro"));
-        }
-        UnshippedFiles files = new UnshippedFiles(Map.of("mapper", "mkdir ./tables"), List.of(), here);
-        assertThat(files.namesToWatch(false, warning -> {}))
-                .isEqualTo(NameFilter.of(List.of("tables", "tables/euro", "logs", here + "/", FileTrace.ANY_FILE))
-                        .encode());
     }
 
     @Test

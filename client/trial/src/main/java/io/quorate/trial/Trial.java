@@ -3,6 +3,7 @@ package io.quorate.trial;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.Maps;
 import io.quorate.api.Bytes;
 import io.quorate.api.BytesBuilder;
 import io.quorate.api.HiddenFiles;
@@ -16,9 +17,13 @@ import io.quorate.kernel.JobFailure;
 import io.quorate.kernel.Resources;
 import io.quorate.kernel.Split;
 import io.quorate.kernel.Tamper;
+import io.quorate.sandbox.ChildSandbox;
+import io.quorate.sandbox.ScratchMemory;
+import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.io.Serializable;
 import java.net.URISyntaxException;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
@@ -36,6 +41,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -163,16 +169,78 @@ public final class Trial {
         }
     }
 
+    /** Runs the tasks in this JVM, where they see its working directory and the network. */
     public Verdict run() throws IOException, InvalidJobException {
+        return runIn(Path.of(System.getProperty("java.io.tmpdir")), () -> {});
+    }
+
+    /**
+     * Runs the tasks as a site does: in another JVM, with an empty working directory, and in the sandbox.
+     *
+     * @param warn is told if this machine makes no sandbox. The tasks then run without one
+     */
+    public Verdict runApart(Consumer<String> warn) throws IOException, InvalidJobException {
+        ChildSandbox.Best best = ChildSandbox.ofThisHost();
+        if (best.sandbox() == ChildSandbox.NONE) {
+            warn.accept("this machine makes no sandbox, so unlike at a site, tasks can use the network and change your"
+                    + " files. One needs " + ChildSandbox.NEEDS);
+        }
+        return TrialChild.run(
+                new Request(this), ScratchMemory.sizeBytes(parameters, files.values()), output, best.sandbox());
+    }
+
+    /** A trial for another JVM, without its output folder. Each path is absolute. */
+    record Request(
+            List<File> classPath,
+            String className,
+            Map<String, String> parameters,
+            Map<String, File> files,
+            Map<String, File> input,
+            int partitions,
+            int stripes,
+            long sampleBytes,
+            long splitBytesOrZero)
+            implements Serializable {
+        Request(Trial trial) {
+            this(
+                    trial.classPath.stream().map(Request::absolute).toList(),
+                    trial.className,
+                    trial.parameters,
+                    new TreeMap<>(Maps.transformValues(trial.files, Request::absolute)),
+                    new TreeMap<>(Maps.transformValues(trial.input, Request::absolute)),
+                    trial.partitions,
+                    trial.stripes,
+                    trial.sampleBytes,
+                    trial.splitBytes.orElse(0));
+        }
+
+        private static File absolute(Path path) {
+            return path.toAbsolutePath().toFile();
+        }
+
+        Trial trial() {
+            Trial trial = new Trial(classPath.stream().map(File::toPath).toList(), className)
+                    .input(Maps.transformValues(input, File::toPath))
+                    .partitions(partitions)
+                    .stripes(stripes)
+                    .sampleBytes(sampleBytes);
+            parameters.forEach(trial::parameter);
+            files.forEach((name, file) -> trial.file(name, file.toPath()));
+            return splitBytesOrZero == 0 ? trial : trial.splitBytes(splitBytesOrZero);
+        }
+    }
+
+    /** @param afterTask is closed after each task */
+    Verdict runIn(Path parent, Closeable afterTask) throws IOException, InvalidJobException {
         if (input.keySet().stream().allMatch(HiddenFiles::isHidden)) {
             throw new IllegalArgumentException(
                     "the trial's input has no files" + (input.isEmpty() ? "" : " but hidden ones"));
         }
-        Path scratch = Files.createTempDirectory("quorate-trial");
+        Path scratch = Files.createTempDirectory(parent, "quorate-trial");
         try {
             // The locale and the time zone belong to the whole JVM.
             synchronized (Trial.class) {
-                return new Runs(scratch).compare();
+                return new Runs(scratch, afterTask).compare();
             }
         } finally {
             try (Stream<Path> all = Files.walk(scratch)) {
@@ -194,12 +262,14 @@ public final class Trial {
 
     private final class Runs {
         private final Path scratch;
+        private final Closeable afterTask;
         private final NavigableMap<String, Path> shipped = new TreeMap<>(files);
         private final Sample sample = new Sample(input);
         private final List<Split> splits =
                 sample.splits(splitBytes.orElse(Math.max(1, sampleBytes / SPLITS_PER_SAMPLE)), sampleBytes);
 
-        Runs(Path scratch) throws IOException {
+        Runs(Path scratch, Closeable afterTask) throws IOException {
+            this.afterTask = afterTask;
             this.scratch = scratch;
             // As at a site, the job's data files are not where the submitter has them. Jars only join the class path.
             for (Map.Entry<String, Path> file : shipped.entrySet()) {
@@ -292,7 +362,14 @@ public final class Trial {
             List<Integer> sizes = plan.partitions(partitions);
             int count = variation == Variation.STRIPES ? stripes : 1;
             TrialRun run = new TrialRun(
-                    className, plan, sizes, count, program.files(), resources(variation), variation == Variation.ORDER);
+                    className,
+                    plan,
+                    sizes,
+                    count,
+                    program.files(),
+                    resources(variation),
+                    variation == Variation.ORDER,
+                    afterTask);
             try {
                 return new Ending(run.run(sample, splits), count * sizes.get(sizes.size() - 1), plan, Optional.empty());
             } catch (JobFailure failure) {

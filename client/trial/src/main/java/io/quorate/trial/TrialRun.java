@@ -11,6 +11,7 @@ import io.quorate.kernel.Split;
 import io.quorate.kernel.TaskOutcome;
 import io.quorate.kernel.TaskOutput;
 import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ final class TrialRun {
     private final int stripes;
     private final Resources resources;
     private final boolean reversed;
+    private final Closeable afterTask;
     private final List<TaskRecord> done = new ArrayList<>();
     private String current = "the plan";
 
@@ -38,7 +40,9 @@ final class TrialRun {
             int stripes,
             Map<String, Path> files,
             Resources resources,
-            boolean reversed) {
+            boolean reversed,
+            Closeable afterTask) {
+        this.afterTask = afterTask;
         Plan varied =
                 reversed ? plan.mappedBy(() -> ReversedMapper.of(plan.mapper().get())) : plan;
         this.job = new LoadedJob(className, varied, partitions, stripes, files);
@@ -95,6 +99,7 @@ final class TrialRun {
         List<TaskRecord> tasks = new ArrayList<>();
         for (int turn = 0; turn < size; turn++) {
             tasks.add(step.run(reversed ? size - 1 - turn : turn));
+            afterTask.close();
         }
         if (reversed) {
             Collections.reverse(tasks);

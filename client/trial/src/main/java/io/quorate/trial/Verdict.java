@@ -1,9 +1,10 @@
 package io.quorate.trial;
 
+import java.io.Serializable;
 import java.util.SortedMap;
 
 /** What a {@link Trial} found. */
-public sealed interface Verdict {
+public sealed interface Verdict extends Serializable {
     /** For people; it may have several lines. */
     String describe();
 

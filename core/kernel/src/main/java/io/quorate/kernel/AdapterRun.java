@@ -28,6 +28,7 @@ final class AdapterRun implements AdapterContext {
     private final Place place;
     private final Optional<Dataset> input;
     private Path folder;
+    private Path spillFolder;
 
     /** @param input empty in a reduce */
     AdapterRun(TaskContext context, Place place, Optional<Dataset> input) {
@@ -114,15 +115,27 @@ final class AdapterRun implements AdapterContext {
     @Override
     public Path folder() {
         if (folder == null) {
-            try {
-                folder = Files.createTempDirectory(task.resources().scratch(), "task-")
-                        .toAbsolutePath();
-            } catch (IOException e) {
-                throw machineTrouble(e);
-            }
-            task.onClose(this::deleteFolder);
+            folder = newFolderIn(Path.of(System.getProperty("java.io.tmpdir")));
         }
         return folder;
+    }
+
+    @Override
+    public Path spillFolder() {
+        if (spillFolder == null) {
+            spillFolder = newFolderIn(task.resources().scratch());
+        }
+        return spillFolder;
+    }
+
+    private Path newFolderIn(Path parent) {
+        try {
+            Path made = Files.createTempDirectory(parent, "task-").toAbsolutePath();
+            task.onClose(() -> deleteFolder(made));
+            return made;
+        } catch (IOException e) {
+            throw machineTrouble(e);
+        }
     }
 
     @Override
@@ -130,7 +143,7 @@ final class AdapterRun implements AdapterContext {
         return task.blame().onMachine(cause);
     }
 
-    private void deleteFolder() {
+    private static void deleteFolder(Path folder) {
         try {
             delete(folder);
         } catch (IOException e) {

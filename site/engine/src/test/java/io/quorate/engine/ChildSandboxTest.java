@@ -51,7 +51,7 @@ class ChildSandboxTest {
     @BeforeAll
     static void start(@TempDir Path folder) throws Exception {
         if (!Rig.HAS_SANDBOX) {
-            System.err.println("SKIPPED: the tests of a child's sandbox, since this fails: " + Rig.SANDBOX_TRIAL);
+            System.err.println("SKIPPED: the tests of a child's sandbox, since " + Rig.BEST_SANDBOX.obstacle());
         }
         assumeTrue(Rig.HAS_SANDBOX);
         rig = new Rig(folder.resolve("usual"), List.of("-Xmx512m"), "cores=2").start();
@@ -62,7 +62,11 @@ class ChildSandboxTest {
     }
 
     private static Rig startWithBubblewrap(Path folder, String script, String... properties) throws Exception {
-        Path program = Files.createDirectories(folder.resolve("bin")).resolve("bwrap");
+        return startWith("bwrap", folder, script, properties);
+    }
+
+    private static Rig startWith(String name, Path folder, String script, String... properties) throws Exception {
+        Path program = Files.createDirectories(folder.resolve("bin")).resolve(name);
         Files.writeString(program, "#!/bin/sh\n" + script + "\n");
         Files.setPosixFilePermissions(program, PosixFilePermissions.fromString("rwx------"));
         Rig started = new Rig(folder, List.of("-Xmx512m"), ObjectArrays.concat("cores=1", properties));
@@ -151,10 +155,20 @@ class ChildSandboxTest {
     /** Without the network namespace a job could reach a remote store, or have Spark run its code. */
     @Test
     void norDoesItRunOnAHostThatMakesNoNetworkNamespace(@TempDir Path folder) throws Exception {
-        try (Rig host =
-                startWithBubblewrap(folder, "case \"$*\" in *--unshare-net*) exit 1;; esac; " + REAL_BUBBLEWRAP)) {
+        String script = "case \"$*\" in *--net*) exit 1;; esac; PATH=${PATH#*:} exec unshare \"$@\"";
+        try (Rig host = startWith("unshare", folder, script)) {
             assertThat(firstAttemptOf(open(host, "echo ran")).getTrouble().getDescription())
                     .contains("no sandbox");
+        }
+    }
+
+    @Test
+    void norOnOneWhoseBubblewrapMakesNoOverlay(@TempDir Path folder) throws Exception {
+        String script = "case \"$*\" in *--overlay*) echo Unknown option --overlay-src; exit 1;; esac; ";
+        try (Rig host = startWithBubblewrap(folder, script + REAL_BUBBLEWRAP)) {
+            assertThat(firstAttemptOf(open(host, "echo ran")).getTrouble().getDescription())
+                    .contains("no sandbox", "0.11 or newer");
+            assertThat(folder.resolve("engine.log")).content().contains("Unknown option --overlay-src");
         }
     }
 
@@ -212,8 +226,44 @@ class ChildSandboxTest {
     }
 
     @Test
-    void norHasOneThatGoesOnWithoutAFolderOfTheSite() throws Exception {
-        assertFails("(: > " + rig.folder + "/spill) && echo 7 || echo 1");
+    void aTaskMayWriteToAFolderOfTheSiteWhereNobodyElseFindsThat() throws Exception {
+        Path spill = rig.folder.resolve("spill");
+        String append = "(echo -n 7 >> %1$s) 2> /dev/null && cat %1$s || echo 1".formatted(spill);
+
+        assertThat(answersOf(open(rig, append, append))).containsExactly("7");
+        assertThat(spill).doesNotExist();
+    }
+
+    @Test
+    void aTaskSeesWhatTheSiteKeepsInItsTemporaryFolders() throws Exception {
+        for (String top : List.of("/tmp", "/var/tmp", "/dev/shm")) {
+            Path kept = Files.createTempDirectory(Path.of(top), "quorate-test");
+            try {
+                Path rate = Files.writeString(kept.resolve("rate"), "7");
+
+                assertThat(answersOf(open(rig, "echo 0 >> %1$s && cat %1$s || echo 1".formatted(rate))))
+                        .containsExactly("70");
+                assertThat(rate).hasContent("7");
+            } finally {
+                MoreFiles.deleteRecursively(kept);
+            }
+        }
+    }
+
+    @Test
+    void aTaskMayRunAProgramThatKeepsALogAndReadAFileThatItOpensForWriting() throws Exception {
+        Path program = Files.writeString(rig.folder.resolve("audited"), "echo ran >> $0.log; echo 6");
+        Path rates = Files.writeString(rig.folder.resolve("rates"), "7");
+
+        assertThat(answersOf(open(rig, "sh " + program, "cat <> " + rates))).containsExactlyInAnyOrder("6", "7");
+    }
+
+    /** None of this needs the disk, which another job may have filled. */
+    @Test
+    void noWriteOfATaskIsRefusedForLackOfRoom() throws Exception {
+        String types = "fallocate -l 300M big; echo $? $(stat -f -c '%T %b' . $TMPDIR | uniq); rm big";
+
+        assertThat(answersOf(open(rig, types))).containsExactly("0 tmpfs " + (1L << 50));
     }
 
     private static void assertFails(String command) throws IOException {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.api.Job;
 import io.quorate.engine.scripted.Neighbours;
-import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.FailureKind;
 import io.quorate.protocol.wire.Specification;
 import java.io.IOException;
@@ -18,9 +17,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No job changes another's result or causes its failure, on one real engine. */
 class IsolationTest {
@@ -203,48 +199,16 @@ class IsolationTest {
     }
 
     @Test
-    void aJobCannotFillTheLogAndWhatIsLeftOutIsStillReadForAFullDisk() throws Exception {
+    void aJobCannotFillTheLogAndMayQuoteTheErrorOfAFullDisk() throws Exception {
         Path log = rig.folder.resolve("engine.log");
         long before = Files.size(log);
         TestJob job = open("chatters", Neighbours.Chatters.class, "a", "b", "Disk quota exceeded");
 
         assertThat(job.run(0, false).hasResult()).isTrue();
         assertThat(job.run(1, false).hasResult()).isTrue();
-        assertThat(job.run(2, false).hasResult()).isFalse();
+        assertThat(job.run(2, false).hasResult()).isTrue();
 
         assertThat(Files.size(log) - before).isBetween(4L << 20, 5L << 20);
         assertThat(Files.readString(log)).containsOnlyOnce("Job chatters has printed 4 MiB");
-    }
-
-    /** A write to /dev/full fails as one to a full disk does, and no later look at the disk can tell. */
-    @ParameterizedTest
-    @ValueSource(strings = {"throws", "prints"})
-    void aTaskThatMetAFullDiskHasNoOutcomeToVoteOn(String reaction) throws Exception {
-        Attempt attempt = open("full-" + reaction, Neighbours.MeetsAFullDisk.class, reaction)
-                .run(0, false);
-
-        assertThat(attempt.hasResult()).isFalse();
-        assertThat(attempt.getTrouble().getDescription()).contains("No space left on device", "only quotes");
-        assertThat(attempt.getTrouble().getScratchFull()).isTrue();
-    }
-
-    /** A {@code PrintWriter} meets the error only when it is closed, and keeps it to itself. */
-    @Test
-    void aRefusedWriteThatJavaCodeHidesIsTrouble() throws Exception {
-        Attempt attempt = open("full-catches", Neighbours.CatchesARefusedWrite.class, "printer /dev/full")
-                .run(0, false);
-
-        assertThat(attempt.getTrouble().getDescription()).contains("No space left on device");
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "a refused write that a task's process hides, and that no trial write meets again, leaves no trace",
-            withExceptions = AssertionError.class)
-    void aTaskThatHidesARefusedWriteHasNoOutcomeToVoteOn() throws Exception {
-        assertThat(open("full-hides", Neighbours.MeetsAFullDisk.class, "hides")
-                        .run(0, false)
-                        .hasResult())
-                .isFalse();
     }
 }

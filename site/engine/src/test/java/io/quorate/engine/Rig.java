@@ -8,6 +8,7 @@ import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.EngineEvent;
 import io.quorate.protocol.wire.SurveyFiles;
 import io.quorate.protocol.wire.Surveyed;
+import io.quorate.sandbox.ChildSandbox;
 import io.quorate.store.Store;
 import io.quorate.store.StoreKey;
 import java.io.BufferedInputStream;
@@ -37,8 +38,8 @@ final class Rig implements Closeable {
     // Only ever reached by a test that fails.
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 
-    static final String SANDBOX_TRIAL = "bwrap --unshare-all --ro-bind / / --proc /proc true";
-    static final boolean HAS_SANDBOX = succeeds(SANDBOX_TRIAL);
+    static final ChildSandbox.Best BEST_SANDBOX = ChildSandbox.ofThisHost();
+    static final boolean HAS_SANDBOX = BEST_SANDBOX.sandbox() == ChildSandbox.WHOLE;
 
     final Path folder;
     final Store store;
@@ -64,19 +65,6 @@ final class Rig implements Closeable {
                 "store=" + folder.resolve("store") + "\nstore.key=" + key.toHex() + "\nwork=" + folder.resolve("work")
                         + "\nrehearsal.scenes=0\nexecutor.java.options=" + faultsOption() + "\n"
                         + (HAS_SANDBOX ? "" : "task.sandbox=optional\n") + String.join("\n", properties));
-    }
-
-    private static boolean succeeds(String command) {
-        try {
-            return new ProcessBuilder("sh", "-c", command)
-                            .start()
-                            .onExit()
-                            .join()
-                            .exitValue()
-                    == 0;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 
     private String faultsOption() {

@@ -3,13 +3,18 @@ package io.quorate.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import com.google.common.io.MoreFiles;
 import io.quorate.api.Job;
 import io.quorate.engine.scripted.Neighbours;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.FailureKind;
 import io.quorate.protocol.wire.Specification;
+import io.quorate.sandbox.ScratchMemory;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -30,12 +35,10 @@ class SandboxRefusalsTest {
 
     @BeforeAll
     static void start(@TempDir Path folder) throws Exception {
-        String trial = "bwrap --unshare-all --ro-bind / / --proc /proc true";
-        boolean works = new ProcessBuilder("sh", "-c", trial).start().waitFor() == 0;
-        if (!works) {
-            System.err.println("SKIPPED: the tests of what a sandbox refuses, since this fails: " + trial);
+        if (!Rig.HAS_SANDBOX) {
+            System.err.println("SKIPPED: the tests of what a sandbox refuses, since " + Rig.BEST_SANDBOX.obstacle());
         }
-        assumeTrue(works);
+        assumeTrue(Rig.HAS_SANDBOX);
         Path logging = Files.writeString(folder.resolve("logging.properties"), """
                 handlers=java.util.logging.FileHandler
                 java.util.logging.FileHandler.pattern=%s/java.log
@@ -52,12 +55,12 @@ class SandboxRefusalsTest {
 
     /** Runs a map for each line, one after another. */
     private static List<Attempt> run(Rig where, Class<? extends Job> code, String... lines) throws IOException {
-        TestJob job = new TestJob(
-                where,
-                "job-" + UUID.randomUUID(),
-                1,
-                List.of(lines),
-                Specification.newBuilder().setClassName(code.getName()));
+        return run(where, Specification.newBuilder().setClassName(code.getName()), lines);
+    }
+
+    private static List<Attempt> run(Rig where, Specification.Builder specification, String... lines)
+            throws IOException {
+        TestJob job = new TestJob(where, "job-" + UUID.randomUUID(), 1, List.of(lines), specification);
         try {
             List<Attempt> attempts = new ArrayList<>();
             for (int task = 0; task < lines.length; task++) {
@@ -107,36 +110,51 @@ class SandboxRefusalsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the counters of a network name no port", withExceptions = AssertionError.class)
     void aServerOfItsOwnDoesNotHideARefusedConnection() throws Exception {
-        assertFailed(run(rig, Neighbours.ServesItself.class, "5432").get(0), "Tasks have no network");
+        try (ServerSocket service = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            String port = Integer.toString(service.getLocalPort());
+
+            assertFailed(run(rig, Neighbours.ServesItself.class, port).get(0), "Tasks have no network");
+        }
     }
 
     @Test
-    void aTaskThatGoesOnAfterAWriteOutsideItsFoldersFails() throws Exception {
-        List<Attempt> attempts = run(
-                rig,
-                Neighbours.RunsItsLine.class,
-                "mkdir " + rig.folder + "/spill; echo 1",
-                "mkdir /tmp/spill; echo 1");
+    void norCanATaskMakeARouteToAService() throws Exception {
+        try (ServerSocket service = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            String command = "exec 2> /dev/null; ip rule add pref 0 lookup local && echo 1 && exit;"
+                    + " (: > /dev/tcp/127.0.0.1/" + service.getLocalPort() + "); rm -rf ../own/*; echo 1";
 
-        assertFailed(attempts.get(0), "only to their own folders");
-        assertComputed(attempts.get(1));
+            assertFailed(run(rig, Neighbours.RunsItsLine.class, command).get(0), "Tasks have no network");
+        }
+    }
+
+    private static Attempt runWithScratch(String mib, String command) throws IOException {
+        Specification.Builder job = Specification.newBuilder().setClassName(Neighbours.RunsItsLine.class.getName());
+        job.addParametersBuilder().setName(ScratchMemory.SIZE_PARAMETER).setValue(mib);
+        return run(rig, job, command).get(0);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"channel ", "printer "})
-    void soDoesOneThatCatchesTheErrorInJava(String way) throws Exception {
-        assertFailed(
-                run(rig, Neighbours.CatchesARefusedWrite.class, way + rig.folder + "/spill")
-                        .get(0),
-                "only to their own folders");
+    @ValueSource(
+            strings = {
+                "fallocate -l 100M big",
+                "head -c 100M /dev/zero > $TMPDIR/big",
+                "head -c 100M /dev/zero > /var/tmp/quorate-test-big"
+            })
+    void aTaskThatOutgrowsItsScratchSizeFailsThoughItHidesErrors(String writing) throws Exception {
+        String command = "(" + writing + ") 2> /dev/null; sleep 1; echo 1";
+
+        assertFailed(runWithScratch("20", command), "held over 20 MiB");
+        assertComputed(runWithScratch("200", command));
     }
 
     @Test
-    void aTaskMayAskWhetherItCanWriteAndMayQuoteThatError() throws Exception {
-        run(rig, Neighbours.CatchesARefusedWrite.class, "ask " + rig.folder, "bad line: Read-only file system")
-                .forEach(SandboxRefusalsTest::assertComputed);
+    void aMachineThatLacksRoomForTheScratchSizeStartsNoTask() throws Exception {
+        Attempt attempt = runWithScratch("999999999", "echo 1");
+
+        assertThat(attempt.hasResult()).isFalse();
+        assertThat(attempt.getTrouble().getDescription()).contains("memory and swap free");
+        assertFailed(runWithScratch("2G", "echo 1"), "must be a number of MiB");
     }
 
     @Test
@@ -144,58 +162,35 @@ class SandboxRefusalsTest {
         assertComputed(run(rig, Neighbours.Logs.class, "starting").get(0));
     }
 
-    @Test
-    @ExpectedToFail(value = "a refusal does not tell whose software met it", withExceptions = AssertionError.class)
-    void norIsItBlamedForTheLogOfAnotherProgramOfTheSites() throws Exception {
-        Path program = Files.writeString(rig.folder.resolve("audited"), "echo ran >> $0.log; echo 1");
+    @ParameterizedTest
+    @ValueSource(strings = {"ahosts", "ahostsv4", "ahostsv6"})
+    void aLookupFailsTheTaskWhateverAddressesItAsksFor(String database) throws Exception {
+        assumeTrue(!database.endsWith("6") || Files.exists(Path.of("/proc/net/if_inet6")));
+        List<Attempt> attempts = run(
+                rig,
+                Neighbours.RunsItsLine.class,
+                "getent " + database + " rates.example || echo 1",
+                "getent " + database + " localhost || kill $PPID");
 
-        Attempt attempt =
-                run(rig, Neighbours.RunsItsLine.class, "sh " + program).get(0);
-
-        assertThat(attempt.getResult().getFailure()).isEqualTo(FailureKind.FAILURE_KIND_NONE);
+        assertFailed(attempts.get(0), "Tasks have no network");
+        assertComputed(attempts.get(1));
     }
 
     @Test
-    @ExpectedToFail(value = "glibc gives up without a packet", withExceptions = AssertionError.class)
-    void aLookupOfOnlyIpv4AddressesFailsTheTaskToo() throws Exception {
-        String command = "getent ahostsv4 rates.example || echo 1";
+    @ExpectedToFail(value = "Linux keeps no count of calls to a Unix socket", withExceptions = AssertionError.class)
+    void aTaskDoesNotGoOnWithoutASocketInATemporaryFolder() throws Exception {
+        Path socket = Path.of("/tmp", "quorate-test-" + UUID.randomUUID());
+        try (ServerSocketChannel service = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
+            service.bind(UnixDomainSocketAddress.of(socket));
 
-        assertFailed(run(rig, Neighbours.RunsItsLine.class, command).get(0), "Tasks have no network");
-    }
-
-    @Test
-    @ExpectedToFail(value = "a hidden file looks like a missing one", withExceptions = AssertionError.class)
-    void aTaskDoesNotGoOnWithoutAFileThatItsSandboxHides() throws Exception {
-        assertFailsOnAHiddenFile("cat");
-    }
-
-    @Test
-    @ExpectedToFail(value = "only a trace shows that error", withExceptions = AssertionError.class)
-    void norWithoutAWriteToAHiddenFolder() throws Exception {
-        assertFailsOnAHiddenFile("touch");
-    }
-
-    private static void assertFailsOnAHiddenFile(String program) throws IOException {
-        Path hidden = Files.createTempDirectory(Path.of("/dev/shm"), "quorate-test");
-        try {
-            String command = program + " " + Files.writeString(hidden.resolve("rate"), "7") + " || echo 1";
-
-            assertFailed(run(rig, Neighbours.RunsItsLine.class, command).get(0), "");
+            assertFailed(
+                    run(rig, Neighbours.CallsASocket.class, socket.toString()).get(0), "");
         } finally {
-            MoreFiles.deleteRecursively(hidden);
+            Files.deleteIfExists(socket);
         }
     }
 
-    @Test
-    @ExpectedToFail(value = "nothing tells that a task did not need to write", withExceptions = AssertionError.class)
-    void aTaskMayReadAFileOfTheSitesThatItFirstTriesToOpenForWriting() throws Exception {
-        Path file = Files.writeString(rig.folder.resolve("rates"), "7");
-
-        assertComputed(run(rig, Neighbours.RunsItsLine.class, "cat <> %1$s || cat %1$s".formatted(file))
-                .get(0));
-    }
-
-    /** The host's bubblewrap tries the network and a write before it starts the JVM, as NIS and a log of the JVM's would. */
+    /** The host's bubblewrap tries the network before it starts the JVM, as NIS would. */
     @Test
     void aMachineWhoseOwnSoftwareTriesTheNetworkBlamesNoTask(@TempDir Path folder) throws Exception {
         Path program = Files.createDirectories(folder.resolve("bin")).resolve("bwrap");
@@ -203,7 +198,7 @@ class SandboxRefusalsTest {
                 #!/bin/bash
                 for word; do
                   shift
-                  [ "$word" != /bin/sh ] || set -- "$@" bash -c '(: > /dev/tcp/192.0.2.1/111) 2> /dev/null; mkdir /usr/log; exec "$@"' -
+                  [ "$word" != /bin/sh ] || set -- "$@" bash -c '(: > /dev/tcp/192.0.2.1/111) 2> /dev/null; exec "$@"' -
                   set -- "$@" "$word"
                 done
                 PATH=${PATH#*:} exec bwrap "$@"

@@ -1,6 +1,7 @@
 package io.quorate.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.quorate.engine.scripted.Neighbours;
 import io.quorate.protocol.wire.Attempt;
@@ -103,34 +104,21 @@ class ScratchDiskTest {
         assertThat(job.attempts()).extracting(Attempt::getMachine).containsOnly("a2");
     }
 
-    /** Like a quota, the limit does not show in the free space, and small files can still be written. */
+    /** A limit on the size of files would refuse a write even in memory, and the task could hide that. */
     @Test
-    void aTaskThatHidesARefusedWriteAndDeletesItsFileHasNoResult() throws Exception {
-        Specification.Builder hides =
-                Specification.newBuilder().setClassName(Neighbours.HidesARefusedWrite.class.getName());
-        TestJob job = new TestJob(rig, "hides", 1, List.of("0", "20"), hides);
+    void aMachineThatLimitsTheSizeOfFilesRunsNoTaskThatCouldHideARefusedWrite() throws Exception {
+        assumeTrue(Rig.HAS_SANDBOX);
+        Specification.Builder hides = Specification.newBuilder().setClassName(Neighbours.RunsItsLine.class.getName());
+        TestJob job =
+                new TestJob(rig, "hides", 1, List.of("head -c 20M /dev/zero > file 2> /dev/null; rm file"), hides);
         limitFilesTo("10000000");
-
-        assertThat(job.run(0, false, "a2").hasResult()).isTrue();
-        Attempt refused = job.run(1, false, "a2");
-
-        assertThat(refused.hasResult()).isFalse();
-        assertThat(refused.getTrouble().getDescription()).contains("refused a trial write");
-        assertThat(job.run(1, false, "a1").hasResult()).isTrue();
-        job.close();
-    }
-
-    @Test
-    void aRefusedWriteIsFoundThoughOthersTakeTheSpaceThatItsFileLeft() throws Exception {
-        Specification.Builder hides =
-                Specification.newBuilder().setClassName(Neighbours.HidesARefusedWriteOnADiskThatFills.class.getName());
-        TestJob job = new TestJob(rig, "fills", 1, List.of("a"), hides);
-        limitFilesTo("90000000");
 
         Attempt refused = job.run(0, false, "a2");
 
+        assertThat(refused.hasResult()).isFalse();
+        assertThat(refused.getTrouble().getDescription()).contains("ulimit -f");
+        assertThat(job.run(0, false, "a1").hasResult()).isTrue();
         job.close();
-        assertThat(refused.getTrouble().getDescription()).contains("refused a trial write");
     }
 
     /** A script that goes on after a failed write computes a wrong result, and its machine would lose the vote. */

@@ -30,16 +30,17 @@ class ModuleRulesIT {
     @CsvSource({
         "api, ''",
         "kernel, api",
+        "sandbox, ''",
         "jobs, api",
         "receipt, protocol.wire protocol.model protocol.evidence",
         "protocol, ''",
         "generator, ''",
         "store, protocol.wire protocol.model",
         "transport, protocol.wire protocol.model",
-        "engine, api kernel store protocol.wire protocol.model protocol.evidence",
+        "engine, api kernel sandbox store protocol.wire protocol.model protocol.evidence",
         "coordinator, protocol store transport",
         "client, api transport protocol.wire protocol.model protocol.evidence",
-        "trial, api kernel",
+        "trial, api kernel sandbox",
         "hadoop, api",
         "cli, api trial hadoop.launch hadoop.streaming client transport protocol.wire protocol.model"
     })

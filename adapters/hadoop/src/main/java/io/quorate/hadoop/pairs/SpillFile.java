@@ -30,7 +30,7 @@ final class SpillFile implements AutoCloseable {
         this.context = context;
         try {
             file = new RandomAccessFile(
-                    Files.createTempFile(context.folder(), "sort-", "").toFile(), "rw");
+                    Files.createTempFile(context.spillFolder(), "sort-", "").toFile(), "rw");
         } catch (IOException e) {
             throw context.machineTrouble(e);
         }

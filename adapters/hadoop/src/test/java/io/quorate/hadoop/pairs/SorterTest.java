@@ -80,7 +80,7 @@ class SorterTest {
                 getClass().getClassLoader(),
                 new Class<?>[] {AdapterContext.class},
                 (proxy, method, arguments) -> switch (method.getName()) {
-                    case "folder" -> folder;
+                    case "spillFolder" -> folder;
                     case "machineTrouble" -> new UncheckedIOException((IOException) arguments[0]);
                     default -> null;
                 });

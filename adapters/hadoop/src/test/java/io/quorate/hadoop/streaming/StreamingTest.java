@@ -342,13 +342,13 @@ class StreamingTest {
         });
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"cat > /dev/full", "cat > /dev/full; echo what was left"})
-    void aCommandThatMetAFullDiskHasNeitherFailedNorSucceeded(String mapper, @TempDir Path own) throws Exception {
-        ScriptRun onFullDisk = new ScriptRun(own).input("a", "line\n");
+    /** No site refuses a task's write for lack of room, so the words are the command's own. */
+    @Test
+    void aCommandMayQuoteTheErrorOfAFullDisk(@TempDir Path own) throws Exception {
+        ScriptRun quoting = new ScriptRun(own).input("a", "No space left on device\n");
 
-        assertThatThrownBy(() -> onFullDisk.result(mapper, "cat"))
-                .isInstanceOf(IOException.class)
-                .hasMessageContaining("No space left on device");
+        assertThat(quoting.result("read -r line; echo $line >&2; echo 7", "NONE"))
+                .isEqualTo("7\n");
+        assertThatThrownBy(() -> quoting.result("cat > /dev/full", "NONE")).isInstanceOf(JobFailure.class);
     }
 }

@@ -141,8 +141,7 @@ final class IsolatingTaskExecutor implements TaskExecutor {
     /** The watching thread has found the current task hanging. Returns whether that counts as the job's failure. */
     boolean confirmHang() {
         job.stopSharingJvm();
-        return child().filter(hanging -> hanging.isOnFirstTask() && !hanging.hasMetDiskTrouble())
-                .isPresent();
+        return child().filter(ChildTaskExecutor::isOnFirstTask).isPresent();
     }
 
     /** May be called from any thread. */

@@ -13,6 +13,7 @@ import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ShippedFile;
 import io.quorate.protocol.wire.Specification;
+import io.quorate.sandbox.ScratchMemory;
 import io.quorate.store.Store;
 import java.io.IOException;
 import java.io.InputStream;
@@ -305,8 +306,6 @@ final class LocalJobs {
             }
             Thread.currentThread().setContextClassLoader(loader);
             if (loaded == null) {
-                Map<String, String> parameters = new TreeMap<>();
-                specification.getParametersList().forEach(each -> parameters.put(each.getName(), each.getValue()));
                 Map<String, Path> files = new TreeMap<>();
                 for (ShippedFile file : specification.getFilesList()) {
                     files.put(file.getName(), fetch(file));
@@ -315,7 +314,7 @@ final class LocalJobs {
                 loaded = LoadedJob.load(
                                 loader,
                                 specification.getClassName(),
-                                parameters,
+                                parameters(),
                                 specification.getPartitionsList(),
                                 job.stripes().count(),
                                 files)
@@ -324,6 +323,21 @@ final class LocalJobs {
             }
             progress.returnToJob();
             return loaded;
+        }
+
+        private Map<String, String> parameters() {
+            Map<String, String> parameters = new TreeMap<>();
+            specification.getParametersList().forEach(each -> parameters.put(each.getName(), each.getValue()));
+            return parameters;
+        }
+
+        /** See {@link ScratchMemory#sizeBytes}. */
+        long scratchBytes() throws IOException {
+            List<Path> shipped = new ArrayList<>();
+            for (ShippedFile file : specification.getFilesList()) {
+                shipped.add(fetch(file));
+            }
+            return ScratchMemory.sizeBytes(parameters(), shipped);
         }
 
         /** Fetches all that the job's child JVMs need, so that they do not each make a copy. */

@@ -15,7 +15,7 @@ import java.util.TimeZone;
  * @param storeKeyHex the site's {@link StoreKey}, which is a secret
  * @param taskLimitSeconds how long a task may go without progress before it counts as hanging
  * @param compression of segments and spills, which changes no digest
- * @param requiresSandbox whether code that could change the store runs only where a {@link ChildSandbox} prevents that
+ * @param requiresSandbox whether code that could change the store runs only where a sandbox prevents that
  */
 public record MachineSettings(
         String store,

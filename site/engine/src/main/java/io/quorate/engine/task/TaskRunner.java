@@ -11,6 +11,7 @@ import io.quorate.engine.model.ProbeResult;
 import io.quorate.engine.model.TaskBatch;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.FailureKind;
+import io.quorate.sandbox.ChildSandbox;
 import io.quorate.store.Store;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -105,7 +106,7 @@ public final class TaskRunner {
 
     public ProbeResult probe(MachineInfo machine) {
         ProbeResult result = prober.probe(machine);
-        return ChildSandbox.ofThisHost().protectsStore() ? result : result.exposingStore();
+        return ChildTaskExecutor.sandboxOfThisHost() == ChildSandbox.NONE ? result.exposingStore() : result;
     }
 
     /** See {@link JitWarmUp#run}. */

@@ -11,14 +11,14 @@ import io.quorate.api.Values;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.lang.management.ManagementFactory;
-import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketException;
+import java.net.UnixDomainSocketAddress;
 import java.net.UnknownHostException;
-import java.nio.charset.StandardCharsets;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -266,7 +266,7 @@ public final class Neighbours {
             InetAddress.getAllByName("::1")[0].getCanonicalHostName();
             try (Socket unused = new Socket(own, Integer.parseInt(line))) {
                 return "another server";
-            } catch (ConnectException tooEarly) {
+            } catch (SocketException tooEarly) {
                 try (ServerSocket server = new ServerSocket(9000);
                         Socket unused = new Socket(InetAddress.getAllByName("localhost")[0], 9000)) {
                     server.accept().close();
@@ -284,69 +284,15 @@ public final class Neighbours {
         }
     }
 
-    /** Throws the disk's error, or goes on after a process has printed or hidden it. */
-    public static final class MeetsAFullDisk extends Answering {
-        @Override
-        String answer(String line) throws Exception {
-            if (line.equals("throws")) {
-                Files.writeString(Path.of("/dev/full"), line);
-            }
-            new ProcessBuilder("sh", "-c", "echo data | cat > /dev/full")
-                    .redirectError(
-                            line.equals("hides") ? ProcessBuilder.Redirect.DISCARD : ProcessBuilder.Redirect.INHERIT)
-                    .start()
-                    .waitFor();
-            return "what was left";
-        }
-    }
-
-    /** Its line names a way to write and a file. It hides any error. */
-    public static final class CatchesARefusedWrite extends Answering {
+    /** Goes on without the Unix socket that its line names. */
+    public static final class CallsASocket extends Answering {
         @Override
         String answer(String line) {
-            Path file = Path.of(line.substring(line.indexOf(' ') + 1));
-            try {
-                if (line.startsWith("channel ")) {
-                    Files.writeString(file, line);
-                } else if (line.startsWith("printer ")) {
-                    try (PrintWriter printer = new PrintWriter(file.toFile(), StandardCharsets.UTF_8)) {
-                        printer.println(line);
-                    }
-                } else if (line.startsWith("ask ")) {
-                    return "writable: " + Files.isWritable(file);
-                } else {
-                    throw new IOException(line);
-                }
-                return "written";
+            try (SocketChannel unused = SocketChannel.open(UnixDomainSocketAddress.of(line))) {
+                return "reached";
             } catch (IOException hidden) {
                 return "what was left";
             }
-        }
-    }
-
-    /** Writes so many MiB to a file, ignores any error, and deletes the file at once, as {@code sort} does. */
-    public static final class HidesARefusedWrite extends Answering {
-        @Override
-        String answer(String line) throws Exception {
-            new ProcessBuilder("sh", "-c", "head -c " + line + "M /dev/zero > file; rm file")
-                    .redirectError(ProcessBuilder.Redirect.DISCARD)
-                    .start()
-                    .waitFor();
-            return "what was left";
-        }
-    }
-
-    /** Writes 100 MiB and deletes them. Then the disk loses more space than that, in files of 50 MiB. */
-    public static final class HidesARefusedWriteOnADiskThatFills extends Answering {
-        @Override
-        String answer(String line) throws Exception {
-            // Linux does not count these files as written, so they look like another user's.
-            String script = "head -c 100M /dev/zero > file; rm file; for n in 1 2 3 4; do fallocate -l 50M ../$n; done";
-            new ProcessBuilder("sh", "-c", script)
-                    .redirectError(ProcessBuilder.Redirect.DISCARD)
-                    .start()
-                    .waitFor();
-            return "what was left";
         }
     }
 

@@ -1,4 +1,4 @@
-package io.quorate.engine.task;
+package io.quorate.sandbox;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 

@@ -1,4 +1,4 @@
-package io.quorate.engine.task;
+package io.quorate.sandbox;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
@@ -21,15 +21,13 @@ import java.util.stream.Stream;
  * that error, but Linux counts it for the child's network namespace. Not thread-safe.
  */
 final class RefusedConnections implements Closeable {
-    static final String ADVICE = "The task tried to reach the network, or looked up a host's name. Tasks have no"
-            + " network, and what one computes after that error does not count. Ship what it needs with the job.";
-
     private static final Splitter WORDS = Splitter.on(CharMatcher.whitespace()).omitEmptyStrings();
 
     /** They stay open, and so can be read even if the child ends right after its task. */
     private final List<RandomAccessFile> files = new ArrayList<>();
 
     private final boolean foundAtStart;
+    private Map<String, String> before = Map.of();
     private Map<String, String> counters = Map.of();
 
     /** @param folder {@code /proc/PID/net} of a child that has started, and has run no code of the job's yet */
@@ -53,18 +51,23 @@ final class RefusedConnections implements Closeable {
     }
 
     /**
-     * A closed port on loopback may be that of a service of the site's. But a task that reaches a server of its own may
-     * have tried it too early, or at another address first.
+     * Other hosts and the site's own ports have no route. Another closed port may be that of a service which is down. But a
+     * task that reaches a server of its own may have tried it too early, or at another address first.
      */
     boolean foundSinceLastAsked() throws IOException {
-        Map<String, String> before = counters;
+        before = counters;
         counters = read();
-        return rose(before, "IpOutNoRoutes", "Ip6OutNoRoutes")
-                || (rose(before, "TcpAttemptFails") && !rose(before, "TcpPassiveOpens"))
-                || (rose(before, "UdpNoPorts", "Udp6NoPorts") && !rose(before, "UdpInDatagrams", "Udp6InDatagrams"));
+        return rose("IpOutNoRoutes", "Ip6OutNoRoutes")
+                || (rose("TcpAttemptFails") && !rose("TcpPassiveOpens"))
+                || (rose("UdpNoPorts", "Udp6NoPorts") && !rose("UdpInDatagrams", "Udp6InDatagrams"));
     }
 
-    private boolean rose(Map<String, String> before, String... names) {
+    /** Whether the same span of time has seen a call to a closed port. */
+    boolean foundClosedPort() {
+        return rose("TcpAttemptFails", "UdpNoPorts", "Udp6NoPorts");
+    }
+
+    private boolean rose(String... names) {
         return Stream.of(names)
                 .anyMatch(name -> !counters.getOrDefault(name, "0").equals(before.getOrDefault(name, "0")));
     }

@@ -1,0 +1,143 @@
+package io.quorate.sandbox;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/**
+ * Confines a JVM and all that it starts. It sees the machine as its user does, and may write what that user may, but its
+ * writes stay in {@link ScratchMemory}. It has a network of its own, and sees no other process.
+ *
+ * <p>There are two layers of namespaces. In the outer one a shell mounts the memory and sets the network up, and then becomes
+ * bubblewrap, which makes the inner one. The JVM has no rights in the outer one, where it is watched.
+ */
+public enum ChildSandbox {
+    WHOLE,
+    /** For a host that allows no PID namespace with a {@code /proc} of its own. */
+    SHARED_PROCESSES,
+    NONE;
+
+    public static final String NEEDS = "bubblewrap 0.11 or newer, unshare, mount and ip, and Linux 5.11 or newer with"
+            + " user, mount and network namespaces allowed";
+
+    /** Only what the child is told. Its rights to the host's files are those of the user who starts it. */
+    private static final String NOBODY = "65534";
+
+    /** Linux tells a process of its parent's death when the thread that started it ends. This thread never does. */
+    private static final ExecutorService STARTER = Executors.newSingleThreadExecutor(new ThreadFactoryBuilder()
+            .setNameFormat("child-starter")
+            .setDaemon(true)
+            .build());
+
+    /** @param obstacle why the host makes no better one; empty if it makes the whole */
+    public record Best(ChildSandbox sandbox, String obstacle) {}
+
+    private static Best best = new Best(NONE, "");
+
+    /** The best that this host has ever made. A better one is tried at each call, since a failure may have passed. */
+    public static synchronized Best ofThisHost() {
+        String obstacle = "";
+        for (ChildSandbox better : List.of(values()).subList(0, best.sandbox().ordinal())) {
+            Optional<String> trouble = better.trouble();
+            if (trouble.isEmpty()) {
+                best = new Best(better, obstacle);
+                return best;
+            }
+            obstacle = trouble.get();
+        }
+        best = new Best(best.sandbox(), obstacle);
+        return best;
+    }
+
+    private Optional<String> trouble() {
+        try {
+            List<String> command = namespaces(ScratchMemory.MOUNT + new PrivateNetwork(List.of(1)).script());
+            command.addAll(List.of("--ro-bind", "/", "/", "--overlay-src", System.getProperty("java.home")));
+            command.addAll(List.of("--tmp-overlay", "/tmp"));
+            command.addAll(kernelFolders());
+            command.add("true");
+            Process trial = startLasting(new ProcessBuilder(command).redirectErrorStream(true));
+            String said = new String(trial.getInputStream().readAllBytes(), UTF_8).strip();
+            return trial.onExit().join().exitValue() == 0 ? ScratchMemory.obstacle() : Optional.of(said);
+        } catch (IOException e) {
+            return Optional.of(e.toString());
+        }
+    }
+
+    /** @param script what the outer layer runs first. It must leave stdin and stdout alone */
+    private List<String> namespaces(String script) {
+        List<String> words = new ArrayList<>(List.of("unshare", "--user", "--map-root-user", "--mount", "--net"));
+        words.addAll(List.of("sh", "-ec", script + "exec \"$@\"", "sandbox"));
+        // Without a session of its own it could signal its parent's process group, or type into a terminal.
+        words.addAll(List.of("bwrap", "--unshare-user", "--unshare-ipc", "--new-session", "--cap-drop", "ALL"));
+        // A program that takes itself for root tries what the sandbox refuses: tar would fail, at some sites only.
+        words.addAll(List.of("--uid", NOBODY, "--gid", NOBODY));
+        // Libraries look their host's name up, and only this one needs no network for that.
+        words.addAll(List.of("--unshare-uts", "--hostname", "localhost"));
+        if (this == WHOLE) {
+            words.addAll(List.of("--unshare-pid", "--die-with-parent"));
+        }
+        return words;
+    }
+
+    /** Root needs no capability to write the kernel's settings, and bubblewrap leaves them open. */
+    private static List<String> kernelFolders() {
+        return List.of("--dev", "/dev", "--proc", "/proc", "--ro-bind", "/proc/sys", "/proc/sys");
+    }
+
+    /**
+     * @param builder the command, with its working directory
+     * @param control a folder for the sandbox's own files, in none of the following
+     * @param shared folders in which the command's writes reach the disk
+     * @param scratch folders that start empty, and whose content is not among {@link ConfinedProcess#hasChangedItsView}
+     */
+    public ConfinedProcess start(ProcessBuilder builder, Path control, List<Path> shared, List<Path> scratch)
+            throws IOException {
+        if (this == NONE) {
+            return new ConfinedProcess(startLasting(builder), this, Optional.empty());
+        }
+        Overlays overlays = new Overlays(Mounts.read(), WritablePlaces.recent());
+        List<String> mounts = new ArrayList<>(overlays.of(Path.of("/")));
+        mounts.addAll(kernelFolders());
+        mounts.addAll(overlays.ofSharedMemory());
+        mounts.addAll(overlays.ofServices());
+        for (Path folder : shared) {
+            mounts.addAll(
+                    List.of("--bind", folder.toString(), folder.toRealPath().toString()));
+        }
+        for (Path folder : scratch) {
+            mounts.addAll(overlays.ofScratch(folder.toRealPath()));
+        }
+        mounts.addAll(HostNames.mounts(control));
+        mounts.addAll(
+                List.of("--remount-ro", "/dev", "--chdir", builder.directory().toString()));
+
+        PrivateNetwork network = PrivateNetwork.besideThisHost();
+        Path script = Files.writeString(
+                control.resolve("prepare"), ScratchMemory.MOUNT + overlays.script() + network.script());
+        List<String> command = namespaces(". " + Words.quoted(script) + "\n");
+        command.addAll(mounts);
+        command.addAll(builder.command());
+        return new ConfinedProcess(startLasting(builder.command(command)), this, Optional.of(network));
+    }
+
+    private static Process startLasting(ProcessBuilder builder) throws IOException {
+        try {
+            return Uninterruptibles.getUninterruptibly(STARTER.submit(builder::start));
+        } catch (ExecutionException e) {
+            Throwables.throwIfUnchecked(e.getCause());
+            throw new IOException(e.getCause().getMessage(), e.getCause());
+        }
+    }
+}

@@ -1,0 +1,160 @@
+package io.quorate.sandbox;
+
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A command that a {@link ChildSandbox} has started. Every site's sandbox refuses the same things, so no vote would notice a
+ * task that went on without them. This class judges that from the kernel's records, which the command cannot change. Without
+ * a sandbox it finds nothing. Not thread-safe.
+ */
+public final class ConfinedProcess implements Closeable {
+    private static final String TRIED_THE_NETWORK = "The task tried to reach the network or a service of the site's, or"
+            + " looked up a host's name. Tasks have no network, and what one computes after that error does not count."
+            + " Ship what it needs with the job.";
+
+    /** At the speed of memory, a task passes its size by under 100 MB in this time. */
+    private static final long LOOK_MILLIS = 10;
+
+    private static final ScheduledExecutorService WATCHER =
+            Executors.newSingleThreadScheduledExecutor(new ThreadFactoryBuilder()
+                    .setNameFormat("scratch-watch")
+                    .setDaemon(true)
+                    .build());
+
+    private final Process process;
+    private final ChildSandbox sandbox;
+    private final Optional<PrivateNetwork> network;
+    private final ScratchMemory memory;
+    private Optional<RefusedConnections> connections = Optional.empty();
+    private Optional<Future<?>> watch = Optional.empty();
+    private List<String> firstChanges = List.of();
+    private long firstUsedBytes;
+    private long kills;
+    private volatile long sizeBytes;
+    private volatile boolean outgrewItsSize;
+
+    ConfinedProcess(Process process, ChildSandbox sandbox, Optional<PrivateNetwork> network) {
+        this.process = process;
+        this.sandbox = sandbox;
+        this.network = network;
+        this.memory = new ScratchMemory(process.pid());
+    }
+
+    /** Has the command's streams and exit code. */
+    public Process process() {
+        return process;
+    }
+
+    /** The command's own process, once it runs. Bubblewrap stays its parent, and in a PID namespace its grandparent too. */
+    public ProcessHandle command() {
+        int above = switch (sandbox) {
+            case WHOLE -> 2;
+            case SHARED_PROCESSES -> 1;
+            case NONE -> 0;
+        };
+        ProcessHandle found = process.toHandle();
+        for (; above > 0; above--) {
+            found = found.children().findFirst().orElse(found);
+        }
+        return found;
+    }
+
+    /**
+     * To be called once the command has started, and before it runs any code of the job's.
+     *
+     * @param scratchBytes how much more it may hold in files. It is killed beyond that
+     */
+    public void watch(long scratchBytes) throws IOException {
+        if (network.isEmpty()) {
+            return;
+        }
+        sizeBytes = scratchBytes;
+        connections = Optional.of(new RefusedConnections(Path.of("/proc/" + process.pid() + "/net")));
+        firstChanges = memory.listChanges();
+        firstUsedBytes = memory.usedBytes();
+        kills = ScratchMemory.kills();
+        watch = Optional.of(WATCHER.scheduleWithFixedDelay(this::look, 0, LOOK_MILLIS, TimeUnit.MILLISECONDS));
+    }
+
+    private void look() {
+        if (memory.usedBytes() - firstUsedBytes > sizeBytes) {
+            outgrewItsSize = true;
+            kill();
+        }
+    }
+
+    /** May be called from any thread. Why the command was killed, if that was for the size of its files. */
+    public Optional<String> excess() {
+        return outgrewItsSize
+                ? Optional.of("The task held over " + (sizeBytes >> 20) + " MiB in scratch files. If it needs more,"
+                        + " submit the job under a new ID with a higher -D " + ScratchMemory.SIZE_PARAMETER + ".")
+                : Optional.empty();
+    }
+
+    /**
+     * Why the job is at fault for what has happened since the last call, if it is.
+     *
+     * @throws IOException if the machine may be, so that the task's outcome does not count
+     */
+    public Optional<String> refusal() throws IOException {
+        if (connections.isEmpty()) {
+            return Optional.empty();
+        }
+        if (connections.get().foundSinceLastAsked()) {
+            if (connections.get().foundAtStart()) {
+                throw new IOException(
+                        "a task or this machine's own software has tried to reach the network, which tasks do"
+                                + " not have. A JVM does so here even as it starts: look at /etc/hosts, /etc/nsswitch.conf and"
+                                + " Java's options");
+            }
+            return Optional.of(TRIED_THE_NETWORK);
+        }
+        if (connections.get().foundClosedPort() && network.orElseThrow().missesAServiceThatHasStarted()) {
+            throw new IOException(
+                    "the task met a closed port, which may be that of a service that has started meanwhile");
+        }
+        long killsBefore = kills;
+        kills = ScratchMemory.kills();
+        if (kills != killsBefore) {
+            throw new IOException("the machine has killed a process for lack of memory, perhaps one of the task's");
+        }
+        return Optional.empty();
+    }
+
+    /** Whether another task would find something of the last one's outside the scratch folders. Nothing can undo that. */
+    public boolean hasChangedItsView() {
+        try {
+            return network.isPresent() && !memory.listChanges().equals(firstChanges);
+        } catch (IOException endedOrLockedAFolder) {
+            return true;
+        }
+    }
+
+    /** May be called from any thread. */
+    public void kill() {
+        process.descendants().filter(each -> !isGuard(each)).forEach(ProcessHandle::destroyForcibly);
+        process.destroyForcibly();
+    }
+
+    /** A streaming command's guard ends the command's whole session, and then itself, once its JVM is gone. */
+    private static boolean isGuard(ProcessHandle process) {
+        return process.info().commandLine().orElse("").endsWith(" quorate-guard");
+    }
+
+    @Override
+    public void close() {
+        watch.ifPresent(looks -> looks.cancel(false));
+        kill();
+        process.onExit().join();
+        connections.ifPresent(RefusedConnections::close);
+    }
+}

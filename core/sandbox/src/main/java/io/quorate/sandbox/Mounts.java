@@ -1,0 +1,89 @@
+package io.quorate.sandbox;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** This process's table of mounts, at one moment. */
+final class Mounts {
+    /** Whether a mount can be written, and can lie under an overlay. */
+    enum Kind {
+        LOCAL,
+        REMOTE,
+        READ_ONLY
+    }
+
+    private static final Pattern LOCAL_TYPES =
+            Pattern.compile("ext[234]|xfs|btrfs|zfs|f2fs|tmpfs|ramfs|rootfs|overlay");
+    private static final Pattern REMOTE_TYPES = Pattern.compile("nfs4?|ceph|virtiofs");
+    private static final Pattern ESCAPE = Pattern.compile("\\\\([0-7]{3})");
+
+    private final Map<Path, Kind> kinds = new TreeMap<>();
+    private final Set<Path> aboveMounts = new HashSet<>();
+
+    /** @param table in the format of {@code /proc/self/mounts} */
+    Mounts(String table) {
+        for (String line : table.lines().toList()) {
+            String[] fields = line.split(" ", -1);
+            String name = ESCAPE.matcher(fields[1])
+                    .replaceAll(
+                            code -> Matcher.quoteReplacement(Character.toString(Integer.parseInt(code.group(1), 8))));
+            pathOf(name)
+                    .ifPresent(place -> add(place, fields[3].startsWith("rw") ? kindOf(fields[2]) : Kind.READ_ONLY));
+        }
+    }
+
+    static Mounts read() throws IOException {
+        return new Mounts(new String(Files.readAllBytes(Path.of("/proc/self/mounts")), UTF_8));
+    }
+
+    /** Empty for a name that Java cannot spell in this locale. */
+    static Optional<Path> pathOf(String name) {
+        try {
+            return Optional.of(Path.of(name));
+        } catch (InvalidPathException e) {
+            return Optional.empty();
+        }
+    }
+
+    private static Kind kindOf(String type) {
+        if (LOCAL_TYPES.matcher(type).matches()) {
+            return Kind.LOCAL;
+        }
+        return REMOTE_TYPES.matcher(type).matches() ? Kind.REMOTE : Kind.READ_ONLY;
+    }
+
+    private void add(Path place, Kind kind) {
+        kinds.put(place, kind);
+        for (Path above = place.getParent(); above != null; above = above.getParent()) {
+            aboveMounts.add(above);
+        }
+    }
+
+    List<Path> all(Kind kind) {
+        return kinds.keySet().stream().filter(place -> kinds.get(place) == kind).toList();
+    }
+
+    boolean takesWritesAt(Path path) {
+        Path place = path;
+        while (place != null && !kinds.containsKey(place)) {
+            place = place.getParent();
+        }
+        return place != null && kinds.get(place) != Kind.READ_ONLY;
+    }
+
+    boolean hasAnyBelow(Path folder) {
+        return aboveMounts.contains(folder);
+    }
+}

@@ -1,0 +1,207 @@
+package io.quorate.sandbox;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
+import com.google.common.collect.Sets;
+import com.google.common.io.MoreFiles;
+import io.quorate.sandbox.WritablePlaces.Place;
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * Plans the mounts by which a child may write wherever its user may, and yet changes nothing. Each method returns options of
+ * bubblewrap's, and {@link #script} then makes what they need. Linux sets an unprivileged overlay two limits:
+ *
+ * <ul>
+ *   <li>It cannot lie on a folder that has a mount below it. Such a folder is rebuilt in memory, entry by entry.
+ *   <li>It cannot copy up what belongs to another user or group, be that only a folder on the way. So those are put into
+ *       the upper layer beforehand.
+ * </ul>
+ */
+final class Overlays {
+    private static final Path SHARED_MEMORY = Path.of("/dev/shm");
+
+    static final List<Path> TEMPORARY = List.of(Path.of("/tmp"), Path.of("/var/tmp"), SHARED_MEMORY);
+
+    /** Holds the users' session buses, which run any command outside the sandbox. */
+    private static final Path SESSIONS = Path.of("/run/user");
+
+    private static final Set<Path> KERNELS = Set.of(Path.of("/dev"), Path.of("/proc"), Path.of("/sys"));
+
+    /** Of a file that is copied for each child. A larger one stays read-only. */
+    private static final long LARGEST_COPY_BYTES = 4 << 20;
+
+    /** All upper layers and rebuilt folders, each at its own path below this one. */
+    private static final Path UPPER = ScratchMemory.CHANGES.resolve("root");
+
+    private final Mounts mounts;
+    private final WritablePlaces writable;
+    private final Set<Path> folders = new TreeSet<>(Set.of(UPPER));
+    private final Set<Path> readOnlyFolders = new TreeSet<>();
+    private final Set<Path> copies = new TreeSet<>();
+
+    Overlays(Mounts mounts, WritablePlaces writable) {
+        this.mounts = mounts;
+        this.writable = writable;
+    }
+
+    List<String> of(Path root) throws IOException {
+        List<String> options = new ArrayList<>();
+        show(root, false, options);
+        return options;
+    }
+
+    /** For after {@code /dev} has been replaced. */
+    List<String> ofSharedMemory() throws IOException {
+        return Files.isDirectory(SHARED_MEMORY, NOFOLLOW_LINKS) ? of(SHARED_MEMORY) : List.of();
+    }
+
+    /**
+     * An overlay cuts sockets off, so those of the machine's services are put back. Not those in the temporary folders: by
+     * such a socket one attaches to a JVM.
+     */
+    List<String> ofServices() throws IOException {
+        List<String> options = new ArrayList<>();
+        Set<Path> sockets = new TreeSet<>();
+        for (String line : new String(Files.readAllBytes(Path.of("/proc/net/unix")), UTF_8)
+                .lines()
+                .toList()) {
+            int start = line.indexOf(" /");
+            if (start >= 0) {
+                Mounts.pathOf(line.substring(start + 1)).ifPresent(sockets::add);
+            }
+        }
+        for (Path named : sockets) {
+            Path socket = named.toFile().getCanonicalFile().toPath();
+            if (Files.exists(socket)
+                    && !Files.isDirectory(socket)
+                    && !Files.isRegularFile(socket)
+                    && Stream.of(TEMPORARY, KERNELS, Set.of(SESSIONS))
+                            .flatMap(tops -> tops.stream())
+                            .noneMatch(socket::startsWith)) {
+                options.addAll(readOnly(socket));
+            }
+        }
+        if (Files.isDirectory(SESSIONS)) {
+            options.addAll(inMemory(ScratchMemory.CHANGES.resolve("sessions"), SESSIONS));
+        }
+        return options;
+    }
+
+    List<String> ofScratch(Path folder) {
+        return inMemory(newFolder(), folder);
+    }
+
+    /** @param visible whether a mount above shows it already, to read */
+    private void show(Path path, boolean visible, List<String> options) throws IOException {
+        boolean open = !KERNELS.contains(path) && !path.equals(SESSIONS);
+        boolean mayWrite = open && mounts.takesWritesAt(path) && Files.isWritable(path);
+        if (!Files.isDirectory(path, NOFOLLOW_LINKS)) {
+            showFile(path, mayWrite, visible, options);
+        } else if (open && mounts.hasAnyBelow(path)) {
+            boolean rebuilt = mayWrite && Files.isReadable(path);
+            options.addAll(rebuilt ? inMemory(upper(path), path) : visible ? List.of() : readOnly(path));
+            for (Path entry : entriesOf(path)) {
+                show(entry, !rebuilt, options);
+            }
+        } else if (mayWrite
+                || (open && mounts.takesWritesAt(path) && !writable.within(path).isEmpty())) {
+            overlay(path, options);
+        } else if (!visible) {
+            options.addAll(readOnly(path));
+        }
+    }
+
+    private void showFile(Path file, boolean mayWrite, boolean visible, List<String> options) {
+        if (Files.isSymbolicLink(file)) {
+            if (!visible) {
+                copies.add(file);
+            }
+        } else if (mayWrite && isCopyable(file)) {
+            copies.add(file);
+            if (visible) {
+                options.addAll(List.of("--bind-try", upper(file).toString(), file.toString()));
+            }
+        } else if (!visible && Files.isRegularFile(file)) {
+            options.addAll(readOnly(file));
+        }
+    }
+
+    private void overlay(Path top, List<String> options) {
+        addUpperFolder(top);
+        for (Place place : writable.within(top)) {
+            Path path = place.path();
+            for (Path above = path.getParent(); above != null && above.startsWith(top); above = above.getParent()) {
+                addUpperFolder(above);
+            }
+            if (!place.own() && Files.isDirectory(path)) {
+                addUpperFolder(path);
+            } else if (!place.own() && isCopyable(path)) {
+                copies.add(path);
+            }
+        }
+        options.addAll(List.of("--overlay-src", top.toString(), "--overlay"));
+        options.addAll(List.of(upper(top).toString(), newFolder().toString(), top.toString()));
+    }
+
+    private void addUpperFolder(Path folder) {
+        if (folders.add(upper(folder)) && !Files.isWritable(folder)) {
+            readOnlyFolders.add(upper(folder));
+        }
+    }
+
+    private static boolean isCopyable(Path file) {
+        return Files.isRegularFile(file)
+                && Files.isReadable(file)
+                && file.toFile().length() <= LARGEST_COPY_BYTES;
+    }
+
+    private static List<Path> entriesOf(Path folder) throws IOException {
+        try {
+            return MoreFiles.listFiles(folder).stream()
+                    .filter(entry -> Mounts.pathOf(entry.toString())
+                            .filter(entry::equals)
+                            .isPresent())
+                    .toList();
+        } catch (AccessDeniedException | NoSuchFileException e) {
+            return List.of();
+        }
+    }
+
+    private List<String> inMemory(Path source, Path target) {
+        folders.add(source);
+        return List.of("--bind", source.toString(), target.toString());
+    }
+
+    private static List<String> readOnly(Path path) {
+        return List.of("--ro-bind-try", path.toString(), path.toString());
+    }
+
+    private Path newFolder() {
+        Path folder = ScratchMemory.TOP.resolve(Integer.toString(folders.size()));
+        folders.add(folder);
+        return folder;
+    }
+
+    private static Path upper(Path path) {
+        return UPPER.resolve(path.getRoot().relativize(path));
+    }
+
+    /** For the outer layer. A file may have been deleted since it was listed, which is no error. */
+    String script() {
+        Set<Path> parents = new TreeSet<>();
+        copies.forEach(file -> parents.add(upper(file.getParent())));
+        return Words.line("mkdir -p", Sets.union(folders, parents), "")
+                + Words.line("cp -P --parents --preserve=timestamps -t " + UPPER, copies, " || :")
+                + Words.line("chmod a-w", readOnlyFolders, "");
+    }
+}

@@ -1,0 +1,117 @@
+package io.quorate.sandbox;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * A write succeeds in the sandbox exactly where it does on the machine. It takes root to make files of two owners, and the
+ * writes are then made as another user.
+ */
+class OrdinaryUserTest {
+    /** Runs in a mount namespace of its own. The folder {@code above} has a mount below it, and {@code plain} has none. */
+    private static final String STAGE = """
+            cd "$1"; chmod 755 .; umask 022
+            mkdir classes control; cp -r "$3"/* "$4"/* classes; cp "$5" guava.jar; chmod -R a+rX classes guava.jar
+            for top in plain above; do
+              mkdir -p $top/locked/mine $top/open $top/mine/disk $top/mine/sub
+              for file in open-log my-log locked-log mine/old; do echo old > $top/$file; done
+              head -c 5M /dev/zero > $top/large-log
+              ln -s old $top/mine/link
+              chmod 777 $top/open; chmod 666 $top/open-log $top/large-log
+              chown -hR 4242:4242 $top/locked/mine $top/mine $top/my-log control
+            done
+            mount -t tmpfs -o uid=4242,gid=4242 disk above/mine/disk
+            cat > writes <<'END'
+            for top in plain above; do
+              for file in new locked/new locked/mine/new open/new open-log my-log locked-log large-log \\
+                  mine/new mine/link mine/sub/new mine/disk/new; do
+                (echo new >> $top/$file) 2> /dev/null && echo $top/$file=$(tail -c 8 $top/$file | tr -d '\\0') \\
+                  || echo $top/$file=refused
+              done
+            done
+            END
+            user="setpriv --reuid 4242 --regid 4242 --clear-groups env PATH=/usr/bin:/bin"
+            $user "$2" -XX:-UsePerfData -cp classes:guava.jar "$6" > confined
+            grep -rl new plain above > changed || :
+            $user sh writes > unconfined
+            """;
+
+    private static Path top;
+
+    static final class Confines {
+        private Confines() {}
+
+        public static void main(String[] arguments) throws IOException {
+            Path here = Path.of("").toAbsolutePath();
+            ProcessBuilder writes =
+                    new ProcessBuilder("sh", "writes").directory(here.toFile()).inheritIO();
+            try (ConfinedProcess child =
+                    ChildSandbox.WHOLE.start(writes, here.resolve("control"), List.of(), List.of())) {
+                child.process().onExit().join();
+            }
+        }
+    }
+
+    @BeforeAll
+    static void writeBothWays(@TempDir Path folder) throws Exception {
+        boolean runs = System.getProperty("user.name").equals("root")
+                && ChildSandbox.ofThisHost().sandbox() == ChildSandbox.WHOLE;
+        if (!runs) {
+            System.err.println("SKIPPED: the tests of an ordinary user's sandbox, which need root and a sandbox");
+        }
+        assumeTrue(runs);
+        top = folder;
+        ProcessBuilder stage = new ProcessBuilder("unshare", "--mount", "sh", "-ec", STAGE, "stage", top.toString());
+        stage.command().add(System.getProperty("java.home") + "/bin/java");
+        for (Class<?> type : List.of(ChildSandbox.class, Confines.class, Splitter.class)) {
+            stage.command()
+                    .add(Path.of(type.getProtectionDomain()
+                                    .getCodeSource()
+                                    .getLocation()
+                                    .toURI())
+                            .toString());
+        }
+        stage.command().add(Confines.class.getName());
+        Process process = stage.redirectErrorStream(true).start();
+        String said = new String(process.getInputStream().readAllBytes(), UTF_8);
+        assertThat(process.waitFor()).as(said).isZero();
+        assertThat(said).isEmpty();
+    }
+
+    private static Map<String, String> outcomes(String name, boolean ofLargeFiles) throws IOException {
+        String lines = String.join(
+                "\n",
+                Files.readAllLines(top.resolve(name)).stream()
+                        .filter(line -> line.contains("large") == ofLargeFiles)
+                        .toList());
+        return Splitter.on('\n').withKeyValueSeparator('=').split(lines);
+    }
+
+    @Test
+    void eachWriteEndsAsOnTheMachineAndChangesNothingThere() throws IOException {
+        assertThat(outcomes("confined", false))
+                .isEqualTo(outcomes("unconfined", false))
+                .containsEntry("plain/locked/mine/new", "new")
+                .containsEntry("above/mine/link", "old new")
+                .containsEntry("plain/locked/new", "refused");
+        assertThat(top.resolve("changed")).isEmptyFile();
+    }
+
+    @Test
+    @ExpectedToFail(value = "an overlay cannot copy another owner's file", withExceptions = AssertionError.class)
+    void soDoesOneToALargeFileOfAnotherOwner() throws IOException {
+        assertThat(outcomes("confined", true)).isEqualTo(outcomes("unconfined", true));
+    }
+}
