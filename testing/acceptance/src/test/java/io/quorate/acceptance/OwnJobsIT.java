@@ -163,17 +163,19 @@ class OwnJobsIT {
 
     @Test
     @Execution(CONCURRENT)
-    void aScriptThatTakesAFilesNameFromItsInputCannotGoOnWithoutIt() throws IOException {
-        Tools.require("the test of a file that a script misses", "strace");
+    void aScriptThatTakesAFilesNameFromItsInputSeesOnlyWhatIsShipped() throws IOException {
         Path here = lab.write("own-computed", Map.of("euro", "7\n", "input/a", "euro 100\n"));
         lab.run("dataset put own-computed %s", here.resolve("input")).expect(0);
         String mapper = "read -r file amount; rate=1; [ ! -f $file ] || rate=$(cat $file); echo $((amount * rate))";
-        Finished run = lab.startIn(
-                        here,
-                        "submit own-computed --input own-computed --timeout 4m --reducer NONE --mapper %s",
-                        mapper)
-                .await();
-        assertThat(run.expect(1).err()).contains("looked for ./euro");
+        // As on a cluster, and in a trial as at a site.
+        lab.startIn(here, "submit own-computed --input own-computed --timeout 4m --reducer NONE --mapper %s", mapper)
+                .await()
+                .expect(0);
+        lab.startIn(here, "try --input input --output tried --partitions 1 --reducer NONE --mapper %s", mapper)
+                .await()
+                .expect(0);
+        assertThat(lab.result("own-computed")).isEqualTo("100\n");
+        assertThat(here.resolve("tried/part-r-00000")).hasContent("100");
 
         String shipping = "submit own-shipped --input own-computed --timeout 4m --reducer NONE --file euro --mapper %s";
         lab.startIn(here, shipping, mapper).await().expect(0);
