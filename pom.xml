@@ -36,6 +36,7 @@
     <module>testing/faults</module>
     <module>testing/lab-hdfs</module>
     <module>testing/lab</module>
+    <module>testing/yarn-cluster</module>
     <module>testing/check</module>
     <module>testing/acceptance</module>
   </modules>

@@ -44,6 +44,12 @@ public final class Tools {
         require(Optional.of(program).filter(unused -> works), "a test of the tasks' sandbox, since bwrap fails here");
     }
 
+    /** Likewise for what a command of the shell tries out, such as a feature of the kernel. */
+    public static void requireSuccess(String purpose, String command) throws IOException, InterruptedException {
+        boolean works = new ProcessBuilder("sh", "-c", command).start().waitFor() == 0;
+        require(Optional.of(Path.of("sh")).filter(unused -> works), purpose + ", since this fails here: " + command);
+    }
+
     private static Path require(Optional<Path> found, String absence) {
         if ("required".equals(System.getProperty("quorate.tools"))) {
             assertThat(found).as("cannot run " + absence).isPresent();
