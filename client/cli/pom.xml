@@ -94,6 +94,11 @@
                   <version>1.1.10.8</version>
                 </artifactItem>
                 <artifactItem>
+                  <groupId>at.yawk.lz4</groupId>
+                  <artifactId>lz4-java</artifactId>
+                  <version>1.14.1</version>
+                </artifactItem>
+                <artifactItem>
                   <groupId>org.ow2.asm</groupId>
                   <artifactId>asm</artifactId>
                   <version>${asm.version}</version>

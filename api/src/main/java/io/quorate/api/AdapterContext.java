@@ -19,6 +19,9 @@ public interface AdapterContext extends Context {
     /** In a map: whether {@link RawSplit#decoded} decodes the file at this place in {@link #inputFiles}. It reads the file's start. */
     boolean isCompressed(int file);
 
+    /** In a map: all of the file at this place in {@link #inputFiles}, as it is stored. */
+    RawSplit inputFile(int file);
+
     /** In a map: the length of every split but a file's last. */
     long splitBytes();
 

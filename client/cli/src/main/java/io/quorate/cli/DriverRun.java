@@ -1,5 +1,6 @@
 package io.quorate.cli;
 
+import java.util.Collection;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.quorate.client.QuorateException;
@@ -105,6 +106,13 @@ abstract class DriverRun implements Backend {
             note(e);
             throw e;
         }
+    }
+
+    @Override
+    public final List<String> namesComputedFrom(List<String> quoted, Collection<String> values) {
+        return new ComputedNames(values, List.of(Path.of("")))
+                .inStrings(String.join("\n", quoted))
+                .toList();
     }
 
     /** Refuses if there is no such dataset. */

@@ -108,7 +108,7 @@ public final class JobRequest {
         return this;
     }
 
-    /** A parameter that can fail the job, but changes no output. A repeat is the same job whatever its value is by then, and the first one holds. */
+    /** A parameter that is no part of the job's identity. A repeat is the same job whatever its value is by then: the first one holds, with a warning. */
     @CanIgnoreReturnValue
     public JobRequest incidentalParameter(String name, String value) {
         incidental.add(name);

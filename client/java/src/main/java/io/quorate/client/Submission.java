@@ -265,6 +265,11 @@ final class Submission {
         } else if (!differences.isEmpty()) {
             throw conflict(bound, differences);
         }
+        bound.getSpecification().getParametersList().stream()
+                .filter(each -> request.incidental.contains(each.getName())
+                        && !each.getValue().equals(request.parameters.get(each.getName())))
+                .forEach(each -> warnings.add("job " + request.id + " was first submitted with " + each.getName() + " "
+                        + Untrusted.line(each.getValue()) + ", and its tasks see that; for another, use another ID"));
     }
 
     /** This client binds no imitation of a built-in job. Another may, to have its result taken for the real one. */

@@ -1,5 +1,6 @@
 package io.quorate.kernel;
 
+import io.quorate.api.RawSplit;
 import io.quorate.api.AdapterContext;
 import io.quorate.api.Bytes;
 import io.quorate.api.Counter;
@@ -83,6 +84,13 @@ final class AdapterRun implements AdapterContext {
         task.reusableWith = Optional.empty();
         Objects.checkIndex(file, dataset().files());
         return new InputFiles(dataset(), task).formatOf(file).isDecoded();
+    }
+
+    @Override
+    public RawSplit inputFile(int file) {
+        task.reusableWith = Optional.empty();
+        Objects.checkIndex(file, dataset().files());
+        return new InputFiles(dataset(), task).open(new Split(file, 0, dataset().lengthBytes(file)));
     }
 
     @Override

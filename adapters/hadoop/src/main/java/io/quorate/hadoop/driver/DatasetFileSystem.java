@@ -1,6 +1,9 @@
 package io.quorate.hadoop.driver;
 
-import io.quorate.hadoop.task.ReadOnlyFileSystem;
+import org.apache.hadoop.util.Progressable;
+import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.fs.FSDataOutputStream;
+import io.quorate.hadoop.task.QuorateFileSystem;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.NavigableMap;
@@ -9,7 +12,7 @@ import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
 
 /** Lets a driver list {@code quorate:/DATASET/...}. The bytes stay at the sites. */
-public final class DatasetFileSystem extends ReadOnlyFileSystem {
+public final class DatasetFileSystem extends QuorateFileSystem {
     /** A dataset's name, and a path in it, which may be empty. */
     record Place(String dataset, String path) {
         static Place of(Path path) {
@@ -28,14 +31,14 @@ public final class DatasetFileSystem extends ReadOnlyFileSystem {
         if (!place.dataset().isEmpty()) {
             NavigableMap<String, Long> files = files(place);
             if (files.containsKey(place.path())) {
-                return fileStatus(path, files.get(place.path()));
+                return status(path, files.get(place.path()), false);
             }
             String next = files.ceilingKey(place.folderPrefix());
             if (next == null || !next.startsWith(place.folderPrefix())) {
                 throw new FileNotFoundException("dataset " + place.dataset() + " has no " + place.path());
             }
         }
-        return new FileStatus(0, true, 1, 0, 0, makeQualified(path));
+        return status(path, 0, true);
     }
 
     @Override
@@ -62,6 +65,54 @@ public final class DatasetFileSystem extends ReadOnlyFileSystem {
     @Override
     public FSDataInputStream open(Path path, int bufferSize) throws IOException {
         throw Session.current().refuse("reading " + path + " in the driver");
+    }
+
+    @Override
+    public Path getWorkingDirectory() {
+        return new Path(SCHEME + ":/");
+    }
+
+    @Override
+    public void setWorkingDirectory(Path directory) {
+        throw new UnsupportedOperationException("paths of datasets are absolute");
+    }
+
+    @Override
+    public FSDataOutputStream create(
+            Path path,
+            FsPermission permission,
+            boolean overwrite,
+            int bufferSize,
+            short replication,
+            long blockSize,
+            Progressable progress)
+            throws IOException {
+        throw unchangeable(path);
+    }
+
+    @Override
+    public FSDataOutputStream append(Path path, int bufferSize, Progressable progress) throws IOException {
+        throw unchangeable(path);
+    }
+
+    @Override
+    public boolean rename(Path source, Path target) throws IOException {
+        throw unchangeable(source);
+    }
+
+    @Override
+    public boolean mkdirs(Path path, FsPermission permission) throws IOException {
+        throw unchangeable(path);
+    }
+
+    /** Drivers clear their output's place out of habit, and tidy up after a chain. */
+    @Override
+    public boolean delete(Path path, boolean recursive) {
+        return false;
+    }
+
+    private static IOException unchangeable(Path path) {
+        return new IOException("cannot write " + path + ": a dataset never changes");
     }
 
     private static NavigableMap<String, Long> files(Place place) throws FileNotFoundException {

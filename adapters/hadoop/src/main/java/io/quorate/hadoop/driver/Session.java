@@ -1,5 +1,7 @@
 package io.quorate.hadoop.driver;
 
+import java.util.Collection;
+import java.util.List;
 import io.quorate.hadoop.launch.Backend;
 import io.quorate.hadoop.launch.Program;
 import io.quorate.hadoop.launch.Step;
@@ -67,6 +69,10 @@ public final class Session {
 
     String storedPath(DatasetFileSystem.Place place) {
         return datasetsOfMaps.contains(place.dataset()) ? place.path().replace("part-m-", "part-r-") : place.path();
+    }
+
+    List<String> namesComputedFrom(List<String> quoted, Collection<String> values) {
+        return backend.namesComputedFrom(quoted, values);
     }
 
     /** Which of this driver's jobs last wrote the folder. */

@@ -1,7 +1,6 @@
 package io.quorate.hadoop.driver;
 
 import io.quorate.hadoop.settings.FrameworkSettings;
-import io.quorate.hadoop.task.CodeSearch;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Set;
@@ -42,12 +41,12 @@ final class Settings {
     private Settings() {}
 
     /** The job's name and user are part of its identity only if the code of its tasks asks for them. */
-    static Map<String, String> askedFor(JobConf job, CodeSearch tasks) throws IOException {
+    static Map<String, String> askedFor(JobConf job, TaskCode tasks) throws IOException {
         Map<String, String> settings = new TreeMap<>();
-        if (tasks.finds(".*Context\\.getJobName|mapred(uce)?\\.job\\.name")) {
+        if (tasks.mentions(".*Context\\.getJobName|mapred(uce)?\\.job\\.name")) {
             settings.put(MRJobConfig.JOB_NAME, job.getJobName());
         }
-        if (tasks.finds(".*Context\\.getUser|mapreduce\\.job\\.user\\.name")) {
+        if (tasks.mentions(".*Context\\.getUser|mapreduce\\.job\\.user\\.name")) {
             settings.put(
                     MRJobConfig.USER_NAME, UserGroupInformation.getCurrentUser().getShortUserName());
         }

@@ -1,5 +1,7 @@
 package io.quorate.hadoop.launch;
 
+import java.util.Collection;
+import java.util.List;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -11,6 +13,11 @@ public interface Backend {
 
     /** The lengths of a dataset's files, by their paths; or empty if there is no such dataset. */
     Optional<SortedMap<String, Long>> filesOf(String dataset);
+
+    /** The names of local files that code may put together from these quoted strings, and from its settings' values. */
+    default List<String> namesComputedFrom(List<String> quoted, Collection<String> values) {
+        return List.of();
+    }
 
     /** Returns when the job has ended, and its output is where the step wants it. */
     Result run(Step step) throws IOException;

@@ -1,5 +1,6 @@
 package io.quorate.hadoop.launch;
 
+import java.util.Set;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -8,6 +9,7 @@ import java.util.SortedMap;
  * One of a driver's jobs, as a job of ours.
  *
  * @param number from 1, in the order of submission
+ * @param places the parameters that name folders of the submitter's, and so may differ in a repeat
  * @param files to ship, by name
  * @param output empty if the job writes nothing
  * @param lazyOutput whether an empty part is left out
@@ -17,6 +19,7 @@ public record Step(
         Path jar,
         String className,
         SortedMap<String, String> parameters,
+        Set<String> places,
         SortedMap<String, Path> files,
         long splitBytes,
         Input input,

@@ -1,17 +1,22 @@
 package io.quorate.hadoop.task;
 
+import org.apache.hadoop.mapreduce.task.TaskAttemptContextImpl;
+import org.apache.hadoop.mapreduce.lib.input.LineRecordReader;
+import org.apache.hadoop.mapreduce.lib.input.FileSplit;
+import org.apache.hadoop.mapreduce.TaskAttemptContext;
+import org.apache.hadoop.mapreduce.InputSplit;
+import org.apache.hadoop.mapreduce.InputFormat;
+import java.util.function.Predicate;
+import io.quorate.api.AdapterContext;
 import io.quorate.api.RawSplit;
 import java.io.IOException;
 import java.io.Reader;
 import java.lang.reflect.Field;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Scanner;
 import java.util.Set;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.CommonConfigurationKeys;
-import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.io.compress.CompressionCodec;
 import org.apache.hadoop.io.compress.CompressionCodecFactory;
 import org.apache.hadoop.io.compress.PassthroughCodec;
@@ -19,9 +24,8 @@ import org.apache.hadoop.mapreduce.RecordReader;
 import org.apache.hadoop.util.LineReader;
 
 /**
- * Lets a Hadoop record reader see a file as every other kind of job does. The kernel decodes gzip, bzip2, zstd and xz
- * in place of Hadoop's codecs, unless the job's input format has a decoder of its own. A reader of lines is refused a binary
- * file. Any other reader of the job's is refused a compressed one until the job says which bytes it wants.
+ * Decides whether a record reader gets its file as stored or decoded. Where Hadoop's codecs would decode it for a reader
+ * of text, the kernel does, with its bounds against bombs. Any other reader gets the stored bytes, as in Hadoop.
  */
 final class SplitReading {
     /** True gives a job its files exactly as Hadoop would hand them over, and false gives them decoded. */
@@ -32,83 +36,117 @@ final class SplitReading {
     /** Hadoop's codecs for these can take plain text for a block that was cut short, and then end without an error. */
     private static final Set<String> SUFFIXES_OF_BLOCKS = Set.of(".lz4", ".snappy");
 
-    /** For each suffix, the names of the streams that decode it. Hadoop's codecs have no zstd or xz here. */
-    private static final Map<String, String> DECODERS = Map.of(
-            "gz", "gzip\\w*|compressor|Codec\\.create",
-            "bz2", "bzip2\\w*|compressor|Codec\\.create",
-            "zst", "zstd\\w*|compressor",
-            "xz", "xz\\w*|compressor");
+    /** The first byte of what the tool {@code lz4} writes, which is not Hadoop's format. */
+    private static final byte LZ4_FRAME = 4;
 
     /** How far readers that wrap other readers are followed. It has a limit since they may refer to each other. */
     private static final int MAX_WRAPPERS = 4;
 
-    private final Configuration configuration;
-    private final String jobsCodecs;
-    private final boolean raw;
-    private final boolean isReadAsBlocks;
-    private final boolean isDecodedInHadoopsPlace;
+    private final Description.Source source;
     private final RawSplit stored;
 
-    /** Changes the configuration, until {@link #afterInitialising}, so that Hadoop does not decode again what the kernel has decoded. */
-    SplitReading(Configuration configuration, Path path, String format, RawSplit stored) throws IOException {
-        this.configuration = configuration;
+    /** Kept, since the kernel decodes the whole file to make it. */
+    private Optional<RawSplit> decoded = Optional.empty();
+
+    private boolean wantsStored;
+    private boolean raw;
+    private boolean isNamedAsBlocks;
+    private boolean isDecodedInHadoopsPlace;
+    private String jobsCodecs;
+
+    SplitReading(Description.Source source, RawSplit stored) {
+        this.source = source;
         this.stored = stored;
-        jobsCodecs = configuration.get(CommonConfigurationKeys.IO_COMPRESSION_CODECS_KEY, "");
-        CompressionCodec codec = new CompressionCodecFactory(configuration).getCodec(path);
-        // Raw input gives a reader the stored bytes, as a checksum needs. It gains no speed that was measured. It is
-        // off unless the format has a decoder, since a reader that looks for text would find none in a .gz, and say
-        // nothing. Turn it on if your reader decodes or wants the file as it is stored. See
-        // journal/what-a-hadoop-job-expects.md.
-        raw = (codec != null && isDecodedByJob(codec)) || configuration.getBoolean(RAW_INPUT, hasDecoder(format, path));
-        isReadAsBlocks = codec != null && SUFFIXES_OF_BLOCKS.contains(codec.getDefaultExtension());
-        isDecodedInHadoopsPlace =
-                !raw && codec != null && SUFFIXES_THE_KERNEL_DECODES.contains(codec.getDefaultExtension());
-        if (isDecodedInHadoopsPlace) {
-            // Hadoop uses the last codec that is named for a suffix.
-            configuration.set(CommonConfigurationKeys.IO_COMPRESSION_CODECS_KEY, PassthroughCodec.class.getName());
-            configuration.set(PassthroughCodec.OPT_EXTENSION, codec.getDefaultExtension());
+    }
+
+    /** Only running a format of the job's own shows whether it decodes by itself. */
+    boolean needsTrial(AdapterContext context, int file) throws IOException {
+        return SplitReading.class.getClassLoader().getResource(source.format().replace('.', '/') + ".class") == null
+                && !JobSetup.of(context).description.settings().containsKey(RAW_INPUT)
+                && context.isCompressed(file);
+    }
+
+    /** Call in a task of its own, which counts and writes nothing. A reader that cannot read decoded text gets the stored bytes. */
+    void tryReader(HadoopTask task) {
+        Optional<RawSplit> content = open(task);
+        if (raw || content.isEmpty()) {
+            return;
         }
-    }
-
-    /** Empty if another split reads this one's bytes. */
-    Optional<RawSplit> open() {
-        return raw ? Optional.of(stored) : stored.decoded();
-    }
-
-    /** In Hadoop only the reader decodes, so a mapper that measures or opens its file finds it as stored. Empty if it finds what the reader does. */
-    Optional<RawSplit> storedForMapper() {
-        return isDecodedInHadoopsPlace && configuration.get(RAW_INPUT) == null ? Optional.of(stored) : Optional.empty();
+        long lengthBytes = content.get().fileLengthBytes();
+        FileSplit split = new FileSplit(task.show(source, content.get()), 0, lengthBytes, new String[0]);
+        TaskAttemptContext attempt = new TaskAttemptContextImpl(task.configuration, task.id);
+        boolean isClear = true;
+        try (RecordReader<?, ?> reader = task.instantiate(
+                        InputFormat.class, task.configuration.getClassByName(source.format()))
+                .createRecordReader(split, attempt)) {
+            reader.initialize(split, attempt);
+            wantsStored = !holds(reader, SplitReading::readsText, MAX_WRAPPERS);
+            isClear = wantsStored
+                    || holds(reader, LineRecordReader.class::isInstance, MAX_WRAPPERS)
+                    || reader.nextKeyValue()
+                    || lengthBytes == 0;
+        } catch (Exception cannotReadIt) {
+            wantsStored = true;
+        }
+        if (!isClear) {
+            throw task.refuse(stored.path() + " is compressed, and Quorate cannot tell which bytes " + source.format()
+                    + " wants. Set " + RAW_INPUT
+                    + " to true for the stored ones, as in Hadoop, or to false for the decoded ones");
+        }
     }
 
     /**
-     * Gives the mapper its codecs back, since it may decode a cached file with them. Then fails the job if the reader
-     * would take a binary file for lines.
+     * Changes the configuration, until {@link #afterInitialising}, so that Hadoop does not decode again what the kernel
+     * has decoded. Returns empty if another split reads this one's bytes.
      */
-    void afterInitialising(RecordReader<?, ?> reader, RawSplit split) throws IllegalAccessException {
-        configuration.set(CommonConfigurationKeys.IO_COMPRESSION_CODECS_KEY, jobsCodecs);
-        if (!raw && readsText(reader, MAX_WRAPPERS)) {
-            split.requireText();
-            if (isReadAsBlocks) {
-                throw new UnsupportedOperationException(
-                        stored.path()
-                                + " holds text, but Hadoop would decode it because of its suffix. Rename it, and make a new dataset");
-            }
-        } else if (!split.equals(stored)
-                && reader.getClass().getClassLoader() instanceof TaskClassLoader
-                && configuration.get(RAW_INPUT) == null) {
-            // A checksum of whole files needs the stored bytes, and a search for XML tags needs the decoded ones.
-            throw new UnsupportedOperationException(
-                    stored.path() + " is compressed, and Quorate cannot tell which bytes "
-                            + reader.getClass().getName() + " wants. Set " + RAW_INPUT
-                            + " to true for the stored ones, as in Hadoop, or to false for the decoded ones");
+    Optional<RawSplit> open(HadoopTask task) {
+        Configuration configuration = task.configuration;
+        jobsCodecs = configuration.get(CommonConfigurationKeys.IO_COMPRESSION_CODECS_KEY, "");
+        CompressionCodec codec =
+                new CompressionCodecFactory(configuration).getCodec(HadoopTask.shown(task.places.of(source.shown())));
+        String suffix = codec == null ? "" : codec.getDefaultExtension();
+        isNamedAsBlocks = SUFFIXES_OF_BLOCKS.contains(suffix);
+        raw = (codec != null && isDecodedByJob(codec))
+                || (isNamedAsBlocks && startsWithLengthOfBlock())
+                || configuration.getBoolean(RAW_INPUT, wantsStored);
+        if (raw) {
+            isDecodedInHadoopsPlace = false;
+            return Optional.of(stored);
         }
+        decoded = decoded.or(stored::decoded);
+        isDecodedInHadoopsPlace = SUFFIXES_THE_KERNEL_DECODES.contains(suffix) || isNamedAsBlocks;
+        if (isDecodedInHadoopsPlace) {
+            // Hadoop uses the last codec that is named for a suffix.
+            configuration.set(CommonConfigurationKeys.IO_COMPRESSION_CODECS_KEY, PassthroughCodec.class.getName());
+            configuration.set(PassthroughCodec.OPT_EXTENSION, suffix);
+        }
+        return decoded;
     }
 
-    private boolean hasDecoder(String format, Path path) throws IOException {
-        String decoder = DECODERS.get(path.getName().replaceFirst(".*\\.", ""));
-        return decoder != null
-                && new CodeSearch(configuration.getClassLoader(), List.of(format), true)
-                        .finds("(?i).*(" + decoder + ")InputStream(\\.<init>)?");
+    /** A block of Hadoop's has 256 KiB, or one large write. A length that starts with a character of text is over 140 MB. */
+    private boolean startsWithLengthOfBlock() {
+        byte[] start = new byte[1];
+        return stored.read(0, start, 0, 1) < 0 || (Byte.toUnsignedInt(start[0]) < '\t' && start[0] != LZ4_FRAME);
+    }
+
+    /**
+     * Gives the mapper its codecs back, since it may decode a cached file with them. Fails the job if the reader would
+     * take a binary file for lines. Returns the split that the mapper is shown.
+     */
+    InputSplit afterInitialising(HadoopTask task, RecordReader<?, ?> reader, InputSplit split)
+            throws IllegalAccessException {
+        task.configuration.set(CommonConfigurationKeys.IO_COMPRESSION_CODECS_KEY, jobsCodecs);
+        if (!raw && holds(reader, SplitReading::readsText, MAX_WRAPPERS)) {
+            decoded.orElseThrow().requireText();
+            if (isNamedAsBlocks && decoded.equals(Optional.of(stored))) {
+                throw new UnsupportedOperationException(stored.path()
+                        + " holds text, but Hadoop would decode it because of its suffix. Rename it, and make a new dataset");
+            }
+        }
+        // In Hadoop only the reader decodes, so a mapper that measures or opens its file finds it as stored.
+        return isDecodedInHadoopsPlace && task.configuration.get(RAW_INPUT) == null
+                ? new FileSplit(task.show(source, stored), 0, stored.fileLengthBytes(), new String[0])
+                : split;
     }
 
     /** True of Hadoop's codec for {@code .deflate}, and of any codec that the job brings. */
@@ -117,13 +155,18 @@ final class SplitReading {
                 || codec.getClass().getClassLoader() != CompressionCodec.class.getClassLoader();
     }
 
-    private static boolean readsText(Object reader, int wrappersLeft) throws IllegalAccessException {
-        if (!(reader instanceof RecordReader) || wrappersLeft == 0) {
-            return reader instanceof LineReader || reader instanceof Reader || reader instanceof Scanner;
+    private static boolean readsText(Object part) {
+        return part instanceof LineReader || part instanceof Reader || part instanceof Scanner;
+    }
+
+    private static boolean holds(Object reader, Predicate<Object> wanted, int wrappersLeft)
+            throws IllegalAccessException {
+        if (wanted.test(reader) || !(reader instanceof RecordReader) || wrappersLeft == 0) {
+            return wanted.test(reader);
         }
         for (Class<?> type = reader.getClass(); type != RecordReader.class; type = type.getSuperclass()) {
             for (Field field : type.getDeclaredFields()) {
-                if (field.trySetAccessible() && readsText(field.get(reader), wrappersLeft - 1)) {
+                if (field.trySetAccessible() && holds(field.get(reader), wanted, wrappersLeft - 1)) {
                     return true;
                 }
             }

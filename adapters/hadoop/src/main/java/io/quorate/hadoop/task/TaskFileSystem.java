@@ -1,42 +1,104 @@
 package io.quorate.hadoop.task;
 
+import io.quorate.api.RawSplit;
 import java.io.IOException;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.nio.file.Files;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.DelegateToFileSystem;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileStatus;
-import org.apache.hadoop.fs.LocalFileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.util.Progressable;
 
-/** The default file system of a task: the local files that {@link TaskFiles} allows, and the file of its split. */
-final class TaskFileSystem extends LocalFileSystem {
-    /** On a cluster the input is on the default file system, and record readers ask that for their file. */
+/**
+ * A task's default file system, in the place of a cluster's HDFS. It has the input's scheme and the driver's working
+ * directory, so a path that a task qualifies equals its split's. It also stands for every remote scheme, to refuse it.
+ */
+public final class TaskFileSystem extends QuorateFileSystem {
+    private final RawLocalFileSystem disk = new RawLocalFileSystem();
+
+    /** The same for {@code FileContext}. */
+    public static final class ForContext extends DelegateToFileSystem {
+        public ForContext(URI uri, Configuration configuration) throws IOException, URISyntaxException {
+            super(requireOwn(uri), new TaskFileSystem(), configuration, SCHEME, false);
+        }
+    }
+
+    @Override
+    public void initialize(URI uri, Configuration configuration) throws IOException {
+        super.initialize(requireOwn(uri), configuration);
+        disk.initialize(URI.create("file:///"), configuration);
+    }
+
+    /** Jobs that were written for the local runner give the default file system {@code file:} paths too. */
+    private static URI requireOwn(URI uri) {
+        String scheme = uri.getScheme();
+        if (uri.getAuthority() != null || !(scheme == null || scheme.equals(SCHEME) || scheme.equals("file"))) {
+            throw HadoopTask.current().refuseUse(uri);
+        }
+        return uri;
+    }
+
+    @Override
+    protected void checkPath(Path path) {
+        requireOwn(path.toUri());
+    }
+
+    @Override
+    public Path getWorkingDirectory() {
+        return HadoopTask.current().workingDirectory;
+    }
+
+    @Override
+    protected Path getInitialWorkingDirectory() {
+        return getWorkingDirectory();
+    }
+
+    @Override
+    public void setWorkingDirectory(Path directory) {
+        HadoopTask.current().workingDirectory = makeQualified(directory);
+    }
+
     @Override
     public FSDataInputStream open(Path path, int bufferSize) throws IOException {
-        return isInput(path) ? path.getFileSystem(getConf()).open(path, bufferSize) : super.open(path, bufferSize);
+        Optional<RawSplit> input = files().inputAt(whole(path));
+        return input.isPresent()
+                ? new FSDataInputStream(new CheckedInput(HadoopTask.current(), input.get()))
+                : disk.open(onDisk(files().toRead(whole(path))), bufferSize);
     }
 
     @Override
     public FileStatus getFileStatus(Path path) throws IOException {
-        return isInput(path) ? path.getFileSystem(getConf()).getFileStatus(path) : super.getFileStatus(path);
+        Optional<RawSplit> input = files().inputAt(whole(path));
+        if (input.isPresent()) {
+            return status(path, input.get().fileLengthBytes(), false);
+        }
+        FileStatus file = disk.getFileStatus(onDisk(files().toRead(whole(path))));
+        return status(path, file.isFile() ? file.getLen() : 0, file.isDirectory());
     }
 
-    /** A path that leads to input becomes equal to a split's path, or to one of its parents, as on a cluster. */
     @Override
-    public Path makeQualified(Path path) {
-        HadoopTask task = HadoopTask.current();
-        // The task may have put its working directory before a relative path.
-        String given = path.toUri().getPath().replace(task.files.workingFolder + "/", "");
-        Optional<java.nio.file.Path> place = task.inputAt(given);
-        place.ifPresent(input -> task.noteQualified(java.nio.file.Path.of(given), input));
-        return place.map(input -> new Path(ReadOnlyFileSystem.SCHEME, null, input.toString()))
-                .orElseGet(() -> super.makeQualified(path));
+    public FileStatus[] listStatus(Path path) throws IOException {
+        FileStatus own = getFileStatus(path);
+        if (own.isFile()) {
+            return new FileStatus[] {own};
+        }
+        return Stream.of(disk.listStatus(onDisk(files().toRead(whole(path)))))
+                .sorted()
+                .map(file -> status(
+                        new Path(path, new Path(null, null, file.getPath().getName())),
+                        file.isFile() ? file.getLen() : 0,
+                        file.isDirectory()))
+                .toArray(FileStatus[]::new);
     }
 
-    /** Hadoop makes the folder first, and a refusal should name the file. */
     @Override
     public FSDataOutputStream create(
             Path path,
@@ -47,29 +109,45 @@ final class TaskFileSystem extends LocalFileSystem {
             long blockSize,
             Progressable progress)
             throws IOException {
-        HadoopCalls.use("create", (RawLocalFileSystem) getRaw(), path);
-        return super.create(located(path), permission, overwrite, bufferSize, replication, blockSize, progress);
+        return disk.create(onDisk(files().toMake(whole(path), false)), overwrite, bufferSize);
     }
 
     @Override
-    public boolean mkdirs(Path path) throws IOException {
-        return super.mkdirs(located(path));
+    public FSDataOutputStream append(Path path, int bufferSize, Progressable progress) throws IOException {
+        return disk.append(onDisk(files().toChange(whole(path))), bufferSize);
     }
 
     @Override
     public boolean mkdirs(Path path, FsPermission permission) throws IOException {
-        return super.mkdirs(located(path), permission);
+        return disk.mkdirs(onDisk(files().toMake(whole(path), true)));
     }
 
-    /** Hadoop looks at the folders above what it makes, and those of a qualified path are the driver's. */
-    private Path located(Path path) {
-        return HadoopTask.current().isQualifiedOwn(path)
-                ? HadoopCalls.locate((RawLocalFileSystem) getRaw(), path)
-                : path;
+    @Override
+    public boolean rename(Path source, Path target) throws IOException {
+        java.nio.file.Path from = files().toChange(whole(source));
+        return disk.rename(onDisk(from), onDisk(files().toMake(whole(target), Files.isDirectory(from))));
     }
 
-    private static boolean isInput(Path path) {
-        return ReadOnlyFileSystem.SCHEME.equals(path.toUri().getScheme())
-                && !HadoopTask.current().isQualifiedOwn(path);
+    @Override
+    public boolean delete(Path path, boolean recursive) throws IOException {
+        return disk.delete(onDisk(files().toChange(whole(path))), recursive);
+    }
+
+    @Override
+    public boolean deleteOnExit(Path path) throws IOException {
+        files().deleteOnExit(whole(path));
+        return exists(path);
+    }
+
+    private java.nio.file.Path whole(Path path) {
+        return java.nio.file.Path.of(makeQualified(path).toUri().getPath()).normalize();
+    }
+
+    private static Path onDisk(java.nio.file.Path file) {
+        return new Path("file", null, file.toString());
+    }
+
+    private static SharedFiles files() {
+        return HadoopTask.current().files;
     }
 }

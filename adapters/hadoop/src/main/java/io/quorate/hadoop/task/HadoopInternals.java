@@ -9,16 +9,17 @@ import org.apache.hadoop.io.WritableFactories;
 import org.apache.hadoop.util.ReflectionUtils;
 
 /**
- * Hadoop expects a JVM to end with its task, and holds on to classes for ever. An engine runs for months. The private
- * fields are those of the Hadoop that is shipped with this very jar.
+ * Reaches private fields of the Hadoop that is shipped with this very jar. Hadoop expects a JVM to end with its task, and
+ * holds on to classes for ever, where a child JVM runs many tasks.
  */
-final class HadoopStatics {
+final class HadoopInternals {
+    private static final String OTHER_HADOOP = "this Hadoop is not the one that the adapter was written for";
     private static final List<Map<?, ?>> BY_CLASS = List.of(
             (Map<?, ?>) read(ReflectionUtils.class, "CONSTRUCTOR_CACHE"),
             (Map<?, ?>) read(WritableComparator.class, "comparators"),
             (Map<?, ?>) read(WritableFactories.class, "CLASS_TO_FACTORY"));
 
-    private HadoopStatics() {}
+    private HadoopInternals() {}
 
     /** It only tidies statistics that nobody reads, and would keep all of the job's classes alive. */
     static void endBackgroundThread() {
@@ -29,13 +30,25 @@ final class HadoopStatics {
         BY_CLASS.forEach(map -> map.keySet().removeIf(type -> loader.equals(((Class<?>) type).getClassLoader())));
     }
 
+    static void write(Class<?> type, String name, Object owner, Object value) {
+        try {
+            field(type, name).set(owner, value);
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException(OTHER_HADOOP, e);
+        }
+    }
+
     private static Object read(Class<?> type, String name) {
         try {
-            Field field = type.getDeclaredField(name);
-            field.setAccessible(true);
-            return field.get(null);
+            return field(type, name).get(null);
         } catch (ReflectiveOperationException e) {
-            throw new IllegalStateException("this Hadoop is not the one that the adapter was written for", e);
+            throw new IllegalStateException(OTHER_HADOOP, e);
         }
+    }
+
+    private static Field field(Class<?> type, String name) throws NoSuchFieldException {
+        Field field = type.getDeclaredField(name);
+        field.setAccessible(true);
+        return field;
     }
 }

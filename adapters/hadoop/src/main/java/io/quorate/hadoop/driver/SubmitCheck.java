@@ -1,0 +1,181 @@
+package io.quorate.hadoop.driver;
+
+import io.quorate.hadoop.streaming.StreamingJob;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Refuses a job whose tasks name something on the submitter's disk. They would not find it at any site, nor on a cluster,
+ * and might go on without it. A job that was written for Hadoop's local runner would then change its answer unnoticed.
+ */
+final class SubmitCheck {
+    /** The calls that find a file of the machine by its name, and not through the default file system. */
+    private static final String LOCAL_FILES = "java/io/(File\\w*|RandomAccessFile)\\..*|java/nio/file/.*|file:.*"
+            + "|java/util/(zip/Zip|jar/Jar)File\\..*|java/lang/(ProcessBuilder\\..*|Runtime\\.exec)|javax/xml/.*"
+            + "|.*\\.(getLocal\\w*|newInstanceLocal|addResource)|.*LocalFileSystem\\..*|java/net/URL\\.open.*";
+
+    private static final String ABSOLUTE = "java/io/File\\.(get(Absolute|Canonical).*|toUR[IL])"
+            + "|java/nio/file/Path\\.(toAbsolutePath|toUri)|.*LocalFileSystem\\.makeQualified|.*FileSystem\\.getLocal";
+
+    private static final String SPLITS = ".*\\.getInputSplit|.*/FileSplit\\.getPath";
+
+    static final String READS_PATHS = SPLITS + "|(mapreduce\\.)?map\\.input\\.file";
+
+    /** Every site has these, and libraries look at them. */
+    private static final Pattern SYSTEM = Pattern.compile("/(usr|s?bin|lib\\w*|dev|proc|sys)/.*|/etc/[^/]*release");
+
+    private static final Predicate<String> MAY_BE_PATH =
+            Pattern.compile("[^\\p{Cntrl}]{0,1000}").asMatchPredicate();
+
+    /** A list of paths is shorter, and shipped data need not be read to its end. */
+    private static final int CACHED_BYTES = 64 << 10;
+
+    /**
+     * What tasks have.
+     *
+     * @param folder the one that the relative paths of inputs start from
+     * @param cached by each name that a task's working directory has for them
+     * @param jars the job's own
+     */
+    record Shipped(Path folder, Collection<Path> inputs, Map<Path, Path> cached, Collection<Path> jars) {}
+
+    private final Session session;
+    private final ClassLoader loader;
+    private final TaskCode code;
+    private final Map<String, String> settings;
+    private final Shipped shipped;
+
+    /** The values of the settings that tasks ask for, whole and as lists. */
+    private final Set<String> values = new TreeSet<>();
+
+    SubmitCheck(Session session, ClassLoader loader, TaskCode code, Map<String, String> settings, Shipped shipped) {
+        this.session = session;
+        this.loader = loader;
+        this.code = code;
+        this.settings = settings;
+        this.shipped = shipped;
+        Set<String> starts = code.strings().stream()
+                .map(text -> text.split(TaskCode.GAP + "|%", -1)[0])
+                .filter(start -> !start.isEmpty())
+                .collect(Collectors.toSet());
+        settings.forEach((name, value) -> {
+            if (starts.stream().anyMatch(start -> name.equals(start) || (start.length() > 2 && name.startsWith(start)))) {
+                values.add(value);
+                values.addAll(List.of(value.split("\\s*[,;#=]\\s*", -1)));
+            }
+        });
+    }
+
+    void run() throws IOException {
+        if (!Boolean.parseBoolean(settings.get(StreamingJob.ALLOW_UNSHIPPED))) {
+            refuseAbsoluteInput();
+            refuseUnshippedFiles();
+        }
+    }
+
+    private void refuseUnshippedFiles() throws IOException {
+        if (!code.mentions(LOCAL_FILES) && values.stream().noneMatch(value -> value.startsWith("file:"))) {
+            return;
+        }
+        Set<String> words = new TreeSet<>(values);
+        words.addAll(code.strings());
+        List<String> quoted = words.stream()
+                .map(word -> '"' + word.replace(TaskCode.GAP, "%s") + '"')
+                .toList();
+        words.addAll(session.namesComputedFrom(quoted, values));
+        List<Path> names = words.stream()
+                .map(word -> word.replace(TaskCode.GAP, "").replaceFirst("^file:/+", "/"))
+                .filter(MAY_BE_PATH)
+                .map(Path::of)
+                .toList();
+        Set<Path> files = new TreeSet<>(names);
+        // A task may put a folder and a name together.
+        for (Path folder : names) {
+            if (folder.getNameCount() > 0 && !folder.toString().matches("\\.?") && Files.isDirectory(folder)) {
+                names.forEach(name -> files.add(Path.of(folder.toString(), name.toString())));
+            }
+        }
+        Set<Path> inputs = new HashSet<>(shipped.inputs());
+        for (Path name : files) {
+            Path file = ShownPaths.HERE.resolve(name).normalize();
+            if (Files.isRegularFile(file)
+                    && !SYSTEM.matcher(file.toString()).matches()
+                    && !inputs.contains(file)
+                    && !shipped.jars().contains(file)
+                    && !shipped.cached().containsKey(name.normalize())
+                    && (name.isAbsolute() || loader.getResource(name.toString()) == null)) {
+                throw refuse(
+                        "the job's tasks name " + name + ", which is here and is not there on their machines. Ship each"
+                                + " file that they read with -files or Job.addCacheFile, and open it by its name alone",
+                        "no task opens it as a local file");
+            }
+        }
+    }
+
+    /** A task's own working directory is not the driver's, so such a path would match no split's. */
+    private void refuseAbsoluteInput() throws IOException {
+        Set<String> resolvers = code.callersOf(ABSOLUTE);
+        if (resolvers.isEmpty() || !code.mentions(READS_PATHS)) {
+            return;
+        }
+        Set<String> readers = code.callersOf(SPLITS);
+        Set<String> ofBoth =
+                code.stringsOf(resolvers.stream().filter(readers::contains).toList());
+        List<String> words = new ArrayList<>(values);
+        words.addAll(code.stringsOf(resolvers));
+        words.addAll(code.stringsOf(readers));
+        for (Path file : new TreeSet<>(shipped.cached().values())) {
+            try (InputStream content = Files.newInputStream(file)) {
+                words.addAll(List.of(
+                        new String(content.readNBytes(CACHED_BYTES), StandardCharsets.UTF_8).split("[\\s,;=]+", -1)));
+            }
+        }
+        Set<Path> places = shipped.inputs().stream()
+                .flatMap(file -> Stream.iterate(file, Objects::nonNull, Path::getParent))
+                .collect(Collectors.toSet());
+        for (String word : words) {
+            // What follows a wildcard is unknown, and what follows the working directory starts with a slash.
+            String name = word.replaceFirst("^" + TaskCode.GAP + "?/?", "").split(TaskCode.GAP + "|[*?\\[{%]", -1)[0];
+            if (!MAY_BE_PATH.test(name)) {
+                continue;
+            }
+            Path place = shipped.folder().resolve(name).normalize();
+            boolean isInput = shipped.folder().startsWith(place)
+                    ? word.matches("[./]*") && ofBoth.contains(word) && places.contains(shipped.folder())
+                    : places.contains(place)
+                            || (!word.endsWith(name) && startsAny(place, places))
+                            || (name.contains("/") && startsAny(place, places));
+            if (isInput) {
+                throw refuse(
+                        "the job's tasks look at their split's path, and may make \"" + name + "\" absolute on their own"
+                                + " disk, where the input is not. Use FileSystem.get(conf).makeQualified, or pass an"
+                                + " absolute path from the driver",
+                        "no task compares the two");
+            }
+        }
+    }
+
+    private static boolean startsAny(Path start, Set<Path> places) {
+        return places.stream().anyMatch(place -> place.toString().startsWith(start.toString()));
+    }
+
+    private IOException refuse(String problem, String condition) {
+        return session.refuseInput(new IOException(problem + ". Or add -D " + StreamingJob.ALLOW_UNSHIPPED + "=true if "
+                + condition + "; see docs/guide/hadoop.md"));
+    }
+}

@@ -1,0 +1,119 @@
+package io.quorate.hadoop.task;
+
+import io.quorate.api.RawSplit;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * What one task has of the file system that a cluster's tasks share with their driver: the files of its split, the cached
+ * files, and those that it makes itself. On a cluster any other file may be there, and what a task leaves would stay. So
+ * the task fails if it looks for a file that it never makes, or leaves one behind. Thread-safe.
+ */
+final class SharedFiles {
+    /** A task that keeps missing files is stopped before these fill its heap. */
+    private static final int MOST_MISSING = 1_000;
+
+    private final HadoopTask task;
+    private final Path root;
+    private final Map<Path, RawSplit> input = new HashMap<>();
+    private final Set<Path> made = new HashSet<>();
+    private final Set<Path> madeFolders = new HashSet<>();
+    private final Set<Path> missing = new LinkedHashSet<>();
+    private final Set<Path> deletedOnExit = new HashSet<>();
+
+    /** @param root holds the files that the task makes, each below it by its whole path */
+    SharedFiles(HadoopTask task, Path root) {
+        this.task = task;
+        this.root = root;
+    }
+
+    synchronized void show(Path path, RawSplit file) {
+        input.put(path, file);
+    }
+
+    synchronized Optional<RawSplit> inputAt(Path path) {
+        return Optional.ofNullable(input.get(path));
+    }
+
+    /** Where to look for a file that is no input. One that is absent may yet be made, so it is judged when the task ends. */
+    synchronized Path toRead(Path path) {
+        Optional<Path> cached = task.folders.cachedAt(path);
+        if (cached.isPresent()) {
+            return cached.get();
+        }
+        Path own = own(path);
+        if (!TaskFolders.isOwn(path)
+                && !made.contains(path)
+                && !madeFolders.contains(path.getParent())
+                && missing.add(path)
+                && missing.size() > MOST_MISSING) {
+            refuseMissing();
+        }
+        return own;
+    }
+
+    /** Where to delete or rename it. */
+    synchronized Path toChange(Path path) {
+        own(path);
+        return toRead(path);
+    }
+
+    synchronized Path toMake(Path path, boolean isFolder) {
+        Path own = own(path);
+        if (isFolder) {
+            madeFolders.add(path);
+        }
+        for (Path each = path; each != null; each = each.getParent()) {
+            made.add(each);
+            missing.remove(each);
+        }
+        return own;
+    }
+
+    synchronized void deleteOnExit(Path path) {
+        deletedOnExit.add(own(path));
+    }
+
+    private Path own(Path path) {
+        if (TaskFolders.isOwn(path)) {
+            return path;
+        }
+        if (task.folders.cachedAt(path).isPresent()
+                || task.folders.isBesideCached(path)
+                || task.places.workingFolder().startsWith(path)
+                || task.setup.holdsInput(task.places, path)) {
+            throw task.refuseUse(path);
+        }
+        return Path.of(root.toString(), path.toString());
+    }
+
+    synchronized void refuseMissing() {
+        if (!missing.isEmpty()) {
+            throw task.refuseUse(missing.iterator().next());
+        }
+    }
+
+    /** Call when the task's code has returned. */
+    synchronized void finish() throws IOException {
+        refuseMissing();
+        try (Stream<Path> all = Files.walk(root)) {
+            Optional<Path> left = all.filter(file -> Files.isRegularFile(file)
+                            || madeFolders.contains(Path.of("/").resolve(root.relativize(file))))
+                    .filter(file -> deletedOnExit.stream().noneMatch(file::startsWith))
+                    .sorted()
+                    .findFirst();
+            if (left.isPresent()) {
+                throw task.refuse("a task left /" + root.relativize(left.get()) + " behind, where it would be lost. "
+                        + HadoopTask.WRITE_ADVICE);
+            }
+        }
+    }
+}
