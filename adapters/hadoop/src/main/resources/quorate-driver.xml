@@ -3,4 +3,5 @@
 <configuration>
   <property><name>fs.quorate.impl</name><value>io.quorate.hadoop.driver.DatasetFileSystem</value></property>
   <property><name>fs.file.impl</name><value>io.quorate.hadoop.driver.DriverFileSystem</value></property>
+  <property><name>fs.AbstractFileSystem.file.impl</name><value>io.quorate.hadoop.driver.DriverFileSystem$ForContext</value></property>
 </configuration>

@@ -50,7 +50,7 @@ final class SharedFiles {
             return cached.get();
         }
         Path own = own(path);
-        if (!TaskFolders.isOwn(path)
+        if (!task.folders.isOwn(path)
                 && !made.contains(path)
                 && !madeFolders.contains(path.getParent())
                 && missing.add(path)
@@ -83,7 +83,7 @@ final class SharedFiles {
     }
 
     private Path own(Path path) {
-        if (TaskFolders.isOwn(path)) {
+        if (task.folders.isOwn(path)) {
             return path;
         }
         if (task.folders.cachedAt(path).isPresent()

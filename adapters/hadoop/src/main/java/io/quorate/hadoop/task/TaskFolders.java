@@ -1,12 +1,13 @@
 package io.quorate.hadoop.task;
 
+import java.nio.file.attribute.FileTime;
+import java.util.LinkedHashMap;
 import io.quorate.api.AdapterContext;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,7 +19,7 @@ import org.apache.hadoop.fs.FileUtil;
 import org.apache.hadoop.mapreduce.MRJobConfig;
 
 /**
- * The local disk as YARN prepares it for a container: a working directory with links to read-only copies of the cached
+ * The local disk as YARN prepares it for a container: a working directory with links to the cached
  * files, and a temporary folder. They are the JVM's own, since a child JVM runs one task at a time.
  */
 final class TaskFolders {
@@ -26,16 +27,18 @@ final class TaskFolders {
 
     private static final Path TEMPORARY = Path.of(System.getProperty("java.io.tmpdir"));
 
-    /** It lasts as long as the JVM, which serves one job. */
-    private static final Path CACHE = WORKING.resolveSibling("cached");
-
+    private final Path cache;
     private final List<Path> before;
-    private final List<Path> copies = new ArrayList<>();
+
+    /** A link to each cached file, which ends in its path at the submitter, and when the file was last changed. */
+    private final Map<Path, FileTime> localised = new LinkedHashMap<>();
 
     /** By each path that the driver's file system would find them by. */
     private final Map<Path, Path> cached = new HashMap<>();
 
-    TaskFolders() throws IOException {
+    /** @param cache a new folder of the task's own */
+    TaskFolders(Path cache) throws IOException {
+        this.cache = cache;
         // What appears in these folders is deleted, so they must be nobody else's.
         if (!WORKING.endsWith("work") || !Files.isSameFile(WORKING.resolveSibling("tmp"), TEMPORARY)) {
             throw new IOException("a Hadoop task needs a child JVM, and this one runs in " + WORKING);
@@ -49,26 +52,21 @@ final class TaskFolders {
         Map<Path, Path> links = new HashMap<>();
         List<String> uris = new ArrayList<>();
         for (Description.CachedFile file : files) {
-            String shipped = Description.nameOfCached(copies.size());
+            String shipped = Description.nameOfCached(localised.size());
             Path whole = places.of(file.shown());
-            Path copy = Path.of(CACHE.resolve(shipped).toString(), whole.toString());
-            if (!Files.exists(copy)) {
-                Files.createDirectories(copy.getParent());
-                Path draft = Files.copy(
-                        context.pathOfFile(shipped), CACHE.resolve("draft"), StandardCopyOption.REPLACE_EXISTING);
-                draft.toFile().setReadOnly();
-                Files.move(draft, copy);
-            }
-            copies.add(copy);
-            cached.put(whole, copy);
+            Path local = Path.of(cache.resolve(shipped).toString(), whole.toString());
+            Files.createDirectories(local.getParent());
+            Files.createSymbolicLink(local, context.pathOfFile(shipped).toAbsolutePath());
+            localised.put(local, Files.getLastModifiedTime(local));
+            cached.put(whole, local);
             // A file also opens by its own name and by a relative path as typed, unless that is another's link.
-            links.put(Path.of(file.link()), copy);
-            links.putIfAbsent(whole.getFileName(), copy);
+            links.put(Path.of(file.link()), local);
+            links.putIfAbsent(whole.getFileName(), local);
             if (file.shown().folder().equals(Description.WORKING_FOLDER)
                     && WORKING.resolve(file.shown().path()).normalize().startsWith(WORKING)) {
-                links.putIfAbsent(Path.of(file.shown().path()), copy);
+                links.putIfAbsent(Path.of(file.shown().path()), local);
             }
-            uris.add(uri(copy, whole.endsWith(file.link()) ? null : file.link()));
+            uris.add(uri(local, whole.endsWith(file.link()) ? null : file.link()));
         }
         for (Map.Entry<Path, Path> link : links.entrySet()) {
             Path name = link.getKey();
@@ -82,7 +80,7 @@ final class TaskFolders {
             configuration.set(MRJobConfig.CACHE_FILES, String.join(",", uris));
             configuration.setStrings(
                     MRJobConfig.CACHE_LOCALFILES,
-                    copies.stream().map(Path::toString).toArray(String[]::new));
+                    localised.keySet().stream().map(Path::toString).toArray(String[]::new));
         }
     }
 
@@ -94,18 +92,27 @@ final class TaskFolders {
         }
     }
 
-    /** The copy of the cached file that has this path here or at the submitter. */
+    /** The cached file that has this path here or at the submitter. */
     Optional<Path> cachedAt(Path path) {
-        return copies.contains(path) ? Optional.of(path) : Optional.ofNullable(cached.get(path));
+        return localised.containsKey(path) ? Optional.of(path) : Optional.ofNullable(cached.get(path));
     }
 
     /** On a cluster such a path leads to the submitter's folder, which may hold more than the cached file. */
     boolean isBesideCached(Path path) {
-        return path.startsWith(CACHE) && !copies.contains(path);
+        return path.startsWith(cache) && !localised.containsKey(path);
     }
 
-    static boolean isOwn(Path path) {
-        return path.startsWith(WORKING) || path.startsWith(TEMPORARY);
+    boolean hasChangedCachedFile() throws IOException {
+        for (Map.Entry<Path, FileTime> file : localised.entrySet()) {
+            if (!Files.getLastModifiedTime(file.getKey()).equals(file.getValue())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    boolean isOwn(Path path) {
+        return (path.startsWith(WORKING) || path.startsWith(TEMPORARY)) && !path.startsWith(cache);
     }
 
     /** Deletes what has been added, since one split may hold several maps. */
