@@ -4,6 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
+import io.quorate.acceptance.hadoop.PrintRecords;
+import io.quorate.acceptance.hadoop.LocalNames;
+import org.apache.hadoop.io.compress.CompressionCodecFactory;
+import org.apache.hadoop.io.compress.CompressionCodec;
+import org.apache.hadoop.conf.Configuration;
+import com.github.luben.zstd.Zstd;
+import java.net.URISyntaxException;
 import com.google.common.collect.Maps;
 import com.google.gson.JsonObject;
 import io.quorate.acceptance.hadoop.Balance;
@@ -50,7 +57,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Unchanged Hadoop jobs give what Hadoop's local runner gives. The lab is its own, since a site loses its good name here. */
+/** Unchanged Hadoop jobs give what Hadoop gives. {@link YarnReferenceIT} has the cases where a cluster and the local runner differ. The lab is its own, since a site loses its good name here. */
 @Order(55)
 class HadoopIT {
     private static final Path JAR = JobJar.pack("hadoop");
@@ -225,28 +232,19 @@ class HadoopIT {
 
     @Test
     @Execution(CONCURRENT)
-    void aDriverCannotMissAPartOfADatasetThatItLooksForByABareName() throws IOException {
+    void aDriverFindsAPartOfADatasetThatItLooksForByABareName() throws IOException {
         lab.put("two-parts", Map.of("due/a", "700\n", "late/b", "600\n"));
-        String command = "hadoop --timeout 4m %s " + JAR + " " + OptionalInput.class.getName() + " two-parts/due %s %s";
+        String command = "hadoop --timeout 4m %s " + JAR + " " + OptionalInput.class.getName() + " %s %s %s";
 
-        assertThat(lab.run(command, "missed-part", "two-parts/late", lab.file("missed-part"))
-                        .expect(2)
-                        .err())
-                .contains("quorate:/two-parts/late");
-        lab.run(command, "absent-part", "two-parts/none", lab.file("absent-part"))
+        lab.run(command, "bare-parts", "two-parts/due", "two-parts/late", lab.file("bare-parts"))
+                .expect(0);
+        assertThat(Lab.joinParts(lab.file("bare-parts"))).isEqualTo("0\t600\n0\t700\n");
+        lab.run(command, "mixed-parts", "quorate:/two-parts/due", "two-parts/late", lab.file("mixed-parts"))
+                .expect(0);
+        assertThat(Lab.joinParts(lab.file("mixed-parts"))).isEqualTo("0\t600\n0\t700\n");
+        lab.run(command, "absent-part", "two-parts/due", "two-parts/none", lab.file("absent-part"))
                 .expect(0);
         assertThat(Lab.joinParts(lab.file("absent-part"))).isEqualTo("0\t700\n");
-    }
-
-    @Test
-    @Execution(CONCURRENT)
-    @ExpectedToFail(value = "only a job with a bare name is checked", withExceptions = AssertionError.class)
-    void norIfItsOtherInputHasTheScheme() {
-        lab.put("mixed-parts", Map.of("due/a", "700\n", "late/b", "600\n"));
-        String command = "hadoop --timeout 4m mixed-parts %s %s quorate:/mixed-parts/due mixed-parts/late %s";
-
-        lab.run(command, JAR, OptionalInput.class.getName(), lab.file("mixed-out"))
-                .expect(2);
     }
 
     @Test
@@ -384,14 +382,15 @@ class HadoopIT {
     @ParameterizedTest
     @Execution(CONCURRENT)
     @CsvSource({
-        "gunzipping, Gunzipping, a.gz, -Dunused=1, 0, twenty bytes of text",
-        "codec, WithCodec, a.gz, -Dunused=1, 0, twenty bytes of text",
-        "unsaid, Lengths, a.gz, -Dunused=1, 1, quorate.raw.input",
-        "decoded, Lengths, a.gz, -Dquorate.raw.input=false, 0, 20",
-        "aligned, Aligned, a, -Dmapreduce.input.fileinputformat.split.maxsize=7, 0, aligned"
+        "gunzipping, Gunzipping, a.gz, -Dunused=1, twenty bytes of text",
+        "codec, WithCodec, a.gz, -Dunused=1, twenty bytes of text",
+        "unsaid, Lengths, a.gz, -Dunused=1, 40",
+        "buffering, Buffering, a.gz, -Dunused=1, twenty bytes of text",
+        "decoded, Lengths, a.gz, -Dquorate.raw.input=false, 20",
+        "aligned, Aligned, a, -Dmapreduce.input.fileinputformat.split.maxsize=7, aligned"
     })
-    void aFormatOfTheJobsOwnGetsTheBytesThatItExpectsOrFails(
-            String id, String format, String file, String setting, int exitCode, String expected) throws IOException {
+    void aFormatOfTheJobsOwnGetsTheBytesThatItExpects(
+            String id, String format, String file, String setting, String expected) throws IOException {
         Path input = Files.createDirectories(lab.file("own-" + id)).resolve(file);
         try (OutputStream stored = Files.newOutputStream(input);
                 OutputStream out = file.endsWith(".gz") ? new GZIPOutputStream(stored) : stored) {
@@ -399,18 +398,69 @@ class HadoopIT {
         }
         Path output = lab.file("own-out-" + id);
         String formatSetting = "-Dmapreduce.job.inputformat.class=" + Formats.class.getName() + "$" + format;
-        Finished run = lab.run(
+        lab.run(
                         "hadoop --timeout 4m %s %s %s %s %s %s %s",
                         "own-" + id, JAR, CopyLines.class.getName(), formatSetting, setting, input, output)
-                .expect(exitCode);
-        if (exitCode == 0) {
-            assertThat(Lab.joinParts(output)).isEqualTo(file + "\t" + expected + "\n");
-        } else {
-            assertThat(run.err()).contains(expected);
+                .expect(0);
+        assertThat(Lab.joinParts(output)).isEqualTo(file + "\t" + expected + "\n");
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aFormatMayDecodeWithNativeCode() throws IOException, URISyntaxException {
+        Path input = Files.createDirectories(lab.file("native"));
+        for (String name : List.of("a", "b")) {
+            Files.write(input.resolve(name + ".zst"), Zstd.compress(name.getBytes(StandardCharsets.UTF_8)));
+        }
+        Path library = Path.of(Zstd.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+        String command = "hadoop --timeout 4m native %s %s -libjars %s -Dmapreduce.job.inputformat.class=%s %s %s";
+        lab.run(command, JAR, CopyLines.class.getName(), library, Formats.Unzstding.class.getName(), input, lab.file("native-out"))
+                .expect(0);
+        assertThat(Lab.joinParts(lab.file("native-out"))).isEqualTo("a.zst\ta\nb.zst\tb\n");
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void textThatHadoopsBlockCodecsWroteIsRead() throws IOException {
+        Path input = Files.createDirectories(lab.file("in-blocks"));
+        for (String name : List.of("a.lz4", "b.snappy")) {
+            CompressionCodec codec =
+                    new CompressionCodecFactory(new Configuration()).getCodec(new org.apache.hadoop.fs.Path(name));
+            try (OutputStream out = codec.createOutputStream(Files.newOutputStream(input.resolve(name)))) {
+                out.write("the first line\nthe second\n".getBytes(StandardCharsets.UTF_8));
+            }
+        }
+        String command = "hadoop --timeout 4m --split-size 8 in-blocks %s %s %s %s";
+        lab.run(command, JAR, CopyLines.class.getName(), input, lab.file("in-blocks-out"))
+                .expect(0);
+        assertThat(Lab.joinParts(lab.file("in-blocks-out")))
+                .isEqualTo("a.lz4\tthe first line\na.lz4\tthe second\nb.snappy\tthe first line\nb.snappy\tthe second\n");
+    }
+
+    /** Quorate's splits are smaller than the format's, and start elsewhere. */
+    @ParameterizedTest
+    @Execution(CONCURRENT)
+    @CsvSource({
+        "n-lines, org.apache.hadoop.mapreduce.lib.input.NLineInputFormat, false",
+        "combined, org.apache.hadoop.mapreduce.lib.input.CombineTextInputFormat, true",
+        "labelled, io.quorate.acceptance.hadoop.Formats$Labelling, true"
+    })
+    void aFormatThatCutsItsOwnSplitsReadsWhatItDoesOnHadoop(String id, String format, boolean fromDataset)
+            throws IOException, InterruptedException {
+        Path input = lab.write(id, Map.of("a", "one\ntwo\nthree\nfour.\n", "b", "five\nsix\n", "empty", ""));
+        String setting = "-Dmapreduce.job.inputformat.class=" + format;
+        String expected = onLocalRunner(
+                PrintRecords.class,
+                List.of(setting, input.toString(), lab.file(id + "-expected").toString()));
+        lab.run("dataset put %s %s", id, input).expect(0);
+        String command = "hadoop --timeout 4m --split-size 7 %s %s %s %s %s %s";
+        for (int time = 0; time < 2; time++) {
+            Finished run = lab.run(
+                    command, id, JAR, PrintRecords.class.getName(), setting, fromDataset ? id : input, lab.file(id + "-out"));
+            assertThat(run.expect(0).out()).hasLineCount(id.equals("labelled") ? 5 : 6).isEqualTo(expected);
         }
     }
 
-    /** Some of the package's classes are rewritten and some are not, and the JVM demands the same signers of all. */
     @Test
     @Execution(CONCURRENT)
     void aSignedJarRuns() throws IOException, InterruptedException {
@@ -534,7 +584,7 @@ class HadoopIT {
     @ParameterizedTest
     @Execution(CONCURRENT)
     @CsvSource({
-        "lines, NLineInputFormat",
+        "database, whose splits are not of files",
         "mapfile, MapFileOutputFormat",
         "compressed, compressed text output",
         "archive, cached archive",
@@ -580,7 +630,7 @@ class HadoopIT {
             by-default  | ruled due Inheriting staged/owed         | -700
             by-name     | plugged due PlugIns$ByName               | -700
             by-folder   | ruled due,owed InWorkingDirectory        | 100
-            by-scratch  | ruled due,owed Scratching                | 100
+            by-scratch  | vouched due,owed Scratching              | 100
             by-prefix   | ruled due,owed ScratchingQualified       | 100
             by-split    | ruled due,owed QualifiedBySplit          | 100
             by-pattern  | ruled due,owed Matching                  | 100
@@ -588,6 +638,10 @@ class HadoopIT {
             by-path     | ruled due,owed QualifiedByPath           | 100
             by-task     | ruled due,owed Qualified                 | 100
             by-parent   | setting due,owed /by-parent/owed/        | 100
+            by-computed | computed @/due,@/owed Balance$Qualified  | 100
+            by-plug-in  | plugged due Balance$InFolder             | -700
+            by-its-text | plugged due PlugIns$BySplit              | -700
+            by-reader   | signed due                               | -700
             """)
     void aMapperKnowsItsFileByThePathThatTheJobKnowsItBy(String id, String words, String sum) {
         assertThat(balance("try --hadoop", id, words).expect(0).out()).isEqualTo(sum + "\n");
@@ -595,49 +649,32 @@ class HadoopIT {
 
     @Test
     @Execution(CONCURRENT)
-    void itAlsoDoesIfItMakesARelativePathAbsoluteItself() {
-        aMapperKnowsItsFileByThePathThatTheJobKnowsItBy("by-file", "ruled due,owed Resolved", "100");
+    void aMapperThatMakesAnInputsPathAbsoluteOnItsOwnDiskIsRefused() {
+        assertThat(balance("try --hadoop", "by-file", "ruled due,owed Resolved")
+                        .expect(2)
+                        .err())
+                .contains("\"owed\" absolute", "makeQualified");
     }
 
     @Test
     @Execution(CONCURRENT)
-    void andIfThatPathLeavesTheWorkingDirectory() {
+    void soIsOneWhosePathLeavesTheWorkingDirectory() {
         Path here = lab.write("by-up", Map.of("due/a.csv", "700\n", "owed/a.csv", "600\n", "jobs/notes", ""))
                 .resolve("jobs");
         String line = "try --hadoop %s %s ruled ../due,../owed ResolvedUpwards";
         Finished run = lab.startIn(here, line, JAR, Balance.class.getName()).await();
-        assertThat(run.expect(0).out()).isEqualTo("100\n");
+        assertThat(run.expect(2).err()).contains("\"../owed\" absolute");
     }
 
     @Test
     @Execution(CONCURRENT)
-    @ExpectedToFail(value = "a split's scheme is not file, as on a cluster", withExceptions = AssertionError.class)
-    void andIfItExpectsTheLocalRunnersScheme() {
-        aMapperKnowsItsFileByThePathThatTheJobKnowsItBy("by-own-scheme", "ruled due,owed ByScheme", "100");
-    }
-
-    @Test
-    @Execution(CONCURRENT)
-    @ExpectedToFail(
-            value = "a task's working folder is its own, as on a cluster",
-            withExceptions = AssertionError.class)
-    void andIfItExpectsTheDriversFolder() {
-        aMapperKnowsItsFileByThePathThatTheJobKnowsItBy("by-property", "ruled due,owed ByProperty", "100");
-    }
-
-    @Test
-    @Execution(CONCURRENT)
-    @ExpectedToFail(value = "no search finds a class whose name is computed", withExceptions = AssertionError.class)
-    void andIfAClassWithAComputedNameQualifiesThePath() {
-        aMapperKnowsItsFileByThePathThatTheJobKnowsItBy(
-                "by-computed", "computed @/due,@/owed Balance$Qualified", "100");
-    }
-
-    @Test
-    @Execution(CONCURRENT)
-    @ExpectedToFail(value = "correct readers print their split too", withExceptions = AssertionError.class)
-    void andIfItsReaderSearchesTheTextOfItsSplit() {
-        aMapperKnowsItsFileByThePathThatTheJobKnowsItBy("by-text", "signed due", "-700");
+    void aCommandRepeatsFromAnotherFolderAndSaysWhichPathsItsTasksSaw() {
+        String command = "hadoop --timeout 4m moved";
+        assertThat(balance(command, "moved-from", "plain due,owed").expect(0).out())
+                .isEqualTo("100\n");
+        Finished repeat = balance(command, "moved-to", "plain due,owed").expect(0);
+        assertThat(repeat.out()).isEqualTo("100\n");
+        assertThat(repeat.err()).contains("first submitted with working-folder " + lab.file("moved-from"));
     }
 
     @Test
@@ -652,14 +689,6 @@ class HadoopIT {
         Finished run = lab.startIn(here, "try --hadoop %s %s plugged due service", jar, Balance.class.getName())
                 .await();
         assertThat(run.expect(0).out()).isEqualTo("-700\n");
-    }
-
-    @ParameterizedTest
-    @Execution(CONCURRENT)
-    @CsvSource({"computed-folder, Balance$InFolder", "computed-split, PlugIns$BySplit"})
-    void aClassWhoseNameIsComputedCannotGoOnWithAShortenedPath(String id, String rule) {
-        assertThat(balance("try --hadoop", id, "plugged due " + rule).expect(1).err())
-                .contains("cannot look at its split's path", "into any setting");
     }
 
     @ParameterizedTest
@@ -707,9 +736,6 @@ class HadoopIT {
 
     @Test
     @Execution(CONCURRENT)
-    @ExpectedToFail(
-            value = "the name of a folder between two jobs is part of the second's identity if it reads more",
-            withExceptions = AssertionError.class)
     void aDriverRepeatsThoughAJobReadsARandomlyNamedFolderAndAnother() {
         repeatBalance("random");
     }
@@ -761,26 +787,42 @@ class HadoopIT {
         assertUnservedFilesFail(
                 "hadoop --timeout 4m unserved",
                 "unserved-files",
-                List.of("exists", "glob", "io-relative", "create", "work-output", "common-pool"));
+                List.of("exists", "glob", "sibling", "create", "work-output", "common-pool"));
+    }
+
+    @ParameterizedTest
+    @Execution(CONCURRENT)
+    @CsvSource({
+        "Literal, rates-EUR.txt",
+        "Joined, rates-EUR.txt",
+        "Formatted, rates-EUR.txt",
+        "InSetting, rates-EUR.txt",
+        "InFolder absolute, rates-EUR.txt",
+        "Reflected, rates-EUR.txt",
+        "Included, other.xml",
+        "CachedByAbsolutePath absolute, tables/cached"
+    })
+    void aJobWhoseTasksNameALocalFileThatTheyWillNotHaveIsRefused(String words, String file) {
+        assertThat(localNames(words).expect(2).err()).contains(file + ", which is here", "-files");
+    }
+
+    @ParameterizedTest
+    @Execution(CONCURRENT)
+    @CsvSource({"CachedAsTyped, true", "CachedThroughHadoop absolute, true", "NobodyHasIt, false"})
+    void filesThatAreShippedOrAbsentOrOnlyTheDriversAreNoObstacle(String words, boolean found) {
+        assertThat(localNames(words).expect(0).out()).isEqualTo(found + "\n");
+    }
+
+    private static Finished localNames(String words) {
+        Path here = lab.write(
+                "names-" + words.replace(' ', '-'),
+                Map.of("input/a", "x\n", "rates-EUR.txt", "7", "other.xml", "<a/>", "tables/cached", "7"));
+        return lab.startIn(here, "try --hadoop %s %s " + words, JAR, LocalNames.class.getName())
+                .await();
     }
 
     @Test
     @Execution(CONCURRENT)
-    void aClassThatATaskLoadsItselfCannotGoOnWithoutAFile() {
-        assertUnservedFilesFail("hadoop --timeout 4m own-loader", "own-loader", List.of("own-loader"));
-        assertUnservedFilesFail("try --hadoop", "tried-loaders", List.copyOf(SideFiles.LOADED.keySet()));
-    }
-
-    @Test
-    @Execution(CONCURRENT)
-    void aFileThatOnlyADocumentNamesIsCheckedToo() {
-        assertUnservedFilesFail("try --hadoop", "tried-entity", List.copyOf(SideFiles.IN_DOCUMENTS.keySet()));
-        assertUnservedFilesFail("hadoop --timeout 4m entity", "entity", List.of("entity"));
-    }
-
-    @Test
-    @Execution(CONCURRENT)
-    @ExpectedToFail(value = "a site cannot know that the submitter lacks it too", withExceptions = AssertionError.class)
     void aConfigurationMayIncludeAnOptionalFileThatNobodyHas() {
         assertThat(balance("try --hadoop", "optional-include", "ruled due,owed WithOptionalSettings")
                         .expect(0)
@@ -795,7 +837,7 @@ class HadoopIT {
         assertSoftly(softly -> IntStream.range(0, names.size())
                 .forEach(job -> softly.assertThat(lines.get(job))
                         .startsWith(names.get(job) + " failed")
-                        .contains(SideFiles.caseOf(names.get(job)).shown(), "docs/guide/hadoop.md")));
+                        .contains(SideFiles.UNSERVED.get(names.get(job)).shown(), "docs/guide/hadoop.md")));
     }
 
     @Test

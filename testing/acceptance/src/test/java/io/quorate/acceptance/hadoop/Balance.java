@@ -193,23 +193,6 @@ public final class Balance extends Mapper<LongWritable, Text, NullWritable, Long
         }
     }
 
-    public static final class ByScheme implements Rule {
-        @Override
-        public boolean isDebit(MapContext<?, ?, ?, ?> context) {
-            return ((FileSplit) context.getInputSplit()).getPath().toString().matches("file:.*/owed/.*");
-        }
-    }
-
-    public static final class ByProperty implements Rule {
-        @Override
-        public boolean isDebit(MapContext<?, ?, ?, ?> context) {
-            return ((FileSplit) context.getInputSplit())
-                    .getPath()
-                    .toString()
-                    .contains(System.getProperty("user.dir") + "/owed/");
-        }
-    }
-
     @Override
     protected void map(LongWritable offset, Text line, Context context) throws IOException, InterruptedException {
         String path = ((FileSplit) context.getInputSplit()).getPath().toString();
@@ -229,6 +212,11 @@ public final class Balance extends Mapper<LongWritable, Text, NullWritable, Long
                 mapper = Ruled.class;
                 settings.set("rule", Balance.class.getName() + "$" + arguments[2]);
                 inputs = arguments.length > 3 ? sum(settings, Credits.class, inputs, arguments[3]) : inputs;
+            }
+            case "vouched" -> {
+                mapper = Ruled.class;
+                settings.set("rule", Balance.class.getName() + "$" + arguments[2]);
+                settings.setBoolean("quorate.allow.unshipped.files", true);
             }
             case "tagged" -> {
                 mapper = Ruled.class;

@@ -2,6 +2,19 @@ package io.quorate.acceptance.hadoop;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import org.apache.hadoop.mapreduce.lib.input.TextInputFormat;
+import org.apache.hadoop.mapreduce.lib.db.DBInputFormat;
+import org.apache.hadoop.mapreduce.JobContext;
+import org.apache.hadoop.io.LongWritable;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.Path;
+import com.github.luben.zstd.ZstdInputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.io.DataOutput;
+import java.io.DataInput;
+import java.io.InputStreamReader;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.zip.GZIPInputStream;
@@ -57,6 +70,116 @@ public final class Formats {
         @Override
         String read(InputStream file, FileSplit split, Configuration settings) {
             return split.getStart() % 5 == 0 ? "aligned" : "torn";
+        }
+    }
+
+    /** Decodes with native code, which looks at no byte until the first line is read. */
+    public static final class Unzstding extends TextInputFormat {
+        @Override
+        public RecordReader<LongWritable, Text> createRecordReader(InputSplit split, TaskAttemptContext context) {
+            return new OwnLines(true);
+        }
+    }
+
+    /** Reads lines by itself, and has no decoder. */
+    public static final class Buffering extends TextInputFormat {
+        @Override
+        public RecordReader<LongWritable, Text> createRecordReader(InputSplit split, TaskAttemptContext context) {
+            return new OwnLines(false);
+        }
+    }
+
+    private static final class OwnLines extends RecordReader<LongWritable, Text> {
+        private final boolean decodes;
+        private BufferedReader lines;
+        private String line;
+
+        OwnLines(boolean decodes) {
+            this.decodes = decodes;
+        }
+
+        @Override
+        public void initialize(InputSplit split, TaskAttemptContext context) throws IOException {
+            Path path = ((FileSplit) split).getPath();
+            InputStream file = path.getFileSystem(context.getConfiguration()).open(path);
+            lines = new BufferedReader(new InputStreamReader(decodes ? new ZstdInputStream(file) : file, UTF_8));
+        }
+
+        @Override
+        public boolean nextKeyValue() throws IOException {
+            line = lines.readLine();
+            return line != null;
+        }
+
+        @Override
+        public LongWritable getCurrentKey() {
+            return new LongWritable();
+        }
+
+        @Override
+        public Text getCurrentValue() {
+            return new Text(line);
+        }
+
+        @Override
+        public float getProgress() {
+            return 0;
+        }
+
+        @Override
+        public void close() throws IOException {
+            lines.close();
+        }
+    }
+
+    /** As Parquet's does, it makes splits of its own kind. They say more than where they are, and it leaves tasks a setting. */
+    public static final class Labelling extends OneRecord {
+        @Override
+        public List<InputSplit> getSplits(JobContext job) throws IOException {
+            job.getConfiguration().set("prefix", "at ");
+            List<InputSplit> splits = new ArrayList<>();
+            for (FileStatus file : listStatus(job)) {
+                // The last one starts at the very end.
+                for (long start = 0; start <= file.getLen(); start += 10) {
+                    splits.add(new LabelledSplit(file.getPath(), start));
+                }
+            }
+            return splits;
+        }
+
+        @Override
+        String read(InputStream file, FileSplit split, Configuration settings) {
+            return settings.get("prefix") + ((LabelledSplit) split).label;
+        }
+    }
+
+    public static final class LabelledSplit extends FileSplit {
+        private String label = "";
+
+        public LabelledSplit() {}
+
+        LabelledSplit(Path file, long start) {
+            super(file, start, 10, new String[0]);
+            label = "byte " + start;
+        }
+
+        @Override
+        public void write(DataOutput out) throws IOException {
+            super.write(out);
+            out.writeUTF(label);
+        }
+
+        @Override
+        public void readFields(DataInput in) throws IOException {
+            super.readFields(in);
+            label = in.readUTF();
+        }
+    }
+
+    public static final class OfNoFile extends TextInputFormat {
+        @Override
+        public List<InputSplit> getSplits(JobContext job) {
+            return List.of(new DBInputFormat.DBInputSplit(0, 1));
         }
     }
 

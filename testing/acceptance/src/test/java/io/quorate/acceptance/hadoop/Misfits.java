@@ -12,7 +12,6 @@ import org.apache.hadoop.mapred.JobClient;
 import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapreduce.Job;
 import org.apache.hadoop.mapreduce.Mapper;
-import org.apache.hadoop.mapreduce.lib.input.NLineInputFormat;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
 import org.apache.hadoop.mapreduce.lib.output.MapFileOutputFormat;
 import org.apache.hadoop.mapreduce.lib.output.MultipleOutputs;
@@ -28,7 +27,7 @@ public final class Misfits extends Mapper<LongWritable, Text, Text, Text> {
         job.getConfiguration().set("misfit", name);
         switch (name) {
             case "static" -> job.setReducerClass(ReadTwice.class);
-            case "lines" -> job.setInputFormatClass(NLineInputFormat.class);
+            case "database" -> job.setInputFormatClass(Formats.OfNoFile.class);
             case "mapfile" -> job.setOutputFormatClass(MapFileOutputFormat.class);
             case "compressed" -> FileOutputFormat.setCompressOutput(job, true);
             case "archive" -> job.addCacheArchive(URI.create("tables.zip"));

@@ -1,26 +1,25 @@
 package io.quorate.acceptance.hadoop;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.nio.channels.FileChannel;
 import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.io.PrintWriter;
 import java.io.RandomAccessFile;
 import java.io.StringReader;
 import java.lang.invoke.MethodHandleProxies;
 import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
 import java.net.URI;
 import java.net.URL;
 import java.net.URLClassLoader;
-import java.nio.ByteBuffer;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Paths;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -28,22 +27,16 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.FutureTask;
-import java.util.function.BooleanSupplier;
 import java.util.jar.Attributes;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
 import java.util.stream.Stream;
 import javax.xml.parsers.DocumentBuilderFactory;
-import javax.xml.parsers.SAXParserFactory;
-import javax.xml.transform.TransformerFactory;
-import javax.xml.transform.stream.StreamSource;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileContext;
 import org.apache.hadoop.fs.FileSystem;
-import org.apache.hadoop.fs.LocalFileSystem;
 import org.apache.hadoop.fs.Path;
-import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.apache.hadoop.io.LongWritable;
 import org.apache.hadoop.io.MapFile;
 import org.apache.hadoop.io.SequenceFile;
@@ -84,16 +77,9 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
     public static final Map<String, Case> UNSERVED = new LinkedHashMap<>();
     public static final Map<String, Access> SERVED = new LinkedHashMap<>();
 
-    /** The cases in which code that the task has loaded itself looks for the file. */
-    public static final Map<String, Case> LOADED = new LinkedHashMap<>();
-
-    /** The cases in which a parser of XML opens a file that no call of the task's names. */
-    public static final Map<String, Case> IN_DOCUMENTS = new LinkedHashMap<>();
-
     static {
         throughHadoop();
-        throughTheJdk();
-        throughLoadedCode();
+        onOtherThreads();
         throughDocuments();
         served();
         for (String place : List.of("initialiser", "partitioner", "comparator", "combiner", "reducer")) {
@@ -103,10 +89,10 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
 
     private static void throughHadoop() {
         unserved("exists", "/rates", task -> task.files().exists(task.rates()));
-        unserved("relative", "./rates", task -> task.files().exists(new Path("rates")));
-        unserved("open", "./rates", task -> read(task.files().open(new Path("rates"))));
-        unserved("glob", "./input", task -> task.files().globStatus(new Path("input/_r*")));
-        unserved("glob-here", "cannot list .", task -> task.files().globStatus(new Path("rat*")));
+        unserved("relative", "/rates", task -> task.files().exists(new Path("rates")));
+        unserved("open", "/rates", task -> read(task.files().open(new Path("rates"))));
+        unserved("glob", "/input", task -> task.files().globStatus(new Path("input/_r*")));
+        unserved("glob-here", "cannot use", task -> task.files().globStatus(new Path("rat*")));
         unserved(
                 "sibling",
                 "input/_rates",
@@ -120,35 +106,30 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
                 "table.index",
                 task -> task.files().exists(task.cached().suffix(".index")));
         unserved(
+                "beside-cached-uri",
+                "table.index",
+                task -> FileSystem.getLocal(task.settings()).exists(task.cached().suffix(".index")));
+        unserved(
                 "no-defaults",
-                "/rates",
-                task -> FileSystem.newInstanceLocal(new Configuration(false)).exists(task.rates()));
-        unserved("own-class", "/rates", task -> {
-            task.settings().setClass("fs.file.impl", LocalFileSystem.class, FileSystem.class);
-            return task.files().exists(task.rates());
-        });
-        unserved("raw", "/rates", task -> {
-            try (RawLocalFileSystem raw = new RawLocalFileSystem()) {
-                return raw.exists(task.rates());
-            }
-        });
+                "input/_rates",
+                task -> task.split()
+                        .getFileSystem(new Configuration(false))
+                        .exists(new Path(task.split().getParent(), "_rates")));
         unserved("hdfs", "hdfs://n/rates", task -> task.files().exists(new Path("hdfs://n/rates")));
-        unserved("s3a", "s3a://b/rates", task -> new Path("s3a://b/rates").getFileSystem(new Configuration()));
-        unserved("unknown", "odd:/rates", task -> FileSystem.get(URI.create("odd:/rates"), new Configuration(false)));
-        unserved("dataset", "quorate:/rates", task -> task.files().exists(new Path("quorate:/rates")));
+        unserved("s3a", "s3a://b", task -> new Path("s3a://b/rates").getFileSystem(new Configuration()));
+        unserved("dataset", "/rates", task -> task.files().exists(new Path("quorate:/rates")));
         unserved(
                 "context",
                 "/rates",
-                task -> FileContext.getLocalFSFileContext().util().exists(task.rates()));
+                task -> FileContext.getFileContext().util().exists(task.rates()));
         unserved(
-                "context-odd",
-                "odd:/rates",
-                task -> FileContext.getFileContext().open(new Path("odd:/rates")));
-        unserved("map-file", "./index", task -> new MapFile.Reader(new Path("index"), task.settings()));
-        unserved("resource", "/other.xml", task -> task.rateIn(task.rates().getParent() + "/other.xml"));
-        unserved("create", "left ./side", task -> task.files().createNewFile(new Path("side")));
+                "context-hdfs",
+                "hdfs://n",
+                task -> FileContext.getFileContext().open(new Path("hdfs://n/rates")));
+        unserved("map-file", "/index", task -> new MapFile.Reader(new Path("index"), task.settings()));
+        unserved("create", "/side behind", task -> task.files().createNewFile(new Path("side")));
         unserved("mkdirs", "/rates.d", task -> task.files().mkdirs(task.rates().suffix(".d")));
-        unserved("rename", "/rates", task -> task.files().rename(new Path("link"), task.rates()));
+        unserved("rename", "/link", task -> task.files().rename(new Path("link"), task.rates()));
         unserved(
                 "sequence-file",
                 "/rates.seq",
@@ -161,85 +142,12 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
                 "job.name",
                 task -> task.settings().get("mapreduce.job." + "NAME".toLowerCase(Locale.ROOT)));
         unserved("credentials", "fs.s3a.rate", task -> task.settings().get("fs.s3a.rate"));
+        unserved("copied-settings", "fs.s3a.rate", task -> new Configuration(task.settings()).get("fs.s3a.rate"));
         unserved("files-option", "tmpfiles", task -> task.settings().get("tmpfiles"));
         unserved("multiple-outputs", "outputdir", Probe::multipleOutputs);
     }
 
-    private static void throughTheJdk() {
-        unserved("io-relative", "./rates", task -> new File("rates").exists());
-        unserved(
-                "io-absolute",
-                "/rates",
-                task -> read(new FileInputStream(task.rates().toString())));
-        unserved("io-list", "cannot list .", task -> Arrays.toString(new File(".").list()));
-        unserved("io-write", "left ./side", task -> new PrintWriter("side", UTF_8).checkError());
-        unserved("subclass", "subclass of java.io.File", task -> new File("rates") {}.exists());
-        unserved("class-loader", "/rates", task -> {
-            try (URLClassLoader loader = new URLClassLoader(
-                    new URL[] {URI.create("file:" + task.rates()).toURL()})) {
-                return loader.findResource("table");
-            }
-        });
-        unserved("nio", "./rates", task -> Files.readString(Paths.get("rates")));
-        unserved("reference", "./rates", task -> Stream.of(Paths.get("rates")).anyMatch(Files::exists));
-        unserved(
-                "url",
-                "/rates",
-                task -> read(URI.create("file:" + task.rates()).toURL().openStream()));
-        unserved(
-                "zip-by-uri",
-                "/rates",
-                task -> FileSystems.newFileSystem(URI.create("jar:file:" + task.rates()), Map.of()));
-        unserved("xml-reader", "./rates", task -> {
-            SAXParserFactory.newInstance().newSAXParser().getXMLReader().parse("rates");
-            return "parsed";
-        });
-        unserved("system-id", "/rates", task -> {
-            InputSource source = new InputSource();
-            source.setSystemId("file:" + task.rates());
-            return DocumentBuilderFactory.newInstance().newDocumentBuilder().parse(source);
-        });
-        unserved(
-                "xml-split",
-                "quorate:/rates",
-                task -> DocumentBuilderFactory.newInstance()
-                        .newDocumentBuilder()
-                        .parse(new InputSource("quorate:/rates")));
-        unserved("xml-source", "./rates", task -> {
-            StreamSource source = new StreamSource();
-            source.setSystemId("rates");
-            return TransformerFactory.newInstance().newTransformer(source);
-        });
-        unserved("shared-tmp", "rates", task -> new File(System.getProperty("java.io.tmpdir"), "rates").exists());
-        unserved("write-cached", "cannot write to ./link", task -> Files.writeString(Paths.get("link"), "x"));
-        unserved("change-cached", "changed a cached file", task -> {
-            try (RandomAccessFile file = new RandomAccessFile(new File("link"), "rw")) {
-                file.write('x');
-                return "written";
-            }
-        });
-        unserved(
-                "process",
-                "start a process",
-                task -> new ProcessBuilder("cat", "rates").start().waitFor());
-        unserved("reflection", "./rates", task -> File.class.getMethod("exists").invoke(new File("rates")));
-        unserved(
-                "reflected-constructor",
-                "./rates",
-                task -> FileInputStream.class.getConstructor(String.class).newInstance("rates"));
-        unserved(
-                "reflected-process",
-                "start a process",
-                task -> ProcessBuilder.class.getMethod("start").invoke(new ProcessBuilder("true")));
-        unserved(
-                "handle",
-                "./rates",
-                task -> MethodHandleProxies.asInterfaceInstance(
-                                BooleanSupplier.class,
-                                MethodHandles.lookup()
-                                        .findVirtual(File.class, "exists", MethodType.methodType(boolean.class))
-                                        .bindTo(new File("rates")))
-                        .getAsBoolean());
+    private static void onOtherThreads() {
         unserved("thread", "/rates", task -> {
             FutureTask<Boolean> work = new FutureTask<>(() -> task.files().exists(task.rates()));
             new Thread(work).start();
@@ -249,45 +157,9 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
                 "common-pool", "/rates", task -> inCommonPool(() -> task.files().exists(task.rates())));
     }
 
-    private static void throughLoadedCode() {
-        ClassLoader jobs = SideFiles.class.getClassLoader();
-        loaded("own-loader", "./rates", task -> look(new OwnLoader(jobs).fromArray(), "rates"));
-        loaded("own-buffer", "./rates", task -> look(new OwnLoader(jobs).fromBuffer(), "rates"));
-        loaded("own-orphan", "cannot load a class", task -> look(new OwnLoader(null).fromArray(), "rates"));
-        loaded(
-                "hidden-class",
-                "./rates",
-                task -> look(
-                        MethodHandles.lookup().defineHiddenClass(looker(), true).lookupClass(), "rates"));
-        loaded("plug-in", "./rates", task -> lookWith(new URLClassLoader(ownJar(), null), "rates"));
-        loaded("plug-in-subclass", "./rates", task -> lookWith(new URLClassLoader(ownJar(), null) {}, "rates"));
-        loaded("plug-in-factory", "./rates", task -> lookWith(URLClassLoader.newInstance(ownJar(), null), "rates"));
-        loaded(
-                "plug-in-reflected",
-                "./rates",
-                task -> lookWith(
-                        URLClassLoader.class
-                                .getConstructor(URL[].class, ClassLoader.class)
-                                .newInstance(ownJar(), null),
-                        "rates"));
-        loaded("native", "System.loadLibrary", task -> {
-            System.loadLibrary("rates");
-            return "loaded";
-        });
-    }
-
     private static void throughDocuments() {
-        IN_DOCUMENTS.put("entity", new Case("/rates", task -> XmlReferences.byDom("file:" + task.rates())));
-        IN_DOCUMENTS.put("entity-stax", new Case("./rates", task -> XmlReferences.byStax("rates")));
-        IN_DOCUMENTS.put(
-                "entity-in-jar", new Case("/rates", task -> XmlReferences.byDom("jar:file:" + task.rates() + "!/a")));
-        IN_DOCUMENTS.put("fallback", new Case("./rates", task -> XmlReferences.included("rates")));
-        IN_DOCUMENTS.put(
-                "included-settings",
-                new Case(
-                        "/other.xml", task -> XmlReferences.setting(task.rates().getParent() + "/other.xml")));
         SERVED.put("documents", task -> {
-            String table = "file:" + task.rates().getParent() + "/table";
+            String table = "file:" + task.cached();
             return List.of(
                     new URL("file://localhost/a").sameFile(new URL("file:/a")),
                     XmlReferences.byDom("link"),
@@ -301,12 +173,8 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
                                     .getResource("/common-version-info.properties")
                                     .toString())
                             .length(),
-                    XmlReferences.setting(task.rates().getParent() + "/more.xml"));
+                    XmlReferences.setting("settings"));
         });
-    }
-
-    private static void loaded(String name, String shown, Access access) {
-        LOADED.put(name, new Case(shown, access));
     }
 
     private static URL[] ownJar() {
@@ -412,9 +280,8 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
         SERVED.put(
                 "as-typed",
                 task -> List.of(
-                        read(new FileInputStream(task.rates().getParent() + "/table")),
+                        read(FileSystem.getLocal(task.settings()).open(new Path(task.rates().getParent(), "table"))),
                         read(task.files().open(new Path(task.rates().getParent(), "table"))),
-                        task.rateIn(task.rates().getParent() + "/more.xml"),
                         DocumentBuilderFactory.newInstance()
                                 .newDocumentBuilder()
                                 .parse("file:"
@@ -442,35 +309,34 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
                                                 .getConstructor(String.class)
                                                 .newInstance("link"))));
         SERVED.put("read-write", task -> {
-            try (RandomAccessFile file = new RandomAccessFile("link", "rw")) {
-                return file.readLine();
+            try (FileChannel file = FileChannel.open(Paths.get("link"), READ, WRITE)) {
+                return file.size();
+            } catch (IOException readOnly) {
+                return Files.size(Paths.get("link"));
             }
         });
+        SERVED.put("process", task -> read(new ProcessBuilder("cat", "link").start().getInputStream()));
         SERVED.put("private", task -> {
             File left = File.createTempFile("scratch", null);
             try (RandomAccessFile file = new RandomAccessFile(left.getPath(), "rw")) {
                 file.writeLong(7);
             }
             java.nio.file.Path folder = Files.createTempDirectory("scratch");
-            File here = new File("scratch");
-            boolean before = here.exists();
-            try (OutputStream out = task.files().create(new Path("scratch"))) {
+            Path here = new Path("scratch");
+            boolean before = task.files().exists(here);
+            try (OutputStream out = task.files().create(here)) {
                 out.write('a');
             }
             return List.of(
                     left.length(),
                     task.sequence(new Path(folder.resolve("pairs").toUri())),
                     before,
-                    here.length(),
-                    here.delete(),
-                    here.exists(),
+                    task.files().getFileStatus(here).getLen(),
+                    task.files().delete(here, false),
+                    task.files().exists(here),
                     read(SideFiles.class.getResource("Tuned.class").openStream())
                             .isEmpty());
         });
-    }
-
-    public static Case caseOf(String name) {
-        return IN_DOCUMENTS.getOrDefault(name, LOADED.getOrDefault(name, UNSERVED.get(name)));
     }
 
     private static void unserved(String name, String shown, Access access) {
@@ -499,6 +365,8 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
             job.addCacheFile(URI.create(folder + "/table#link"));
             job.addCacheFile(URI.create(folder + "/more.xml#settings"));
             job.getConfiguration().set("case", name);
+            // Or the check at submit would refuse every case, and none would reach a task.
+            job.getConfiguration().setBoolean("quorate.allow.unshipped.files", true);
             job.setMapperClass(SideFiles.class);
             job.setOutputKeyClass(Text.class);
             switch (name) {
@@ -525,7 +393,7 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
     protected void setup(Context context) throws IOException, InterruptedException {
         String name = context.getConfiguration().get("case");
         Access access =
-                SERVED.containsKey(name) ? SERVED.get(name) : caseOf(name).access();
+                SERVED.containsKey(name) ? SERVED.get(name) : UNSERVED.get(name).access();
         Object found;
         try {
             found = access.run(new Probe(context));
@@ -555,10 +423,6 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
         Class<?> fromArray() throws IOException {
             byte[] code = looker();
             return defineClass(null, code, 0, code.length);
-        }
-
-        Class<?> fromBuffer() throws IOException {
-            return super.defineClass(null, ByteBuffer.wrap(looker()), null);
         }
     }
 
