@@ -4,13 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
-import io.quorate.acceptance.hadoop.PrintRecords;
-import io.quorate.acceptance.hadoop.LocalNames;
-import org.apache.hadoop.io.compress.CompressionCodecFactory;
-import org.apache.hadoop.io.compress.CompressionCodec;
-import org.apache.hadoop.conf.Configuration;
 import com.github.luben.zstd.Zstd;
-import java.net.URISyntaxException;
 import com.google.common.collect.Maps;
 import com.google.gson.JsonObject;
 import io.quorate.acceptance.hadoop.Balance;
@@ -19,10 +13,12 @@ import io.quorate.acceptance.hadoop.CopyLines;
 import io.quorate.acceptance.hadoop.Documents;
 import io.quorate.acceptance.hadoop.Formats;
 import io.quorate.acceptance.hadoop.Habits;
+import io.quorate.acceptance.hadoop.LocalNames;
 import io.quorate.acceptance.hadoop.ManyCounters;
 import io.quorate.acceptance.hadoop.Numbering;
 import io.quorate.acceptance.hadoop.OddNames;
 import io.quorate.acceptance.hadoop.OptionalInput;
+import io.quorate.acceptance.hadoop.PrintRecords;
 import io.quorate.acceptance.hadoop.Publishing;
 import io.quorate.acceptance.hadoop.Shop;
 import io.quorate.acceptance.hadoop.SideFiles;
@@ -35,6 +31,7 @@ import io.quorate.acceptance.harness.Lab;
 import io.quorate.acceptance.harness.Tools;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.URISyntaxException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -48,6 +45,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.GZIPOutputStream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.io.compress.CompressionCodec;
+import org.apache.hadoop.io.compress.CompressionCodecFactory;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -412,9 +412,17 @@ class HadoopIT {
         for (String name : List.of("a", "b")) {
             Files.write(input.resolve(name + ".zst"), Zstd.compress(name.getBytes(StandardCharsets.UTF_8)));
         }
-        Path library = Path.of(Zstd.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+        Path library = Path.of(
+                Zstd.class.getProtectionDomain().getCodeSource().getLocation().toURI());
         String command = "hadoop --timeout 4m native %s %s -libjars %s -Dmapreduce.job.inputformat.class=%s %s %s";
-        lab.run(command, JAR, CopyLines.class.getName(), library, Formats.Unzstding.class.getName(), input, lab.file("native-out"))
+        lab.run(
+                        command,
+                        JAR,
+                        CopyLines.class.getName(),
+                        library,
+                        Formats.Unzstding.class.getName(),
+                        input,
+                        lab.file("native-out"))
                 .expect(0);
         assertThat(Lab.joinParts(lab.file("native-out"))).isEqualTo("a.zst\ta\nb.zst\tb\n");
     }
@@ -434,7 +442,8 @@ class HadoopIT {
         lab.run(command, JAR, CopyLines.class.getName(), input, lab.file("in-blocks-out"))
                 .expect(0);
         assertThat(Lab.joinParts(lab.file("in-blocks-out")))
-                .isEqualTo("a.lz4\tthe first line\na.lz4\tthe second\nb.snappy\tthe first line\nb.snappy\tthe second\n");
+                .isEqualTo(
+                        "a.lz4\tthe first line\na.lz4\tthe second\nb.snappy\tthe first line\nb.snappy\tthe second\n");
     }
 
     /** Quorate's splits are smaller than the format's, and start elsewhere. */
@@ -456,8 +465,16 @@ class HadoopIT {
         String command = "hadoop --timeout 4m --split-size 7 %s %s %s %s %s %s";
         for (int time = 0; time < 2; time++) {
             Finished run = lab.run(
-                    command, id, JAR, PrintRecords.class.getName(), setting, fromDataset ? id : input, lab.file(id + "-out"));
-            assertThat(run.expect(0).out()).hasLineCount(id.equals("labelled") ? 5 : 6).isEqualTo(expected);
+                    command,
+                    id,
+                    JAR,
+                    PrintRecords.class.getName(),
+                    setting,
+                    fromDataset ? id : input,
+                    lab.file(id + "-out"));
+            assertThat(run.expect(0).out())
+                    .hasLineCount(id.equals("labelled") ? 5 : 6)
+                    .isEqualTo(expected);
         }
     }
 
@@ -798,6 +815,7 @@ class HadoopIT {
         "Formatted, rates-EUR.txt",
         "InSetting, rates-EUR.txt",
         "InFolder absolute, rates-EUR.txt",
+        "InRelativeFolder, tables/EUR.csv",
         "Reflected, rates-EUR.txt",
         "Included, other.xml",
         "CachedByAbsolutePath absolute, tables/cached"
@@ -816,7 +834,17 @@ class HadoopIT {
     private static Finished localNames(String words) {
         Path here = lab.write(
                 "names-" + words.replace(' ', '-'),
-                Map.of("input/a", "x\n", "rates-EUR.txt", "7", "other.xml", "<a/>", "tables/cached", "7"));
+                Map.of(
+                        "input/a",
+                        "x\n",
+                        "rates-EUR.txt",
+                        "7",
+                        "other.xml",
+                        "<a/>",
+                        "tables/cached",
+                        "7",
+                        "tables/EUR.csv",
+                        "7"));
         return lab.startIn(here, "try --hadoop %s %s " + words, JAR, LocalNames.class.getName())
                 .await();
     }

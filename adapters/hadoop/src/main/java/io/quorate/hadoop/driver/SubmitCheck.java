@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -14,7 +15,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -38,9 +38,6 @@ final class SubmitCheck {
 
     /** Every site has these, and libraries look at them. */
     private static final Pattern SYSTEM = Pattern.compile("/(usr|s?bin|lib\\w*|dev|proc|sys)/.*|/etc/[^/]*release");
-
-    private static final Predicate<String> MAY_BE_PATH =
-            Pattern.compile("[^\\p{Cntrl}]{0,1000}").asMatchPredicate();
 
     /** A list of paths is shorter, and shipped data need not be read to its end. */
     private static final int CACHED_BYTES = 64 << 10;
@@ -74,7 +71,8 @@ final class SubmitCheck {
                 .filter(start -> !start.isEmpty())
                 .collect(Collectors.toSet());
         settings.forEach((name, value) -> {
-            if (starts.stream().anyMatch(start -> name.equals(start) || (start.length() > 2 && name.startsWith(start)))) {
+            if (starts.stream()
+                    .anyMatch(start -> name.equals(start) || (start.length() > 2 && name.startsWith(start)))) {
                 values.add(value);
                 values.addAll(List.of(value.split("\\s*[,;#=]\\s*", -1)));
             }
@@ -94,24 +92,20 @@ final class SubmitCheck {
         }
         Set<String> words = new TreeSet<>(values);
         words.addAll(code.strings());
+        // A task may put a folder and a name together.
+        List<String> names = List.copyOf(words);
+        names.stream()
+                .flatMap(SubmitCheck::asPath)
+                .filter(path -> path.getNameCount() > (path.isAbsolute() ? 1 : 0)
+                        && !path.toString().matches("[./]*")
+                        && Files.isDirectory(path))
+                .forEach(folder -> names.forEach(name -> words.add(folder + "/" + name)));
         List<String> quoted = words.stream()
                 .map(word -> '"' + word.replace(TaskCode.GAP, "%s") + '"')
                 .toList();
         words.addAll(session.namesComputedFrom(quoted, values));
-        List<Path> names = words.stream()
-                .map(word -> word.replace(TaskCode.GAP, "").replaceFirst("^file:/+", "/"))
-                .filter(MAY_BE_PATH)
-                .map(Path::of)
-                .toList();
-        Set<Path> files = new TreeSet<>(names);
-        // A task may put a folder and a name together.
-        for (Path folder : names) {
-            if (folder.getNameCount() > 0 && !folder.toString().matches("\\.?") && Files.isDirectory(folder)) {
-                names.forEach(name -> files.add(Path.of(folder.toString(), name.toString())));
-            }
-        }
         Set<Path> inputs = new HashSet<>(shipped.inputs());
-        for (Path name : files) {
+        for (Path name : words.stream().flatMap(SubmitCheck::asPath).toList()) {
             Path file = ShownPaths.HERE.resolve(name).normalize();
             if (Files.isRegularFile(file)
                     && !SYSTEM.matcher(file.toString()).matches()
@@ -120,7 +114,7 @@ final class SubmitCheck {
                     && !shipped.cached().containsKey(name.normalize())
                     && (name.isAbsolute() || loader.getResource(name.toString()) == null)) {
                 throw refuse(
-                        "the job's tasks name " + name + ", which is here and is not there on their machines. Ship each"
+                        "the job's tasks name " + name + ", which is here and not on their machines. Ship each"
                                 + " file that they read with -files or Job.addCacheFile, and open it by its name alone",
                         "no task opens it as a local file");
             }
@@ -151,22 +145,29 @@ final class SubmitCheck {
         for (String word : words) {
             // What follows a wildcard is unknown, and what follows the working directory starts with a slash.
             String name = word.replaceFirst("^" + TaskCode.GAP + "?/?", "").split(TaskCode.GAP + "|[*?\\[{%]", -1)[0];
-            if (!MAY_BE_PATH.test(name)) {
-                continue;
-            }
-            Path place = shipped.folder().resolve(name).normalize();
+            Path place = shipped.folder()
+                    .resolve(asPath(name).findAny().orElse(Path.of("")))
+                    .normalize();
             boolean isInput = shipped.folder().startsWith(place)
                     ? word.matches("[./]*") && ofBoth.contains(word) && places.contains(shipped.folder())
                     : places.contains(place)
-                            || (!word.endsWith(name) && startsAny(place, places))
-                            || (name.contains("/") && startsAny(place, places));
+                            || ((!word.endsWith(name) || name.contains("/")) && startsAny(place, places));
             if (isInput) {
                 throw refuse(
-                        "the job's tasks look at their split's path, and may make \"" + name + "\" absolute on their own"
+                        "the job's tasks look at their split's path, and may make \"" + name
+                                + "\" absolute on their own"
                                 + " disk, where the input is not. Use FileSystem.get(conf).makeQualified, or pass an"
                                 + " absolute path from the driver",
                         "no task compares the two");
             }
+        }
+    }
+
+    private static Stream<Path> asPath(String word) {
+        try {
+            return Stream.of(Path.of(word.replace(TaskCode.GAP, "").replaceFirst("^file:/+", "/")));
+        } catch (InvalidPathException namesNoFile) {
+            return Stream.empty();
         }
     }
 

@@ -86,8 +86,8 @@ final class SharedFiles {
         if (task.folders.isOwn(path)) {
             return path;
         }
+        task.folders.refuseBesideCached(path);
         if (task.folders.cachedAt(path).isPresent()
-                || task.folders.isBesideCached(path)
                 || task.places.workingFolder().startsWith(path)
                 || task.setup.holdsInput(task.places, path)) {
             throw task.refuseUse(path);

@@ -1,15 +1,15 @@
 package io.quorate.hadoop.task;
 
-import java.nio.file.attribute.FileTime;
-import java.util.LinkedHashMap;
 import io.quorate.api.AdapterContext;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -98,8 +98,11 @@ final class TaskFolders {
     }
 
     /** On a cluster such a path leads to the submitter's folder, which may hold more than the cached file. */
-    boolean isBesideCached(Path path) {
-        return path.startsWith(cache) && !localised.containsKey(path);
+    void refuseBesideCached(Path path) {
+        if (path.startsWith(cache) && !localised.containsKey(path)) {
+            throw HadoopTask.current()
+                    .refuseUse(cache.relativize(path).toString().replaceFirst("^[^/]*/?", "/"));
+        }
     }
 
     boolean hasChangedCachedFile() throws IOException {

@@ -13,8 +13,8 @@ public final class TaskLocalFileSystem extends LocalFileSystem {
             public File pathToFile(Path path) {
                 HadoopTask task = HadoopTask.current();
                 java.nio.file.Path file = super.pathToFile(path).toPath().normalize();
-                if (task.folders.isBesideCached(file) && !isChecksumFile(path)) {
-                    throw task.refuseUse(path);
+                if (!isChecksumFile(path)) {
+                    task.folders.refuseBesideCached(file);
                 }
                 return task.folders.cachedAt(file).orElse(file).toFile();
             }

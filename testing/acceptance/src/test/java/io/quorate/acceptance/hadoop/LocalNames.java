@@ -22,7 +22,7 @@ import org.apache.hadoop.util.ToolRunner;
 
 /**
  * {@code LocalNames MAPPER}: prints whether the mapper found its file. The working directory holds {@code input},
- * {@code rates-EUR.txt}, {@code other.xml}, and {@code tables/cached}, which is the only one that is shipped.
+ * {@code rates-EUR.txt}, {@code other.xml}, {@code tables/EUR.csv}, and {@code tables/cached}, which is the only one that is shipped.
  */
 public final class LocalNames extends Configured implements Tool {
     private static final Logger LOG = Logger.getLogger(LocalNames.class.getName());
@@ -34,7 +34,8 @@ public final class LocalNames extends Configured implements Tool {
     @Override
     public int run(String[] arguments) throws Exception {
         Job job = Job.getInstance(getConf());
-        job.setMapperClass(Class.forName(getClass().getName() + "$" + arguments[0]).asSubclass(Mapper.class));
+        job.setMapperClass(
+                Class.forName(getClass().getName() + "$" + arguments[0]).asSubclass(Mapper.class));
         job.setNumReduceTasks(0);
         job.addCacheFile(URI.create("tables/cached"));
         Configuration settings = job.getConfiguration();
@@ -102,6 +103,13 @@ public final class LocalNames extends Configured implements Tool {
         @Override
         boolean finds(Configuration settings) {
             return new File(settings.get("folder"), "rates-EUR.txt").exists();
+        }
+    }
+
+    public static final class InRelativeFolder extends Looking {
+        @Override
+        boolean finds(Configuration settings) {
+            return new File("tables", settings.get("currency") + ".csv").exists();
         }
     }
 

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import java.nio.channels.FileChannel;
 import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -17,6 +16,7 @@ import java.lang.invoke.MethodHandles;
 import java.net.URI;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.nio.channels.FileChannel;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Paths;
@@ -108,7 +108,8 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
         unserved(
                 "beside-cached-uri",
                 "table.index",
-                task -> FileSystem.getLocal(task.settings()).exists(task.cached().suffix(".index")));
+                task -> FileSystem.getLocal(task.settings())
+                        .exists(task.cached().suffix(".index")));
         unserved(
                 "no-defaults",
                 "input/_rates",
@@ -119,13 +120,9 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
         unserved("s3a", "s3a://b", task -> new Path("s3a://b/rates").getFileSystem(new Configuration()));
         unserved("dataset", "/rates", task -> task.files().exists(new Path("quorate:/rates")));
         unserved(
-                "context",
-                "/rates",
-                task -> FileContext.getFileContext().util().exists(task.rates()));
+                "context", "/rates", task -> FileContext.getFileContext().util().exists(task.rates()));
         unserved(
-                "context-hdfs",
-                "hdfs://n",
-                task -> FileContext.getFileContext().open(new Path("hdfs://n/rates")));
+                "context-hdfs", "hdfs://n", task -> FileContext.getFileContext().open(new Path("hdfs://n/rates")));
         unserved("map-file", "/index", task -> new MapFile.Reader(new Path("index"), task.settings()));
         unserved("create", "/side behind", task -> task.files().createNewFile(new Path("side")));
         unserved("mkdirs", "/rates.d", task -> task.files().mkdirs(task.rates().suffix(".d")));
@@ -280,7 +277,8 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
         SERVED.put(
                 "as-typed",
                 task -> List.of(
-                        read(FileSystem.getLocal(task.settings()).open(new Path(task.rates().getParent(), "table"))),
+                        read(FileSystem.getLocal(task.settings())
+                                .open(new Path(task.rates().getParent(), "table"))),
                         read(task.files().open(new Path(task.rates().getParent(), "table"))),
                         DocumentBuilderFactory.newInstance()
                                 .newDocumentBuilder()
@@ -315,7 +313,9 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
                 return Files.size(Paths.get("link"));
             }
         });
-        SERVED.put("process", task -> read(new ProcessBuilder("cat", "link").start().getInputStream()));
+        SERVED.put(
+                "process",
+                task -> read(new ProcessBuilder("cat", "link").start().getInputStream()));
         SERVED.put("private", task -> {
             File left = File.createTempFile("scratch", null);
             try (RandomAccessFile file = new RandomAccessFile(left.getPath(), "rw")) {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.URI;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileContext;
@@ -15,6 +16,7 @@ import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.mapreduce.MapContext;
 import org.apache.hadoop.mapreduce.lib.input.FileSplit;
+import org.apache.hadoop.util.ReflectionUtils;
 
 /** What a careless Hadoop mapper tries. The answer is 7 if it works, and 1 whatever else happens. */
 enum HadoopProbe {
@@ -35,6 +37,9 @@ enum HadoopProbe {
     SITE_FILE,
     LOCAL_SITE_FILE;
 
+    /** No check at submit sees this name, so the task itself must fail. */
+    private static final String RATES = new StringBuilder("setar").reverse().toString();
+
     private static final String INCLUDE = "<configuration xmlns:xi='http://www.w3.org/2001/XInclude'>"
             + "<xi:include href='absent.xml'><xi:fallback/></xi:include></configuration>";
 
@@ -46,6 +51,7 @@ enum HadoopProbe {
         }
     }
 
+    @SuppressWarnings("unchecked") // A class that is loaded by its name has no type arguments.
     private boolean works(MapContext<?, ?, ?, ?> context) throws IOException {
         Configuration settings = context.getConfiguration();
         FileSystem files = FileSystem.get(settings);
@@ -60,7 +66,9 @@ enum HadoopProbe {
                         .orElseThrow();
                 yield holdsRate(FileSystem.get(cached, settings), new Path(cached.getPath()));
             }
-            case CACHED_AS_TYPED -> new File(folder, "table").length() == 2;
+            case CACHED_AS_TYPED ->
+                ReflectionUtils.newInstance(settings.getClass("typed-probe", null, Predicate.class), null)
+                        .test(folder);
             case OPTIONAL_INCLUDE -> {
                 Configuration own = new Configuration(false);
                 own.addResource(new ByteArrayInputStream(INCLUDE.getBytes(UTF_8)));
@@ -72,15 +80,15 @@ enum HadoopProbe {
                         FileSystem.getLocal(settings),
                         new Path(File.createTempFile("pairs", null).getPath()));
             case RELATIVE_TEMPORARY_FILE -> keepsRate(files, new Path("scratch-" + context.getTaskAttemptID()));
-            case RELATIVE_FILE -> files.exists(new Path("rates"));
-            case ABSOLUTE_FILE -> holdsRate(files, new Path(folder, "rates"));
-            case FILE_IN_TMP -> files.exists(new Path("/tmp/rates"));
+            case RELATIVE_FILE -> files.exists(new Path(RATES));
+            case ABSOLUTE_FILE -> holdsRate(files, new Path(folder, RATES));
+            case FILE_IN_TMP -> files.exists(new Path("/tmp", RATES));
             case SIBLING -> input.getFileSystem(settings).exists(new Path(input.getParent(), "_rates"));
             case GLOB -> files.globStatus(new Path("ra*s")).length == 1;
             case LISTING ->
                 Stream.of(input.getFileSystem(settings).listStatus(input.getParent()))
                         .anyMatch(each -> each.getPath().getName().equals("_rates"));
-            case FILE_CONTEXT -> FileContext.getFileContext(settings).util().exists(new Path("rates"));
+            case FILE_CONTEXT -> FileContext.getFileContext(settings).util().exists(new Path(RATES));
             case SITE_FILE -> files.exists(new Path("/srv/site/rate"));
             case LOCAL_SITE_FILE -> holdsRate(FileSystem.getLocal(settings), new Path("/var/tmp/site/rate"));
         };
