@@ -132,7 +132,36 @@ two sites would carry the change into the next job alike, and the vote would cer
 
 The earlier tables let the runner's threads use the whole host. `scripts/compare-hadoop` now gives it four cores, and the whole lab, with its two active
 sites, its links and the client, eight. Those were kept free, but the host's load was 9 to 209, and its disk and memory were shared.
-[docs/hadoop.md](../docs/guide/hadoop.md#against-hadoops-local-runner) has the tables. The sums of the medians, in seconds:
+Seconds for the whole command, the download included: the median of three, and the worst. A site has four cores, and so has the
+runner, which runs four tasks at once and polls every 20 ms. *Near* is four sites with 1 ms and 10 Gbit/s between them and the client; *far* is
+80 ms and 200 Mbit/s. Each side has its input already, and the sites have run a job before. All records and counters were equal.
+The host was busy, so differences under a second mean little. [Every run](../testing/bench/results/hadoop-adapter.txt) is from `testing/scripts/compare-hadoop`, at 26156dd.
+
+| 512 MiB | Local runner | Near | Far |
+|---|---|---|---|
+| tokens, with a combiner | 37.4 (40.2) | 17.9 (19.8) | 17.0 (20.2) |
+| regex | 9.5 (10.6) | 7.7 (8.8) | 7.3 (10.6) |
+| field selection | 17.9 (24.2) | 9.2 (12.2) | 10.7 (11.6) |
+| secondary sort | 16.1 (17.9) | 9.6 (10.6) | 10.0 (11.3) |
+| reduce-side join | 10.3 (11.2) | 5.4 (5.5) | 5.9 (5.9) |
+| two jobs: regex, then by count | 9.3 (9.7) | 8.1 (8.1) | 9.3 (9.8) |
+| no reducers, a cached file | 13.4 (13.5) | 6.5 (6.9) | 13.4 (14.0) |
+| tokens from gzip | 37.1 (37.7) | 19.8 (20.6) | 26.4 (39.3) |
+
+| 64 MiB | Local runner | Near | Far | Far, a site corrupting every map (one run) | The runner's defaults (one run) |
+|---|---|---|---|---|---|
+| tokens, with a combiner | 9.0 (9.8) | 5.2 (5.4) | 6.5 (6.6) | 8.9 | 21.4 |
+| regex | 3.6 (4.0) | 3.4 (4.1) | 4.1 (4.3) | 5.2 | 6.2 |
+| field selection | 5.1 (5.7) | 3.5 (3.6) | 4.7 (5.1) | 5.1 | 11.1 |
+| chained mappers | 12.9 (13.2) | 10.6 (12.0) | 11.7 (13.5) | 19.3 | 91.6 |
+| secondary sort | 5.0 (5.1) | 4.6 (4.7) | 4.3 (5.1) | 5.6 | 6.0 |
+| reduce-side join | 4.0 (4.5) | 3.0 (3.1) | 3.4 (3.9) | 4.4 | 6.1 |
+| two jobs: regex, then by count | 3.9 (4.0) | 4.3 (4.9) | 6.0 (6.8) | 7.7 | 11.1 |
+| no reducers, a cached file | 3.0 (3.1) | 4.5 (5.3) | 4.9 (6.0) | 5.2 | 6.1 |
+| tokens from gzip | 8.0 (8.9) | 5.4 (5.8) | 5.1 (5.5) | 10.3 | 16.0 |
+| two jobs, through SequenceFiles | 8.2 (8.5) | 8.0 (8.9) | 11.3 (13.4) | 13.1 | 21.4 |
+
+The sums of the medians, in seconds:
 
 | | Local runner | Near | Far |
 |---|---|---|---|

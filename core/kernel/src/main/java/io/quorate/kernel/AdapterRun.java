@@ -5,6 +5,7 @@ import io.quorate.api.Bytes;
 import io.quorate.api.Counter;
 import io.quorate.api.Keys;
 import io.quorate.api.RawSplit;
+import io.quorate.kernel.input.RawSplits;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -24,15 +25,17 @@ final class AdapterRun implements AdapterContext {
     /** Which task of its round this is, and {@link AdapterContext#partitions}. */
     record Place(int index, int partitions) {}
 
+    record MapInput(Dataset dataset, RawSplits splits) {}
+
     private final TaskContext context;
     private final Task task;
     private final Place place;
-    private final Optional<Dataset> input;
+    private final Optional<MapInput> input;
     private Path folder;
     private Path spillFolder;
 
     /** @param input empty in a reduce */
-    AdapterRun(TaskContext context, Place place, Optional<Dataset> input) {
+    AdapterRun(TaskContext context, Place place, Optional<MapInput> input) {
         this.input = input;
         this.context = context;
         this.task = context.task;
@@ -95,7 +98,9 @@ final class AdapterRun implements AdapterContext {
     public RawSplit inputFile(int file) {
         task.reusableWith = Optional.empty();
         Objects.checkIndex(file, dataset().files());
-        return new InputFiles(dataset(), task).open(new Split(file, 0, dataset().lengthBytes(file)));
+        return input.orElseThrow()
+                .splits()
+                .open(dataset().file(file), 0, dataset().lengthBytes(file));
     }
 
     @Override
@@ -104,7 +109,8 @@ final class AdapterRun implements AdapterContext {
     }
 
     private Dataset dataset() {
-        return input.orElseThrow(() -> new IllegalStateException("only a map can ask about the job's input"));
+        return input.orElseThrow(() -> new IllegalStateException("only a map can ask about the job's input"))
+                .dataset();
     }
 
     @Override

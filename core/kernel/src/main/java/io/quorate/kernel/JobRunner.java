@@ -45,7 +45,7 @@ final class JobRunner {
         Blame blame = context.task.blame();
         RawSplits rawSplits = new RawSplits(plan, blame, context.task::onClose);
         LineReader lines = new LineReader(plan, context.task.workspace().inputBuffer(), blame);
-        AdapterRun adapter = new AdapterRun(context, place, Optional.of(dataset));
+        AdapterRun adapter = new AdapterRun(context, place, Optional.of(new AdapterRun.MapInput(dataset, rawSplits)));
         run(plan.mapper(), context, mapper -> {
             int number = -1;
             StoredFile file = null;

@@ -407,6 +407,23 @@ class HadoopIT {
 
     @Test
     @Execution(CONCURRENT)
+    void aFormatOfWholeFilesGetsAnArchiveAsItIsStored() throws IOException {
+        Path input =
+                Files.copy(JAR, Files.createDirectories(lab.file("archive")).resolve("a.zip"));
+        String command = "try --hadoop %s %s -Dmapreduce.job.inputformat.class=%s %s %s";
+        lab.run(
+                        command,
+                        JAR,
+                        CopyLines.class.getName(),
+                        Formats.Lengths.class.getName(),
+                        input,
+                        lab.file("archive-out"))
+                .expect(0);
+        assertThat(Lab.joinParts(lab.file("archive-out"))).isEqualTo("a.zip\t" + Files.size(input) + "\n");
+    }
+
+    @Test
+    @Execution(CONCURRENT)
     void aFormatMayDecodeWithNativeCode() throws IOException, URISyntaxException {
         Path input = Files.createDirectories(lab.file("native"));
         for (String name : List.of("a", "b")) {

@@ -1,27 +1,17 @@
 package io.quorate.hadoop.task;
 
-import io.quorate.api.AdapterContext;
 import io.quorate.api.RawSplit;
-import java.io.IOException;
-import java.io.Reader;
-import java.lang.reflect.Field;
+import io.quorate.hadoop.pairs.SplitStream;
 import java.util.Optional;
-import java.util.Scanner;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.CommonConfigurationKeys;
 import org.apache.hadoop.io.compress.CompressionCodec;
 import org.apache.hadoop.io.compress.CompressionCodecFactory;
 import org.apache.hadoop.io.compress.PassthroughCodec;
-import org.apache.hadoop.mapreduce.InputFormat;
 import org.apache.hadoop.mapreduce.InputSplit;
 import org.apache.hadoop.mapreduce.RecordReader;
-import org.apache.hadoop.mapreduce.TaskAttemptContext;
 import org.apache.hadoop.mapreduce.lib.input.FileSplit;
-import org.apache.hadoop.mapreduce.lib.input.LineRecordReader;
-import org.apache.hadoop.mapreduce.task.TaskAttemptContextImpl;
-import org.apache.hadoop.util.LineReader;
 
 /**
  * Decides whether a record reader gets its file as stored or decoded. Where Hadoop's codecs would decode it for a reader
@@ -39,60 +29,19 @@ final class SplitReading {
     /** The first byte of what the tool {@code lz4} writes, which is not Hadoop's format. */
     private static final byte LZ4_FRAME = 4;
 
-    /** How far readers that wrap other readers are followed. It has a limit since they may refer to each other. */
-    private static final int MAX_WRAPPERS = 4;
-
     private final Description.Source source;
     private final RawSplit stored;
-
-    /** Kept, since the kernel decodes the whole file to make it. */
+    private final boolean wantsStored;
     private Optional<RawSplit> decoded = Optional.empty();
-
-    private boolean wantsStored;
     private boolean raw;
     private boolean isNamedAsBlocks;
     private boolean isDecodedInHadoopsPlace;
     private String jobsCodecs;
 
-    SplitReading(Description.Source source, RawSplit stored) {
+    SplitReading(Description.Source source, RawSplit stored, boolean wantsStored) {
         this.source = source;
         this.stored = stored;
-    }
-
-    /** Only running a format of the job's own shows whether it decodes by itself. */
-    boolean needsTrial(AdapterContext context, int file) throws IOException {
-        return SplitReading.class.getClassLoader().getResource(source.format().replace('.', '/') + ".class") == null
-                && !JobSetup.of(context).description.settings().containsKey(RAW_INPUT)
-                && context.isCompressed(file);
-    }
-
-    /** Call in a task of its own, which counts and writes nothing. A reader that cannot read decoded text gets the stored bytes. */
-    void tryReader(HadoopTask task) {
-        Optional<RawSplit> content = open(task);
-        if (raw || content.isEmpty()) {
-            return;
-        }
-        long lengthBytes = content.get().fileLengthBytes();
-        FileSplit split = new FileSplit(task.show(source, content.get()), 0, lengthBytes, new String[0]);
-        TaskAttemptContext attempt = new TaskAttemptContextImpl(task.configuration, task.id);
-        boolean isClear = true;
-        try (RecordReader<?, ?> reader = task.instantiate(
-                        InputFormat.class, task.configuration.getClassByName(source.format()))
-                .createRecordReader(split, attempt)) {
-            reader.initialize(split, attempt);
-            wantsStored = !holds(reader, SplitReading::readsText, MAX_WRAPPERS);
-            isClear = wantsStored
-                    || holds(reader, LineRecordReader.class::isInstance, MAX_WRAPPERS)
-                    || reader.nextKeyValue()
-                    || lengthBytes == 0;
-        } catch (Exception cannotReadIt) {
-            wantsStored = true;
-        }
-        if (!isClear) {
-            throw task.refuse(stored.path() + " is compressed, and Quorate cannot tell which bytes " + source.format()
-                    + " wants. Set " + RAW_INPUT
-                    + " to true for the stored ones, as in Hadoop, or to false for the decoded ones");
-        }
+        this.wantsStored = wantsStored;
     }
 
     /**
@@ -110,10 +59,9 @@ final class SplitReading {
                 || (isNamedAsBlocks && startsWithLengthOfBlock())
                 || configuration.getBoolean(RAW_INPUT, wantsStored);
         if (raw) {
-            isDecodedInHadoopsPlace = false;
             return Optional.of(stored);
         }
-        decoded = decoded.or(stored::decoded);
+        decoded = stored.decoded();
         isDecodedInHadoopsPlace = SUFFIXES_THE_KERNEL_DECODES.contains(suffix) || isNamedAsBlocks;
         if (isDecodedInHadoopsPlace) {
             // Hadoop uses the last codec that is named for a suffix.
@@ -125,8 +73,8 @@ final class SplitReading {
 
     /** A block of Hadoop's has 256 KiB, or one large write. A length that starts with a character of text is over 140 MB. */
     private boolean startsWithLengthOfBlock() {
-        byte[] start = new byte[1];
-        return stored.read(0, start, 0, 1) < 0 || (Byte.toUnsignedInt(start[0]) < '\t' && start[0] != LZ4_FRAME);
+        int first = new SplitStream(stored).read();
+        return first < '\t' && first != LZ4_FRAME;
     }
 
     /**
@@ -136,7 +84,7 @@ final class SplitReading {
     InputSplit afterInitialising(HadoopTask task, RecordReader<?, ?> reader, InputSplit split)
             throws IllegalAccessException {
         task.configuration.set(CommonConfigurationKeys.IO_COMPRESSION_CODECS_KEY, jobsCodecs);
-        if (!raw && holds(reader, SplitReading::readsText, MAX_WRAPPERS)) {
+        if (!raw && ReaderTrial.readsText(reader)) {
             decoded.orElseThrow().requireText();
             if (isNamedAsBlocks && decoded.equals(Optional.of(stored))) {
                 throw new UnsupportedOperationException(
@@ -154,24 +102,5 @@ final class SplitReading {
     private static boolean isDecodedByJob(CompressionCodec codec) {
         return codec.getDefaultExtension().equals(".deflate")
                 || codec.getClass().getClassLoader() != CompressionCodec.class.getClassLoader();
-    }
-
-    private static boolean readsText(Object part) {
-        return part instanceof LineReader || part instanceof Reader || part instanceof Scanner;
-    }
-
-    private static boolean holds(Object reader, Predicate<Object> wanted, int wrappersLeft)
-            throws IllegalAccessException {
-        if (wanted.test(reader) || !(reader instanceof RecordReader) || wrappersLeft == 0) {
-            return wanted.test(reader);
-        }
-        for (Class<?> type = reader.getClass(); type != RecordReader.class; type = type.getSuperclass()) {
-            for (Field field : type.getDeclaredFields()) {
-                if (field.trySetAccessible() && holds(field.get(reader), wanted, wrappersLeft - 1)) {
-                    return true;
-                }
-            }
-        }
-        return false;
     }
 }

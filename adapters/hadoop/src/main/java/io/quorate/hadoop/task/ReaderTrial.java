@@ -1,0 +1,113 @@
+package io.quorate.hadoop.task;
+
+import io.quorate.api.RawSplit;
+import io.quorate.hadoop.pairs.SplitStream;
+import java.io.Reader;
+import java.lang.reflect.Field;
+import java.util.Scanner;
+import java.util.function.Predicate;
+import org.apache.hadoop.mapreduce.InputFormat;
+import org.apache.hadoop.mapreduce.RecordReader;
+import org.apache.hadoop.mapreduce.TaskAttemptContext;
+import org.apache.hadoop.mapreduce.lib.input.FileSplit;
+import org.apache.hadoop.mapreduce.lib.input.LineRecordReader;
+import org.apache.hadoop.mapreduce.task.TaskAttemptContextImpl;
+import org.apache.hadoop.util.LineReader;
+
+/**
+ * Finds out whether a record reader of the job's own wants a compressed file as it is stored, by opening the file with it.
+ * It does, as in Hadoop, unless it reads text and can do so when the file is decoded already. Each split of the file gets
+ * the same answer. Run it as a task of its own, so that it leaves nothing in the job's classes.
+ */
+final class ReaderTrial implements HadoopTask.Body {
+    /** How far readers that wrap other readers are followed. It has a limit since they may refer to each other. */
+    private static final int MAX_WRAPPERS = 4;
+
+    private enum Finding {
+        HADOOPS_LINES,
+        OWN_TEXT,
+        NO_RECORD,
+        NO_TEXT,
+        THROWS
+    }
+
+    private final Description.Source source;
+    private final RawSplit file;
+    private boolean wantsStored;
+
+    /** @param file all of it, as stored */
+    ReaderTrial(Description.Source source, RawSplit file) {
+        this.source = source;
+        this.file = file;
+    }
+
+    boolean wantsStored() {
+        return wantsStored;
+    }
+
+    @Override
+    public void run(HadoopTask task) {
+        Finding finding = open(task, file, false);
+        if (finding == Finding.OWN_TEXT || finding == Finding.THROWS) {
+            // An archive may hold many files, which the kernel would refuse.
+            SplitStream start = new SplitStream(file);
+            boolean isZip = start.read() == 'P' && start.read() == 'K';
+            finding = isZip
+                    ? Finding.NO_TEXT
+                    : open(
+                            task,
+                            new SplitReading(source, file, false).open(task).orElseThrow(),
+                            true);
+        }
+        if (finding == Finding.NO_RECORD) {
+            throw task.refuse(file.path() + " is compressed, and Quorate cannot tell which bytes " + source.format()
+                    + " wants. Set " + SplitReading.RAW_INPUT
+                    + " to true for the stored ones, as in Hadoop, or to false for the decoded ones");
+        }
+        wantsStored = finding == Finding.NO_TEXT || finding == Finding.THROWS;
+    }
+
+    /** @param readsRecord whether to read the first, since a decoder may look at no byte until then */
+    private Finding open(HadoopTask task, RawSplit content, boolean readsRecord) {
+        FileSplit split = new FileSplit(task.show(source, content), 0, content.fileLengthBytes(), new String[0]);
+        TaskAttemptContext attempt = new TaskAttemptContextImpl(task.configuration, task.id);
+        try (RecordReader<?, ?> reader = task.instantiate(
+                        InputFormat.class, task.configuration.getClassByName(source.format()))
+                .createRecordReader(split, attempt)) {
+            reader.initialize(split, attempt);
+            if (holds(reader, LineRecordReader.class::isInstance, MAX_WRAPPERS)) {
+                return Finding.HADOOPS_LINES;
+            }
+            if (!readsText(reader)) {
+                return Finding.NO_TEXT;
+            }
+            return !readsRecord || content.fileLengthBytes() == 0 || reader.nextKeyValue()
+                    ? Finding.OWN_TEXT
+                    : Finding.NO_RECORD;
+        } catch (Exception cannotReadIt) {
+            return Finding.THROWS;
+        }
+    }
+
+    static boolean readsText(RecordReader<?, ?> reader) throws IllegalAccessException {
+        return holds(
+                reader,
+                part -> part instanceof LineReader || part instanceof Reader || part instanceof Scanner,
+                MAX_WRAPPERS);
+    }
+
+    private static boolean holds(Object reader, Predicate<Object> wanted, int wrappersLeft)
+            throws IllegalAccessException {
+        if (wanted.test(reader) || !(reader instanceof RecordReader) || wrappersLeft == 0) {
+            return wanted.test(reader);
+        }
+        for (Class<?> type = reader.getClass(); type != RecordReader.class; type = type.getSuperclass()) {
+            for (Field field : type.getDeclaredFields()) {
+                if (field.trySetAccessible() && holds(field.get(reader), wanted, wrappersLeft - 1)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+}
