@@ -410,12 +410,12 @@ class HadoopIT {
     void aFormatOfWholeFilesGetsAnArchiveAsItIsStored() throws IOException {
         Path input =
                 Files.copy(JAR, Files.createDirectories(lab.file("archive")).resolve("a.zip"));
-        String command = "try --hadoop %s %s -Dmapreduce.job.inputformat.class=%s %s %s";
+        String command = "try --hadoop %s %s -D %s %s %s";
         lab.run(
                         command,
                         JAR,
                         CopyLines.class.getName(),
-                        Formats.Lengths.class.getName(),
+                        "mapreduce.job.inputformat.class=" + Formats.Lengths.class.getName(),
                         input,
                         lab.file("archive-out"))
                 .expect(0);
@@ -431,13 +431,13 @@ class HadoopIT {
         }
         Path library = Path.of(
                 Zstd.class.getProtectionDomain().getCodeSource().getLocation().toURI());
-        String command = "hadoop --timeout 4m native %s %s -libjars %s -Dmapreduce.job.inputformat.class=%s %s %s";
+        String command = "hadoop --timeout 4m native %s %s -libjars %s -D %s %s %s";
         lab.run(
                         command,
                         JAR,
                         CopyLines.class.getName(),
                         library,
-                        Formats.Unzstding.class.getName(),
+                        "mapreduce.job.inputformat.class=" + Formats.Unzstding.class.getName(),
                         input,
                         lab.file("native-out"))
                 .expect(0);
@@ -452,15 +452,14 @@ class HadoopIT {
             CompressionCodec codec =
                     new CompressionCodecFactory(new Configuration()).getCodec(new org.apache.hadoop.fs.Path(name));
             try (OutputStream out = codec.createOutputStream(Files.newOutputStream(input.resolve(name)))) {
-                out.write("the first line\nthe second\n".getBytes(StandardCharsets.UTF_8));
+                out.write("line one\nline two\n".getBytes(StandardCharsets.UTF_8));
             }
         }
         String command = "hadoop --timeout 4m --split-size 8 in-blocks %s %s %s %s";
         lab.run(command, JAR, CopyLines.class.getName(), input, lab.file("in-blocks-out"))
                 .expect(0);
         assertThat(Lab.joinParts(lab.file("in-blocks-out")))
-                .isEqualTo(
-                        "a.lz4\tthe first line\na.lz4\tthe second\nb.snappy\tthe first line\nb.snappy\tthe second\n");
+                .isEqualTo("a.lz4\tline one\na.lz4\tline two\nb.snappy\tline one\nb.snappy\tline two\n");
     }
 
     /** Quorate's splits are smaller than the format's, and start elsewhere. */

@@ -77,7 +77,7 @@ public final class Formats {
     public static final class Unzstding extends TextInputFormat {
         @Override
         public RecordReader<LongWritable, Text> createRecordReader(InputSplit split, TaskAttemptContext context) {
-            return new OwnLines(true);
+            return new OwnLines(ZstdInputStream::new);
         }
     }
 
@@ -85,24 +85,28 @@ public final class Formats {
     public static final class Buffering extends TextInputFormat {
         @Override
         public RecordReader<LongWritable, Text> createRecordReader(InputSplit split, TaskAttemptContext context) {
-            return new OwnLines(false);
+            return new OwnLines(file -> file);
         }
     }
 
+    private interface Decoder {
+        InputStream open(InputStream file) throws IOException;
+    }
+
     private static final class OwnLines extends RecordReader<LongWritable, Text> {
-        private final boolean decodes;
+        private final Decoder decoder;
         private BufferedReader lines;
         private String line;
 
-        OwnLines(boolean decodes) {
-            this.decodes = decodes;
+        OwnLines(Decoder decoder) {
+            this.decoder = decoder;
         }
 
         @Override
         public void initialize(InputSplit split, TaskAttemptContext context) throws IOException {
             Path path = ((FileSplit) split).getPath();
             InputStream file = path.getFileSystem(context.getConfiguration()).open(path);
-            lines = new BufferedReader(new InputStreamReader(decodes ? new ZstdInputStream(file) : file, UTF_8));
+            lines = new BufferedReader(new InputStreamReader(decoder.open(file), UTF_8));
         }
 
         @Override
