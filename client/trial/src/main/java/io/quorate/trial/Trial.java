@@ -178,8 +178,9 @@ public final class Trial {
      * Runs the tasks as a site does: in another JVM, with an empty working directory, and in the sandbox.
      *
      * @param warn is told if this machine makes no sandbox. The tasks then run without one
+     * @throws IllegalArgumentException also for an invalid job
      */
-    public Verdict runApart(Consumer<String> warn) throws IOException, InvalidJobException {
+    public Verdict runApart(Consumer<String> warn) throws IOException {
         ChildSandbox.Best best = ChildSandbox.ofThisHost();
         if (best.sandbox() == ChildSandbox.NONE) {
             warn.accept("this machine makes no sandbox, so unlike at a site, tasks can use the network and change your"

@@ -1,6 +1,7 @@
 package io.quorate.trial;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Throwables;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -36,7 +37,7 @@ final class TrialChild {
     private TrialChild() {}
 
     static Verdict run(Trial.Request request, long scratchBytes, Optional<Path> output, ChildSandbox sandbox)
-            throws IOException, InvalidJobException {
+            throws IOException {
         Path top = Files.createTempDirectory("quorate-trial").toRealPath();
         try {
             Path shared = Files.createDirectory(top.resolve("shared"));
@@ -79,8 +80,7 @@ final class TrialChild {
         return command;
     }
 
-    private static Verdict await(ConfinedProcess child, long scratchBytes, Path shared)
-            throws IOException, InvalidJobException {
+    private static Verdict await(ConfinedProcess child, long scratchBytes, Path shared) throws IOException {
         InputStream printed = child.process().getInputStream();
         for (int next = printed.read(); next != MARK; next = printed.read()) {
             if (next < 0) {
@@ -108,13 +108,10 @@ final class TrialChild {
                     ? verdict
                     : new Verdict.Fails(TASK, refusal.get());
         }
-        if (answer instanceof InvalidJobException invalid) {
-            throw invalid;
-        }
         if (answer instanceof IOException trouble) {
             throw trouble;
         }
-        throw (RuntimeException) answer;
+        throw (IllegalArgumentException) answer;
     }
 
     private static void copyToErrors(InputStream printed) {
@@ -132,19 +129,28 @@ final class TrialChild {
         if (System.in.read() != MARK) {
             return;
         }
-        Object answer;
         try {
-            Path work = Path.of("").toAbsolutePath();
-            answer = ((Trial.Request) read(shared.resolve(REQUEST)))
+            write(shared.resolve(ANSWER), answerIn(shared));
+        } catch (IOException | RuntimeException | Error e) {
+            System.err.print(Throwables.getStackTraceAsString(e));
+        }
+        // The job's own threads must not keep this JVM alive.
+        Runtime.getRuntime().halt(Files.exists(shared.resolve(ANSWER)) ? 0 : 1);
+    }
+
+    /** An exception loses its cause, whose class may be the job's. */
+    private static Object answerIn(Path shared) {
+        Path work = Path.of("").toAbsolutePath();
+        try {
+            return ((Trial.Request) read(shared.resolve(REQUEST)))
                     .trial()
                     .output(shared.resolve(PARTS))
                     .runIn(shared, () -> MoreFiles.deleteDirectoryContents(work, RecursiveDeleteOption.ALLOW_INSECURE));
-        } catch (IOException | InvalidJobException | RuntimeException e) {
-            answer = e;
+        } catch (InvalidJobException | IllegalArgumentException e) {
+            return new IllegalArgumentException(e.getMessage());
+        } catch (IOException e) {
+            return new IOException(e.toString());
         }
-        write(shared.resolve(ANSWER), answer);
-        // The job's own threads must not keep this JVM alive.
-        Runtime.getRuntime().halt(0);
     }
 
     private static void write(Path file, Object value) throws IOException {

@@ -1,10 +1,10 @@
 package io.quorate.kernel;
 
-import io.quorate.api.RawSplit;
 import io.quorate.api.AdapterContext;
 import io.quorate.api.Bytes;
 import io.quorate.api.Counter;
 import io.quorate.api.Keys;
+import io.quorate.api.RawSplit;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
@@ -40,7 +41,7 @@ public enum ChildSandbox {
             .setDaemon(true)
             .build());
 
-    /** @param obstacle why the host makes no better one; empty if it makes the whole */
+    /** A sandbox, and why the host makes no better one, unless it is the whole. */
     public record Best(ChildSandbox sandbox, String obstacle) {}
 
     private static Best best = new Best(NONE, "");
@@ -48,7 +49,7 @@ public enum ChildSandbox {
     /** The best that this host has ever made. A better one is tried at each call, since a failure may have passed. */
     public static synchronized Best ofThisHost() {
         String obstacle = "";
-        for (ChildSandbox better : List.of(values()).subList(0, best.sandbox().ordinal())) {
+        for (ChildSandbox better : EnumSet.complementOf(EnumSet.range(best.sandbox(), NONE))) {
             Optional<String> trouble = better.trouble();
             if (trouble.isEmpty()) {
                 best = new Best(better, obstacle);
@@ -97,6 +98,8 @@ public enum ChildSandbox {
     }
 
     /**
+     * Starts a command in this sandbox.
+     *
      * @param builder the command, with its working directory
      * @param control a folder for the sandbox's own files, in none of the following
      * @param shared folders in which the command's writes reach the disk
@@ -107,11 +110,35 @@ public enum ChildSandbox {
         if (this == NONE) {
             return new ConfinedProcess(startLasting(builder), this, Optional.empty());
         }
-        Overlays overlays = new Overlays(Mounts.read(), WritablePlaces.recent());
+        PrivateNetwork network = PrivateNetwork.besideThisHost();
+        SiteSockets sockets = new SiteSockets(control);
+        try {
+            Overlays overlays = new Overlays(Mounts.read(), WritablePlaces.recent());
+            List<String> mounts = mounts(overlays, shared, scratch);
+            mounts.addAll(sockets.mounts());
+            mounts.addAll(HostNames.mounts(control));
+            Path script = Files.writeString(
+                    control.resolve("prepare"), ScratchMemory.MOUNT + overlays.script() + network.script());
+            List<String> command = namespaces(". " + Words.quoted(script) + "\n");
+            command.addAll(mounts);
+            command.addAll(List.of(
+                    "--remount-ro", "/dev", "--chdir", builder.directory().toString()));
+            command.addAll(builder.command());
+            return new ConfinedProcess(
+                    startLasting(builder.command(command)),
+                    this,
+                    Optional.of(new ConfinedProcess.Services(network, sockets)));
+        } catch (IOException | RuntimeException e) {
+            sockets.close();
+            throw e;
+        }
+    }
+
+    private static List<String> mounts(Overlays overlays, List<Path> shared, List<Path> scratch) throws IOException {
         List<String> mounts = new ArrayList<>(overlays.of(Path.of("/")));
         mounts.addAll(kernelFolders());
         mounts.addAll(overlays.ofSharedMemory());
-        mounts.addAll(overlays.ofServices());
+        mounts.addAll(overlays.ofSessions());
         for (Path folder : shared) {
             mounts.addAll(
                     List.of("--bind", folder.toString(), folder.toRealPath().toString()));
@@ -119,17 +146,7 @@ public enum ChildSandbox {
         for (Path folder : scratch) {
             mounts.addAll(overlays.ofScratch(folder.toRealPath()));
         }
-        mounts.addAll(HostNames.mounts(control));
-        mounts.addAll(
-                List.of("--remount-ro", "/dev", "--chdir", builder.directory().toString()));
-
-        PrivateNetwork network = PrivateNetwork.besideThisHost();
-        Path script = Files.writeString(
-                control.resolve("prepare"), ScratchMemory.MOUNT + overlays.script() + network.script());
-        List<String> command = namespaces(". " + Words.quoted(script) + "\n");
-        command.addAll(mounts);
-        command.addAll(builder.command());
-        return new ConfinedProcess(startLasting(builder.command(command)), this, Optional.of(network));
+        return mounts;
     }
 
     private static Process startLasting(ProcessBuilder builder) throws IOException {

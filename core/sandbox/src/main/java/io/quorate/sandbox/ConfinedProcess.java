@@ -30,9 +30,12 @@ public final class ConfinedProcess implements Closeable {
                     .setDaemon(true)
                     .build());
 
+    /** What stands in for the machine's own. */
+    record Services(PrivateNetwork network, SiteSockets sockets) {}
+
     private final Process process;
     private final ChildSandbox sandbox;
-    private final Optional<PrivateNetwork> network;
+    private final Optional<Services> services;
     private final ScratchMemory memory;
     private Optional<RefusedConnections> connections = Optional.empty();
     private Optional<Future<?>> watch = Optional.empty();
@@ -42,10 +45,10 @@ public final class ConfinedProcess implements Closeable {
     private volatile long sizeBytes;
     private volatile boolean outgrewItsSize;
 
-    ConfinedProcess(Process process, ChildSandbox sandbox, Optional<PrivateNetwork> network) {
+    ConfinedProcess(Process process, ChildSandbox sandbox, Optional<Services> services) {
         this.process = process;
         this.sandbox = sandbox;
-        this.network = network;
+        this.services = services;
         this.memory = new ScratchMemory(process.pid());
     }
 
@@ -74,7 +77,7 @@ public final class ConfinedProcess implements Closeable {
      * @param scratchBytes how much more it may hold in files. It is killed beyond that
      */
     public void watch(long scratchBytes) throws IOException {
-        if (network.isEmpty()) {
+        if (services.isEmpty()) {
             return;
         }
         sizeBytes = scratchBytes;
@@ -86,6 +89,8 @@ public final class ConfinedProcess implements Closeable {
     }
 
     private void look() {
+        // A caller may be waiting for an answer.
+        services.orElseThrow().sockets().wasCalled();
         if (memory.usedBytes() - firstUsedBytes > sizeBytes) {
             outgrewItsSize = true;
             kill();
@@ -109,6 +114,9 @@ public final class ConfinedProcess implements Closeable {
         if (connections.isEmpty()) {
             return Optional.empty();
         }
+        if (services.orElseThrow().sockets().wasCalled()) {
+            return Optional.of(TRIED_THE_NETWORK);
+        }
         if (connections.get().foundSinceLastAsked()) {
             if (connections.get().foundAtStart()) {
                 throw new IOException(
@@ -118,7 +126,8 @@ public final class ConfinedProcess implements Closeable {
             }
             return Optional.of(TRIED_THE_NETWORK);
         }
-        if (connections.get().foundClosedPort() && network.orElseThrow().missesAServiceThatHasStarted()) {
+        if (connections.get().foundClosedPort()
+                && services.orElseThrow().network().missesAServiceThatHasStarted()) {
             throw new IOException(
                     "the task met a closed port, which may be that of a service that has started meanwhile");
         }
@@ -133,7 +142,7 @@ public final class ConfinedProcess implements Closeable {
     /** Whether another task would find something of the last one's outside the scratch folders. Nothing can undo that. */
     public boolean hasChangedItsView() {
         try {
-            return network.isPresent() && !memory.listChanges().equals(firstChanges);
+            return services.isPresent() && !memory.listChanges().equals(firstChanges);
         } catch (IOException endedOrLockedAFolder) {
             return true;
         }
@@ -156,5 +165,6 @@ public final class ConfinedProcess implements Closeable {
         kill();
         process.onExit().join();
         connections.ifPresent(RefusedConnections::close);
+        services.map(Services::sockets).ifPresent(SiteSockets::close);
     }
 }

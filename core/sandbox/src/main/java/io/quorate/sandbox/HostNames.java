@@ -7,10 +7,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
- * The names that a child without a network can look up: {@code localhost} and its machine's. Any other name is asked of the
- * network, which {@linkplain RefusedConnections fails the task}. That must not depend on a site's own files.
+ * The names that a child can look up: those in the site's own list, and {@code localhost} and its machine's, which lead to its
+ * loopback. Any other name is asked of the network, which {@linkplain RefusedConnections fails the task}.
  */
 final class HostNames {
     private static final Path HOSTS = Path.of("/etc/hosts");
@@ -22,11 +23,16 @@ final class HostNames {
     static List<String> mounts(Path folder) throws IOException {
         List<String> words = new ArrayList<>();
         if (Files.isRegularFile(HOSTS)) {
-            String machine = Files.readString(Path.of("/proc/sys/kernel/hostname"), ISO_8859_1);
+            String machine = Files.readString(Path.of("/proc/sys/kernel/hostname"), ISO_8859_1)
+                    .strip();
+            // The C library would try a route to each further address of these, in order to sort them.
+            String own = "(?i)(?<=\\s)(localhost|localhost\\.localdomain|ip6-localhost|" + Pattern.quote(machine)
+                    + ")(?!\\S)";
             words.addAll(mount(
                     folder,
                     HOSTS,
-                    "127.0.0.1 localhost localhost.localdomain\n::1 localhost ip6-localhost\n127.0.0.1 " + machine));
+                    "127.0.0.1 localhost localhost.localdomain\n::1 localhost ip6-localhost\n127.0.0.1 " + machine
+                            + "\n" + Files.readString(HOSTS, ISO_8859_1).replaceAll(own, "")));
         }
         if (Files.isReadable(SOURCES)) {
             String others = Files.readString(SOURCES, ISO_8859_1).replaceAll("(?m)^[ \\t]*hosts\\b.*", "");

@@ -1,6 +1,5 @@
 package io.quorate.sandbox;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import com.google.common.collect.Sets;
@@ -15,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 
 /**
  * Plans the mounts by which a child may write wherever its user may, and yet changes nothing. Each method returns options of
@@ -40,6 +38,8 @@ final class Overlays {
     /** Of a file that is copied for each child. A larger one stays read-only. */
     private static final long LARGEST_COPY_BYTES = 4 << 20;
 
+    private static final long ALL_COPIES_BYTES = 32 << 20;
+
     /** All upper layers and rebuilt folders, each at its own path below this one. */
     private static final Path UPPER = ScratchMemory.CHANGES.resolve("root");
 
@@ -48,6 +48,8 @@ final class Overlays {
     private final Set<Path> folders = new TreeSet<>(Set.of(UPPER));
     private final Set<Path> readOnlyFolders = new TreeSet<>();
     private final Set<Path> copies = new TreeSet<>();
+
+    private long copiedBytes;
 
     Overlays(Mounts mounts, WritablePlaces writable) {
         this.mounts = mounts;
@@ -65,36 +67,13 @@ final class Overlays {
         return Files.isDirectory(SHARED_MEMORY, NOFOLLOW_LINKS) ? of(SHARED_MEMORY) : List.of();
     }
 
-    /**
-     * An overlay cuts sockets off, so those of the machine's services are put back. Not those in the temporary folders: by
-     * such a socket one attaches to a JVM.
-     */
-    List<String> ofServices() throws IOException {
-        List<String> options = new ArrayList<>();
-        Set<Path> sockets = new TreeSet<>();
-        for (String line : new String(Files.readAllBytes(Path.of("/proc/net/unix")), UTF_8)
-                .lines()
-                .toList()) {
-            int start = line.indexOf(" /");
-            if (start >= 0) {
-                Mounts.pathOf(line.substring(start + 1)).ifPresent(sockets::add);
-            }
-        }
-        for (Path named : sockets) {
-            Path socket = named.toFile().getCanonicalFile().toPath();
-            if (Files.exists(socket)
-                    && !Files.isDirectory(socket)
-                    && !Files.isRegularFile(socket)
-                    && Stream.of(TEMPORARY, KERNELS, Set.of(SESSIONS))
-                            .flatMap(tops -> tops.stream())
-                            .noneMatch(socket::startsWith)) {
-                options.addAll(readOnly(socket));
-            }
-        }
-        if (Files.isDirectory(SESSIONS)) {
-            options.addAll(inMemory(ScratchMemory.CHANGES.resolve("sessions"), SESSIONS));
-        }
-        return options;
+    List<String> ofSessions() {
+        return Files.isDirectory(SESSIONS) ? inMemory(ScratchMemory.CHANGES.resolve("sessions"), SESSIONS) : List.of();
+    }
+
+    /** Whether the path lies outside the folders of which a child has its own. */
+    static boolean isShown(Path path) {
+        return !path.startsWith(SESSIONS) && KERNELS.stream().noneMatch(path::startsWith);
     }
 
     List<String> ofScratch(Path folder) {
@@ -103,7 +82,7 @@ final class Overlays {
 
     /** @param visible whether a mount above shows it already, to read */
     private void show(Path path, boolean visible, List<String> options) throws IOException {
-        boolean open = !KERNELS.contains(path) && !path.equals(SESSIONS);
+        boolean open = isShown(path) || path.startsWith(SHARED_MEMORY);
         boolean mayWrite = open && mounts.takesWritesAt(path) && Files.isWritable(path);
         if (!Files.isDirectory(path, NOFOLLOW_LINKS)) {
             showFile(path, mayWrite, visible, options);
@@ -126,8 +105,7 @@ final class Overlays {
             if (!visible) {
                 copies.add(file);
             }
-        } else if (mayWrite && isCopyable(file)) {
-            copies.add(file);
+        } else if (mayWrite && copy(file)) {
             if (visible) {
                 options.addAll(List.of("--bind-try", upper(file).toString(), file.toString()));
             }
@@ -145,8 +123,8 @@ final class Overlays {
             }
             if (!place.own() && Files.isDirectory(path)) {
                 addUpperFolder(path);
-            } else if (!place.own() && isCopyable(path)) {
-                copies.add(path);
+            } else if (!place.own()) {
+                copy(path);
             }
         }
         options.addAll(List.of("--overlay-src", top.toString(), "--overlay"));
@@ -159,10 +137,17 @@ final class Overlays {
         }
     }
 
-    private static boolean isCopyable(Path file) {
-        return Files.isRegularFile(file)
-                && Files.isReadable(file)
-                && file.toFile().length() <= LARGEST_COPY_BYTES;
+    /** Returns whether the file can be copied. */
+    private boolean copy(Path file) {
+        long bytes = file.toFile().length();
+        if (!Files.isRegularFile(file)
+                || !Files.isReadable(file)
+                || bytes > Math.min(LARGEST_COPY_BYTES, ALL_COPIES_BYTES - copiedBytes)) {
+            return false;
+        }
+        copiedBytes += bytes;
+        copies.add(file);
+        return true;
     }
 
     private static List<Path> entriesOf(Path folder) throws IOException {

@@ -61,6 +61,12 @@ public final class ScratchMemory {
                 + 2 * shipped.stream().mapToLong(file -> file.toFile().length()).sum();
     }
 
+    /** The whole machine's, with its swap. */
+    public static long freeBytes() throws IOException {
+        String memory = Files.readString(Path.of("/proc/meminfo"));
+        return (numberAfter("MemAvailable:", memory) + numberAfter("SwapFree:", memory)) << 10;
+    }
+
     /** Throws unless the machine could hold so much now. */
     public static void requireRoom(long bytes) throws IOException {
         if (!UNLIMITED_FILES
@@ -70,8 +76,7 @@ public final class ScratchMemory {
                     "the machine limits the size of files, and a task could hide a write that this refuses."
                             + " Start its executor with ulimit -f unlimited");
         }
-        String memory = Files.readString(Path.of("/proc/meminfo"));
-        long freeBytes = (numberAfter("MemAvailable:", memory) + numberAfter("SwapFree:", memory)) << 10;
+        long freeBytes = freeBytes();
         if (freeBytes < bytes) {
             throw new IOException(("a task of this job may hold %,d MiB of scratch files in memory, and the machine has"
                             + " %,d MiB of memory and swap free. Add some, or submit the job with a lower %s")

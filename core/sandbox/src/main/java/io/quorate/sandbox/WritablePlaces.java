@@ -8,10 +8,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -25,27 +28,41 @@ final class WritablePlaces {
     /** A search of a million files takes a few seconds. */
     private static final Duration TRUSTED_FOR = Duration.ofMinutes(1);
 
+    /** A longer search is trusted for so many times as long as it took. */
+    private static final int TRUST_PER_SEARCH_TIME = 20;
+
+    /** Each costs every child a folder or a copy, and a store that is shared by a group has any number. */
+    private static final int MOST_PLACES = 1_000;
+
     /** A server may hold more folders than any search could list. */
     private static final String REMOTE_DEPTH = "3";
 
     private static Optional<WritablePlaces> latest = Optional.empty();
 
     private final NavigableMap<String, Place> places = new TreeMap<>();
-    private final long foundAtNanos = System.nanoTime();
+    private final long trustedUntilNanos;
 
-    private WritablePlaces(List<Place> found) {
-        found.forEach(place -> places.put(place.path() + "/", place));
+    private WritablePlaces(List<Place> found, long searchNanos) {
+        Set<Path> all = found.stream().map(Place::path).collect(Collectors.toSet());
+        found.stream()
+                .filter(place -> !place.own() || !all.contains(place.path().getParent()))
+                .distinct()
+                .sorted(Comparator.comparingInt(place -> place.path().getNameCount()))
+                .limit(MOST_PLACES)
+                .forEach(place -> places.put(place.path() + "/", place));
+        trustedUntilNanos = System.nanoTime() + Math.max(TRUSTED_FOR.toNanos(), TRUST_PER_SEARCH_TIME * searchNanos);
     }
 
     static synchronized WritablePlaces recent() throws IOException {
-        if (latest.isEmpty() || System.nanoTime() - latest.get().foundAtNanos > TRUSTED_FOR.toNanos()) {
+        long startNanos = System.nanoTime();
+        if (latest.isEmpty() || startNanos - latest.get().trustedUntilNanos > 0) {
             Mounts mounts = Mounts.read();
             List<Path> local = new ArrayList<>(mounts.all(Mounts.Kind.LOCAL));
             // Root owns what lies above these, and so its search would not get there.
             local.addAll(Overlays.TEMPORARY);
             List<Place> found = new ArrayList<>(find(local));
             found.addAll(find(mounts.all(Mounts.Kind.REMOTE), "-maxdepth", REMOTE_DEPTH));
-            latest = Optional.of(new WritablePlaces(found));
+            latest = Optional.of(new WritablePlaces(found, System.nanoTime() - startNanos));
         }
         return latest.get();
     }

@@ -177,16 +177,65 @@ class SandboxRefusalsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Linux keeps no count of calls to a Unix socket", withExceptions = AssertionError.class)
     void aTaskDoesNotGoOnWithoutASocketInATemporaryFolder() throws Exception {
         Path socket = Path.of("/tmp", "quorate-test-" + UUID.randomUUID());
         try (ServerSocketChannel service = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
             service.bind(UnixDomainSocketAddress.of(socket));
 
             assertFailed(
-                    run(rig, Neighbours.CallsASocket.class, socket.toString()).get(0), "");
+                    run(rig, Neighbours.CallsASocket.class, socket.toString()).get(0), "a service of the site's");
+            service.configureBlocking(false);
+            assertThat(service.accept()).isNull();
         } finally {
             Files.deleteIfExists(socket);
+        }
+    }
+
+    /** Its task is computed only if the condition holds. */
+    private static void assertHolds(String condition) throws IOException {
+        assertComputed(run(rig, Neighbours.RunsItsLine.class, condition + " || kill -KILL $PPID")
+                .get(0));
+    }
+
+    @Test
+    @ExpectedToFail(value = "a file in an overlay has locks of its own", withExceptions = AssertionError.class)
+    void aTaskSeesALockThatTheSiteHolds() throws Exception {
+        Path lock = rig.folder.resolve("lock");
+        Process holder = new ProcessBuilder("flock", lock.toString(), "sh", "-c", "echo held; cat").start();
+        try {
+            holder.inputReader().readLine();
+
+            assertHolds("! flock -n " + lock + " true");
+        } finally {
+            holder.getOutputStream().close();
+            holder.waitFor();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "an unprivileged overlay answers with EXDEV", withExceptions = AssertionError.class)
+    void aTaskMayRenameAFolderOfTheSites() throws Exception {
+        Path old = Files.createDirectory(rig.folder.resolve("old"));
+
+        assertHolds("perl -e 'exit !rename shift, shift' " + old + " " + old + ".new");
+    }
+
+    @Test
+    @ExpectedToFail(value = "Linux counts no call to an abstract socket", withExceptions = AssertionError.class)
+    void aTaskDoesNotGoOnWithoutAnAbstractSocket() throws Exception {
+        String socket =
+                "$| = 1; socket S, AF_UNIX, SOCK_STREAM, 0; $at = pack_sockaddr_un qq(\\0q" + UUID.randomUUID() + ");";
+        Process service = new ProcessBuilder(
+                        "perl", "-MSocket", "-e", socket + "bind S, $at; listen S, 1; print qq(up\\n); <STDIN>")
+                .start();
+        try {
+            service.inputReader().readLine();
+            String command = "perl -MSocket -e '" + socket + "print connect(S, $at) ? 7 : 1'";
+
+            assertFailed(run(rig, Neighbours.RunsItsLine.class, command).get(0), "a service of the site's");
+        } finally {
+            service.getOutputStream().close();
+            service.waitFor();
         }
     }
 

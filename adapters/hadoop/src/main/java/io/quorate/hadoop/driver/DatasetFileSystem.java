@@ -1,15 +1,15 @@
 package io.quorate.hadoop.driver;
 
-import org.apache.hadoop.util.Progressable;
-import org.apache.hadoop.fs.permission.FsPermission;
-import org.apache.hadoop.fs.FSDataOutputStream;
 import io.quorate.hadoop.task.QuorateFileSystem;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.NavigableMap;
 import org.apache.hadoop.fs.FSDataInputStream;
+import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.util.Progressable;
 
 /** Lets a driver list {@code quorate:/DATASET/...}. The bytes stay at the sites. */
 public final class DatasetFileSystem extends QuorateFileSystem {

@@ -95,7 +95,8 @@ final class FormatListing {
                 }
                 List<Found> read = new ArrayList<>();
                 for (Path path : paths) {
-                    if (!List.of("file", QuorateFileSystem.SCHEME).contains(path.getFileSystem(job).getScheme())) {
+                    if (!List.of("file", QuorateFileSystem.SCHEME)
+                            .contains(path.getFileSystem(job).getScheme())) {
                         throw new Unsupported("the file system of the input " + path);
                     }
                     FileStatus file = path.getFileSystem(job).getFileStatus(path);

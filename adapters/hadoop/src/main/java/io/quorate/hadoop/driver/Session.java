@@ -1,13 +1,13 @@
 package io.quorate.hadoop.driver;
 
-import java.util.Collection;
-import java.util.List;
 import io.quorate.hadoop.launch.Backend;
 import io.quorate.hadoop.launch.Program;
 import io.quorate.hadoop.launch.Step;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;

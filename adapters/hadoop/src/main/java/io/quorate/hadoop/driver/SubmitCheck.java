@@ -74,7 +74,8 @@ final class SubmitCheck {
                 .filter(start -> !start.isEmpty())
                 .collect(Collectors.toSet());
         settings.forEach((name, value) -> {
-            if (starts.stream().anyMatch(start -> name.equals(start) || (start.length() > 2 && name.startsWith(start)))) {
+            if (starts.stream()
+                    .anyMatch(start -> name.equals(start) || (start.length() > 2 && name.startsWith(start)))) {
                 values.add(value);
                 values.addAll(List.of(value.split("\\s*[,;#=]\\s*", -1)));
             }
@@ -162,7 +163,8 @@ final class SubmitCheck {
                             || (name.contains("/") && startsAny(place, places));
             if (isInput) {
                 throw refuse(
-                        "the job's tasks look at their split's path, and may make \"" + name + "\" absolute on their own"
+                        "the job's tasks look at their split's path, and may make \"" + name
+                                + "\" absolute on their own"
                                 + " disk, where the input is not. Use FileSystem.get(conf).makeQualified, or pass an"
                                 + " absolute path from the driver",
                         "no task compares the two");

@@ -1,8 +1,8 @@
 package io.quorate.hadoop.launch;
 
+import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
-import java.io.IOException;
 import java.util.Optional;
 import java.util.SortedMap;
 

@@ -1,8 +1,8 @@
 package io.quorate.hadoop.launch;
 
-import java.util.Set;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 
 /**

@@ -26,8 +26,7 @@ final class MapNumbers {
     private final Map<String, Integer> indexes = new HashMap<>();
 
     /** @param whole the paths of further files that cannot be cut */
-    MapNumbers(
-            Description job, Places places, List<AdapterContext.InputFile> files, Set<String> whole, long mapBytes) {
+    MapNumbers(Description job, Places places, List<AdapterContext.InputFile> files, Set<String> whole, long mapBytes) {
         files.forEach(file -> indexes.put(file.path(), indexes.size()));
         List<Entry> maps = new ArrayList<>();
         for (Description.Source source : job.sources()) {

@@ -1,12 +1,5 @@
 package io.quorate.hadoop.task;
 
-import org.apache.hadoop.mapreduce.task.TaskAttemptContextImpl;
-import org.apache.hadoop.mapreduce.lib.input.LineRecordReader;
-import org.apache.hadoop.mapreduce.lib.input.FileSplit;
-import org.apache.hadoop.mapreduce.TaskAttemptContext;
-import org.apache.hadoop.mapreduce.InputSplit;
-import org.apache.hadoop.mapreduce.InputFormat;
-import java.util.function.Predicate;
 import io.quorate.api.AdapterContext;
 import io.quorate.api.RawSplit;
 import java.io.IOException;
@@ -15,12 +8,19 @@ import java.lang.reflect.Field;
 import java.util.Optional;
 import java.util.Scanner;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.CommonConfigurationKeys;
 import org.apache.hadoop.io.compress.CompressionCodec;
 import org.apache.hadoop.io.compress.CompressionCodecFactory;
 import org.apache.hadoop.io.compress.PassthroughCodec;
+import org.apache.hadoop.mapreduce.InputFormat;
+import org.apache.hadoop.mapreduce.InputSplit;
 import org.apache.hadoop.mapreduce.RecordReader;
+import org.apache.hadoop.mapreduce.TaskAttemptContext;
+import org.apache.hadoop.mapreduce.lib.input.FileSplit;
+import org.apache.hadoop.mapreduce.lib.input.LineRecordReader;
+import org.apache.hadoop.mapreduce.task.TaskAttemptContextImpl;
 import org.apache.hadoop.util.LineReader;
 
 /**
@@ -139,8 +139,9 @@ final class SplitReading {
         if (!raw && holds(reader, SplitReading::readsText, MAX_WRAPPERS)) {
             decoded.orElseThrow().requireText();
             if (isNamedAsBlocks && decoded.equals(Optional.of(stored))) {
-                throw new UnsupportedOperationException(stored.path()
-                        + " holds text, but Hadoop would decode it because of its suffix. Rename it, and make a new dataset");
+                throw new UnsupportedOperationException(
+                        stored.path()
+                                + " holds text, but Hadoop would decode it because of its suffix. Rename it, and make a new dataset");
             }
         }
         // In Hadoop only the reader decodes, so a mapper that measures or opens its file finds it as stored.

@@ -1,15 +1,15 @@
 package io.quorate.hadoop.task;
 
-import java.nio.file.attribute.FileTime;
-import java.util.LinkedHashMap;
 import io.quorate.api.AdapterContext;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -1,5 +1,6 @@
 package io.quorate.engine.task;
 
+import io.quorate.sandbox.ScratchMemory;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Path;
@@ -16,7 +17,9 @@ import java.util.function.IntPredicate;
  * The child JVMs of one executor. Each serves one job, waits here between its tasks, and ends with that job at the latest.
  *
  * <p>Together they get as much memory as the executor's heap. A busy child counts with its largest heap, and an idle one
- * with what it holds. A task that finds no room ends idle children, longest idle first, and then waits. Thread-safe.
+ * with what it holds. A task that finds no room ends idle children, longest idle first, and then waits.
+ *
+ * <p>A busy child also reserves its job's scratch size, from the machine's free memory. Thread-safe.
  */
 final class ChildPool {
     /**
@@ -57,12 +60,20 @@ final class ChildPool {
     }
 
     /** Returns an idle child of the job unless a fresh one is wanted, or else one that has not started yet. */
-    ChildTaskExecutor take(int serial, long heapBytes, boolean fresh, boolean mayWait, int cores, Progress progress)
+    ChildTaskExecutor take(
+            int serial, long heapBytes, long scratchBytes, boolean fresh, boolean mayWait, int cores, Progress progress)
             throws IOException {
         List<ChildTaskExecutor> evicted = new ArrayList<>();
         try {
             return reserve(
-                    serial, heapBytes, fresh, mayWait, budgetBytes(LARGEST_HEAP_BYTES, cores), progress, evicted);
+                    serial,
+                    heapBytes,
+                    scratchBytes,
+                    fresh,
+                    mayWait,
+                    budgetBytes(LARGEST_HEAP_BYTES, cores),
+                    progress,
+                    evicted);
         } catch (InterruptedException e) {
             throw new InterruptedIOException("interrupted while waiting for memory for a child JVM");
         } finally {
@@ -73,17 +84,19 @@ final class ChildPool {
     private synchronized ChildTaskExecutor reserve(
             int serial,
             long heapBytes,
+            long scratchBytes,
             boolean fresh,
             boolean mayWait,
             long budgetBytes,
             Progress progress,
             List<ChildTaskExecutor> evicted)
-            throws InterruptedException {
+            throws InterruptedException, IOException {
         waiting.add(progress);
         try {
             while (mayWait
                     && (!waiting.element().equals(progress)
-                            || (!busy.isEmpty() && busyBytes() + heapBytes > budgetBytes))) {
+                            || (!busy.isEmpty()
+                                    && (busyBytes() + heapBytes > budgetBytes || !hasRoomFor(scratchBytes))))) {
                 // Those ahead are watched for hanging themselves.
                 progress.tick();
                 wait(WAIT_MILLIS);
@@ -96,8 +109,8 @@ final class ChildPool {
                 .filter(each -> !fresh && each.serial() == serial && each.heapBytes() == heapBytes && each.isAlive())
                 .reduce((older, newer) -> newer);
         reused.ifPresent(idle::remove);
-        ChildTaskExecutor child = reused.orElseGet(() ->
-                new ChildTaskExecutor(jobs, scratch.resolve("child-" + ++created), serial, heapBytes, requiresSandbox));
+        ChildTaskExecutor child = reused.orElseGet(() -> new ChildTaskExecutor(
+                jobs, scratch.resolve("child-" + ++created), serial, heapBytes, scratchBytes, requiresSandbox));
         busy.add(child);
         while (!idle.isEmpty()
                 && busyBytes()
@@ -108,6 +121,12 @@ final class ChildPool {
             evicted.add(idle.remove());
         }
         return child;
+    }
+
+    private boolean hasRoomFor(long scratchBytes) throws IOException {
+        long reservedBytes =
+                busy.stream().mapToLong(ChildTaskExecutor::scratchBytes).sum();
+        return scratchBytes == 0 || reservedBytes + scratchBytes <= ScratchMemory.freeBytes();
     }
 
     private long busyBytes() {

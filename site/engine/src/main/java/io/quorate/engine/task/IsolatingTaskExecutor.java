@@ -82,11 +82,18 @@ final class IsolatingTaskExecutor implements TaskExecutor {
     private AttemptOutcome computeInChild(TaskSpec spec, PieceSource input, PieceSink output, Progress progress)
             throws IOException {
         job.fetchFiles();
+        long scratchBytes;
+        try {
+            scratchBytes = job.scratchBytes();
+        } catch (IllegalArgumentException badParameter) {
+            return new AttemptOutcome.Failed(
+                    spec.failure(FailureKind.FAILURE_KIND_EXCEPTION, "", badParameter.getMessage()));
+        }
         // Neither of a pair can write its output until both run, so neither may wait for memory that the other holds.
         // Two usual heaps are their core's share. A task that needs more fails, and then runs alone.
         long heapBytes = Math.max(paired ? 0 : job.childHeapBytes.get(), ChildPool.usualHeapBytes(cores));
         ChildTaskExecutor taken =
-                children.take(spec.job().serial(), heapBytes, needsFreshJvm, !paired, cores, progress);
+                children.take(spec.job().serial(), heapBytes, scratchBytes, needsFreshJvm, !paired, cores, progress);
         try {
             setChild(taken);
             needsFreshJvm = false;

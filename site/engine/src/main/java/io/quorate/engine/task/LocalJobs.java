@@ -331,8 +331,11 @@ final class LocalJobs {
             return parameters;
         }
 
-        /** See {@link ScratchMemory#sizeBytes}. */
+        /** As {@link ScratchMemory#sizeBytes}, but 0 for code that can write no file. */
         long scratchBytes() throws IOException {
+            if (passesScan()) {
+                return 0;
+            }
             List<Path> shipped = new ArrayList<>();
             for (ShippedFile file : specification.getFilesList()) {
                 shipped.add(fetch(file));
