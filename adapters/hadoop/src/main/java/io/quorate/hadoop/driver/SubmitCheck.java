@@ -92,14 +92,17 @@ final class SubmitCheck {
         }
         Set<String> words = new TreeSet<>(values);
         words.addAll(code.strings());
-        // A task may put a folder and a name together.
-        List<String> names = List.copyOf(words);
-        names.stream()
-                .flatMap(SubmitCheck::asPath)
-                .filter(path -> path.getNameCount() > (path.isAbsolute() ? 1 : 0)
-                        && !path.toString().matches("[./]*")
-                        && Files.isDirectory(path))
-                .forEach(folder -> names.forEach(name -> words.add(folder + "/" + name)));
+        for (String className : code.classesWithStrings()) {
+            Set<String> names = code.stringsOf(List.of(className));
+            names.addAll(values);
+            // A class may put a folder and a name together.
+            names.stream()
+                    .flatMap(SubmitCheck::asPath)
+                    .filter(path -> path.getNameCount() > (path.isAbsolute() ? 1 : 0)
+                            && !path.toString().matches("[./]*")
+                            && Files.isDirectory(path))
+                    .forEach(folder -> names.forEach(name -> words.add(folder + "/" + name)));
+        }
         List<String> quoted = words.stream()
                 .map(word -> '"' + word.replace(TaskCode.GAP, "%s") + '"')
                 .toList();

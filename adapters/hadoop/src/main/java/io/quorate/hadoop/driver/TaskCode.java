@@ -40,6 +40,12 @@ final class TaskCode {
 
     private static final String SERVICES = "META-INF/services/";
 
+    /** A mapper may be a {@code Tool} too, and an input format makes its splits in the driver. */
+    private static final Set<String> DRIVERS = Set.of(
+            "run([Ljava/lang/String;)I",
+            "getSplits(Lorg/apache/hadoop/mapreduce/JobContext;)Ljava/util/List;",
+            "listStatus(Lorg/apache/hadoop/mapreduce/JobContext;)Ljava/util/List;");
+
     private record Member(String owner, String method) {}
 
     private final Set<Member> reached = new HashSet<>();
@@ -84,6 +90,10 @@ final class TaskCode {
                 || strings().stream().anyMatch(Pattern.compile(wanted).asMatchPredicate());
     }
 
+    Set<String> classesWithStrings() {
+        return strings.keySet();
+    }
+
     Set<String> strings() {
         return stringsOf(strings.keySet());
     }
@@ -124,7 +134,7 @@ final class TaskCode {
                             int access, String name, String descriptor, String signature, String[] thrown) {
                         boolean isOfObject = (access & ACC_STATIC) == 0
                                 && ((access & ACC_PRIVATE) == 0 || name.equals("<init>"))
-                                && !(name + descriptor).equals("run([Ljava/lang/String;)I");
+                                && !DRIVERS.contains(name + descriptor);
                         return name.equals(wanted.method()) || (wanted.method().equals(OF_OBJECT) && isOfObject)
                                 ? new Notes(wanted.owner().replace('/', '.'))
                                 : null;
@@ -164,7 +174,8 @@ final class TaskCode {
             if (constant instanceof Handle reference) {
                 visitMethodInsn(0, reference.getOwner(), reference.getName(), "", false);
             } else if (constant instanceof Type type && type.getSort() == Type.OBJECT) {
-                instantiate(type.getClassName());
+                // Dynamic languages call through the class.
+                visitMethodInsn(0, type.getInternalName(), "<init>", "", false);
                 reach(type.getInternalName(), SERVICES);
             } else if (constant instanceof String text) {
                 strings.computeIfAbsent(className, name -> new HashSet<>()).add(text);
