@@ -834,6 +834,7 @@ class HadoopIT {
         "InRelativeFolder, tables/EUR.csv",
         "Reflected, rates-EUR.txt",
         "Included, other.xml",
+        "InDocument, rates-EUR.txt",
         "CachedByAbsolutePath absolute, tables/cached"
     })
     void aJobWhoseTasksNameALocalFileThatTheyWillNotHaveIsRefused(String words, String file) {

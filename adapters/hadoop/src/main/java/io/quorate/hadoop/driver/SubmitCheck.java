@@ -39,6 +39,8 @@ final class SubmitCheck {
     /** Every site has these, and libraries look at them. */
     private static final Pattern SYSTEM = Pattern.compile("/(usr|s?bin|lib\\w*|dev|proc|sys)/.*|/etc/[^/]*release");
 
+    private static final Pattern BETWEEN_WORDS = Pattern.compile("[\\s,;='\"<>]+");
+
     /** A list of paths is shorter, and shipped data need not be read to its end. */
     private static final int CACHED_BYTES = 64 << 10;
 
@@ -92,6 +94,12 @@ final class SubmitCheck {
         }
         Set<String> words = new TreeSet<>(values);
         words.addAll(code.strings());
+        // A document may name a further file, as XML does in an include. Words of plain text would match by chance.
+        Stream.concat(
+                        wordsOfCachedFiles().stream(),
+                        code.strings().stream().filter(text -> text.contains("<")).flatMap(BETWEEN_WORDS::splitAsStream))
+                .filter(word -> word.contains(".") || word.contains("/"))
+                .forEach(words::add);
         for (String className : code.classesWithStrings()) {
             Set<String> names = code.stringsOf(List.of(className));
             names.addAll(values);
@@ -136,12 +144,7 @@ final class SubmitCheck {
         List<String> words = new ArrayList<>(values);
         words.addAll(code.stringsOf(resolvers));
         words.addAll(code.stringsOf(readers));
-        for (Path file : new TreeSet<>(shipped.cached().values())) {
-            try (InputStream content = Files.newInputStream(file)) {
-                words.addAll(List.of(
-                        new String(content.readNBytes(CACHED_BYTES), StandardCharsets.UTF_8).split("[\\s,;=]+", -1)));
-            }
-        }
+        words.addAll(wordsOfCachedFiles());
         Set<Path> places = shipped.inputs().stream()
                 .flatMap(file -> Stream.iterate(file, Objects::nonNull, Path::getParent))
                 .collect(Collectors.toSet());
@@ -158,12 +161,23 @@ final class SubmitCheck {
             if (isInput) {
                 throw refuse(
                         "the job's tasks look at their split's path, and may make \"" + name
-                                + "\" absolute on their own"
-                                + " disk, where the input is not. Use FileSystem.get(conf).makeQualified, or pass an"
+                                + "\" absolute on their own disk, where the input is not. Use FileSystem.get(conf).makeQualified, or pass an"
                                 + " absolute path from the driver",
                         "no task compares the two");
             }
         }
+    }
+
+    private List<String> wordsOfCachedFiles() throws IOException {
+        List<String> words = new ArrayList<>();
+        for (Path file : new TreeSet<>(shipped.cached().values())) {
+            try (InputStream content = Files.newInputStream(file)) {
+                BETWEEN_WORDS
+                        .splitAsStream(new String(content.readNBytes(CACHED_BYTES), StandardCharsets.UTF_8))
+                        .forEach(words::add);
+            }
+        }
+        return words;
     }
 
     private static Stream<Path> asPath(String word) {

@@ -1,5 +1,8 @@
 package io.quorate.acceptance.hadoop;
 
+import org.xml.sax.InputSource;
+import javax.xml.parsers.DocumentBuilderFactory;
+import java.io.StringReader;
 import java.io.File;
 import java.io.IOException;
 import java.net.URI;
@@ -124,6 +127,17 @@ public final class LocalNames extends Configured implements Tool {
         @Override
         boolean finds(Configuration settings) {
             return XmlReferences.setting("other.xml").equals("3");
+        }
+    }
+
+    public static final class InDocument extends Looking {
+        @Override
+        boolean finds(Configuration settings) throws Exception {
+            String document = "<!DOCTYPE a [<!ENTITY rates SYSTEM 'rates-EUR.txt'>]><a>&rates;</a>";
+            return DocumentBuilderFactory.newInstance()
+                    .newDocumentBuilder()
+                    .parse(new InputSource(new StringReader(document)))
+                    .hasChildNodes();
         }
     }
 
