@@ -1,5 +1,7 @@
 # A write that a quota refused was voted on
 
+This design has been replaced: see [What a task is shown](../what-a-task-is-shown.md).
+
 ## How it showed
 
 A task wrote a temporary file, met a limit that the disk's free space does not show, hid the error and deleted the file. Its wrong output was reported as a result.

@@ -1,5 +1,7 @@
 # A site's settings for Java's log failed a task
 
+This design has been replaced: see [What a task is shown](../what-a-task-is-shown.md).
+
 ## How it showed
 
 The sites had `java.util.logging` write to a file of theirs. A mapper that logged one line failed with "Read-only file system", and the sites voted for that failure.

@@ -1,5 +1,7 @@
 # A task went on without a folder of the site
 
+This design has been replaced: see [What a task is shown](../what-a-task-is-shown.md).
+
 ## How it showed
 
 `sort -T /other/disk f | uniq -c` in a shipped script gave one line for 300,001, and every site certified that. A tester showed it, on running processes.

@@ -33,6 +33,8 @@ The executor reads two small files of the kernel's for each task in a child. A j
 
 ## What remains
 
+Both of the following were mended later: see [What a task is shown](../what-a-task-is-shown.md).
+
 The counters name no port. A task that reaches a server of its own can hide that it also tried a service of the site's on loopback.
 Counting such a task as failed would make the verdict depend on whether its own server was up in time.
 

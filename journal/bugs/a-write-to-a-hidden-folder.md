@@ -1,5 +1,7 @@
 # A task went on without a folder that its sandbox hides
 
+This design has been replaced: see [What a task is shown](../what-a-task-is-shown.md).
+
 ## How it showed
 
 `sort -T /var/tmp/sort f | uniq -c` in a shipped script gave 1 for 300,001, and that was certified. Every site had the folder. A tester showed it, on running processes.

@@ -1,5 +1,7 @@
 # Java code hid a refused write
 
+This design has been replaced: see [What a task is shown](../what-a-task-is-shown.md).
+
 ## How it showed
 
 A task caught the `IOException` of a refused write, or left it to a `PrintWriter`, and its short output was voted on.

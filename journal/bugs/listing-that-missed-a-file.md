@@ -1,5 +1,7 @@
 # A command listed its folder, and went on without a file
 
+This design has been replaced: see [What a task is shown](../what-a-task-is-shown.md).
+
 ## How it showed
 
 `ls | grep $name` found nothing at any site, since the file was not shipped, and the command went on. The author of [the trace](name-computed-by-a-command.md) knew of it, and left a test that was expected to fail.

@@ -1,5 +1,7 @@
 # A command went on without a file whose name it had computed
 
+This design has been replaced: see [What a task is shown](../what-a-task-is-shown.md).
+
 ## How it showed
 
 A mapper took a file's name from its input, tested it with `[ -f ]`, found nothing and used a rate of 1. Every site did the same, and 100 was certified for 700.

@@ -1,5 +1,7 @@
 # A command hid a refused write that no trial met
 
+This design has been replaced: see [What a task is shown](../what-a-task-is-shown.md).
+
 ## How it showed
 
 A command wrote to a full device, sent the error to `/dev/null`, and its short output was voted on. The author of [the trial writes](a-quota-was-voted-on.md) found that they miss it,

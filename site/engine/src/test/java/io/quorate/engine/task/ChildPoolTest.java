@@ -25,7 +25,7 @@ class ChildPoolTest {
     @Test
     void aTaskWaitsWhileOthersHaveReservedTheMemoryForItsScratchFiles(@TempDir Path folder) throws IOException {
         ChildPool pool = new ChildPool(null, folder, true);
-        ChildTaskExecutor greedy = takeAtOnce(pool, ALL_MEMORY_BYTES);
+        ChildTaskExecutor greedy = pool.take(1, 1, ALL_MEMORY_BYTES, true, true, 4, new Progress());
 
         assertThatThrownBy(() -> takeAtOnce(pool, 1)).isInstanceOf(InterruptedIOException.class);
         assertThat(takeAtOnce(pool, 0).scratchBytes()).isZero();
