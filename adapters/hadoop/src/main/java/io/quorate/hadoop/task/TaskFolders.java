@@ -98,8 +98,11 @@ final class TaskFolders {
     }
 
     /** On a cluster such a path leads to the submitter's folder, which may hold more than the cached file. */
-    boolean isBesideCached(Path path) {
-        return path.startsWith(cache) && !localised.containsKey(path);
+    void refuseBesideCached(Path path) {
+        if (path.startsWith(cache) && !localised.containsKey(path)) {
+            throw HadoopTask.current()
+                    .refuseUse(cache.relativize(path).toString().replaceFirst("^[^/]*/?", "/"));
+        }
     }
 
     boolean hasChangedCachedFile() throws IOException {
