@@ -7,6 +7,9 @@ import java.util.function.Supplier;
 
 /** What a task needs beyond a {@link Context} when it drives itself, or a process. */
 public interface AdapterContext extends Context {
+    /** The parameter of any job that says how many MiB one of its tasks may hold in files. */
+    String SCRATCH_MIB = "quorate.task.scratch.mib";
+
     /** A file of the dataset, by its path there and its length as stored. */
     record InputFile(String path, long lengthBytes) {}
 
@@ -36,7 +39,7 @@ public interface AdapterContext extends Context {
 
     /**
      * A folder of this attempt's own, at first empty, and deleted afterwards. Never emit its path. At a site no write to it is
-     * refused, and a task fails if it holds more than its job's scratch size.
+     * refused, and a task fails if it holds more than {@link #SCRATCH_MIB}.
      */
     Path folder();
 

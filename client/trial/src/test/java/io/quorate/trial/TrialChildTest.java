@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.quorate.api.AdapterContext;
 import io.quorate.api.Bytes;
 import io.quorate.api.Job;
 import io.quorate.api.Parameters;
 import io.quorate.api.Plan;
 import io.quorate.api.Round;
 import io.quorate.sandbox.ChildSandbox;
-import io.quorate.sandbox.ScratchMemory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -76,8 +76,7 @@ class TrialChildTest {
     void soDoesOneThatOutgrowsItsScratchSize() throws IOException {
         Trial trial = trial().parameter("command", "fallocate -l 50M big; sleep 1; echo 1");
 
-        assertThat(inSandbox(trial.parameter(ScratchMemory.SIZE_PARAMETER, "10"))
-                        .describe())
+        assertThat(inSandbox(trial.parameter(AdapterContext.SCRATCH_MIB, "10")).describe())
                 .contains("held over 10 MiB");
     }
 

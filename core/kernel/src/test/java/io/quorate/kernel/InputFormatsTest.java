@@ -182,7 +182,8 @@ class InputFormatsTest extends InputFixture {
 
     @Test
     void linesAreNotTakenForTarEvenIfTheyHoldItsSignatureAndChecksum() throws Exception {
-        String signed = "x".repeat(100) + "0000644\0" + "x".repeat(149) + "ustar  \0\n" + LINES.substring(0, 600) + "\n";
+        String signed =
+                "x".repeat(100) + "0000644\0" + "x".repeat(149) + "ustar  \0\n" + LINES.substring(0, 600) + "\n";
         assertReads("a.csv", signed, signed);
 
         String record = "00000000-9a47-4d06-b5e1-0c7d2a96f3b8,BK01DEFF,BK01DEFF,BK02GB2L,EUR,5,2027-01-05,NEW,,,";
@@ -275,7 +276,8 @@ class InputFormatsTest extends InputFixture {
     @Test
     void aJobWithRawInputIsLeftToReadAnArchiveItself() throws Exception {
         option = Plan::rawInput;
-        SplitMapper decoding = (split, context) -> ofSplits.mapSplit(split.decoded().orElseThrow(), context);
+        SplitMapper decoding =
+                (split, context) -> ofSplits.mapSplit(split.decoded().orElseThrow(), context);
         String archive = zip("one.csv", "1\n", "two.csv", "2\n");
         assertThat(read(decoding, "a.zip", archive)).isEqualTo(archive);
         assertThatThrownBy(() -> read((SplitMapper) (split, context) -> split.requireText(), "a.zip", archive))

@@ -1,6 +1,7 @@
 package io.quorate.sandbox;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.quorate.api.AdapterContext;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -101,7 +102,7 @@ public final class ConfinedProcess implements Closeable {
     public Optional<String> excess() {
         return outgrewItsSize
                 ? Optional.of("The task held over " + (sizeBytes >> 20) + " MiB in scratch files. If it needs more,"
-                        + " submit the job under a new ID with a higher -D " + ScratchMemory.SIZE_PARAMETER + ".")
+                        + " submit the job under a new ID with a higher -D " + AdapterContext.SCRATCH_MIB + ".")
                 : Optional.empty();
     }
 

@@ -2,6 +2,7 @@ package io.quorate.sandbox;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
+import io.quorate.api.AdapterContext;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -22,9 +23,6 @@ import java.util.stream.Stream;
  * go on. Instead {@link ConfinedProcess} ends a child that holds more than its job's size.
  */
 public final class ScratchMemory {
-    /** The job's parameter that says how many MiB of files one task may hold. */
-    public static final String SIZE_PARAMETER = "quorate.task.scratch.mib";
-
     /** Eight times a streaming job's split. */
     private static final int USUAL_MIB = 1024;
 
@@ -53,9 +51,10 @@ public final class ScratchMemory {
      * @throws IllegalArgumentException with a line for the submitter
      */
     public static long sizeBytes(Map<String, String> parameters, Collection<Path> shipped) {
-        String text = parameters.getOrDefault(SIZE_PARAMETER, Integer.toString(USUAL_MIB));
+        String text = parameters.getOrDefault(AdapterContext.SCRATCH_MIB, Integer.toString(USUAL_MIB));
         if (!text.matches("[1-9][0-9]{0,8}")) {
-            throw new IllegalArgumentException(SIZE_PARAMETER + " must be a number of MiB, not '" + text + "'");
+            throw new IllegalArgumentException(
+                    AdapterContext.SCRATCH_MIB + " must be a number of MiB, not '" + text + "'");
         }
         return (Long.parseLong(text) << 20)
                 + 2 * shipped.stream().mapToLong(file -> file.toFile().length()).sum();
@@ -80,7 +79,7 @@ public final class ScratchMemory {
         if (freeBytes < bytes) {
             throw new IOException(("a task of this job may hold %,d MiB of scratch files in memory, and the machine has"
                             + " %,d MiB of memory and swap free. Add some, or submit the job with a lower %s")
-                    .formatted(bytes >> 20, freeBytes >> 20, SIZE_PARAMETER));
+                    .formatted(bytes >> 20, freeBytes >> 20, AdapterContext.SCRATCH_MIB));
         }
     }
 

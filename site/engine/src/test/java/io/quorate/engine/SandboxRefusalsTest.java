@@ -3,12 +3,12 @@ package io.quorate.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.quorate.api.AdapterContext;
 import io.quorate.api.Job;
 import io.quorate.engine.scripted.Neighbours;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.FailureKind;
 import io.quorate.protocol.wire.Specification;
-import io.quorate.sandbox.ScratchMemory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -130,7 +130,7 @@ class SandboxRefusalsTest {
 
     private static Attempt runWithScratch(String mib, String command) throws IOException {
         Specification.Builder job = Specification.newBuilder().setClassName(Neighbours.RunsItsLine.class.getName());
-        job.addParametersBuilder().setName(ScratchMemory.SIZE_PARAMETER).setValue(mib);
+        job.addParametersBuilder().setName(AdapterContext.SCRATCH_MIB).setValue(mib);
         return run(rig, job, command).get(0);
     }
 

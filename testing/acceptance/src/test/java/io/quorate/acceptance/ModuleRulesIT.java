@@ -30,7 +30,7 @@ class ModuleRulesIT {
     @CsvSource({
         "api, ''",
         "kernel, api",
-        "sandbox, ''",
+        "sandbox, api",
         "jobs, api",
         "receipt, protocol.wire protocol.model protocol.evidence",
         "protocol, ''",
