@@ -407,6 +407,17 @@ class HadoopIT {
 
     @Test
     @Execution(CONCURRENT)
+    void aDriversScratchSizeReachesTheSandbox() {
+        String command = "try --hadoop %s %s -D quorate.task.scratch.mib=2G %s %s";
+        Path input = lab.write("scratch-size", Map.of("a", "line\n"));
+        assertThat(lab.run(command, JAR, CopyLines.class.getName(), input, lab.file("scratch-size-out"))
+                        .expect(2)
+                        .err())
+                .contains("must be a number of MiB");
+    }
+
+    @Test
+    @Execution(CONCURRENT)
     void aFormatOfWholeFilesGetsAnArchiveAsItIsStored() throws IOException {
         Path input =
                 Files.copy(JAR, Files.createDirectories(lab.file("archive")).resolve("a.zip"));
