@@ -36,7 +36,7 @@ public final class Comparison implements AutoCloseable {
     private static final String LINES = "LineMapper -files " + SHIPPED;
     private static final String QUORATE =
             "export QUORATE_HOME=/srv/lab/home QUORATE_NO_BUILD=1; quorate() { /srv/quorate/quorate \"$@\"; }; ";
-    private static final String SCRATCH_DISKS = "for disk in /srv/lab/home/sites/{a,b}/machines; do %s; done";
+    private static final String SCRATCH_DISKS = "for disk in /srv/disks/{a,b}; do %s; done";
     private static final int JOBS_AT_ONCE =
             Math.max(2, Math.min(6, Runtime.getRuntime().availableProcessors() / 4));
 
@@ -123,7 +123,8 @@ public final class Comparison implements AutoCloseable {
         lab.prepare(
                 "up",
                 QUORATE + "quorate lab up --cores 2 --heap 768M --rtt 2ms --set engine.rehearsal_scenes=0"
-                        + " --set engine.task_sandbox=required");
+                        + " --set engine.task_sandbox=required"
+ + " --set a:engine.scratch=/srv/disks/a --set b:engine.scratch=/srv/disks/b");
         submitter.prepare(
                 "datasets", QUORATE + "cd /srv/datasets; for name in *; do quorate dataset put $name $name; done");
     }
