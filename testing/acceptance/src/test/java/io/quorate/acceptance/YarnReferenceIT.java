@@ -1,7 +1,6 @@
 package io.quorate.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.quorate.acceptance.harness.Finished;
 import io.quorate.acceptance.harness.Lab;
@@ -12,11 +11,8 @@ import io.quorate.acceptance.reference.ReferenceCases;
 import java.io.IOException;
 import java.util.List;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Nested;
-import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -36,9 +32,7 @@ class YarnReferenceIT {
         Comparison.requireTools();
         Lab.takeDown();
         comparison = new Comparison();
-        comparison.start(Stream.of(cases(), onFullDisks(), withFewInodes())
-                .flatMap(List::stream)
-                .toList());
+        comparison.start(cases());
     }
 
     @AfterAll
@@ -49,48 +43,15 @@ class YarnReferenceIT {
     }
 
     static List<ReferenceCase> cases() {
-        return chosen(ReferenceCases.all());
-    }
-
-    static List<ReferenceCase> onFullDisks() {
-        return chosen(ReferenceCases.onFullDisks());
-    }
-
-    static List<ReferenceCase> withFewInodes() {
-        return chosen(ReferenceCases.withFewInodes());
-    }
-
-    private static List<ReferenceCase> chosen(List<ReferenceCase> cases) {
-        return cases.stream().filter(each -> CHOSEN.matcher(each.name()).find()).toList();
-    }
-
-    @ParameterizedTest(name = "{0}", allowZeroInvocations = true)
-    @MethodSource("cases")
-    @Execution(CONCURRENT)
-    void aJobGivesTheClustersAnswerOrFailsWithTheReason(ReferenceCase job) {
-        compare(job);
-    }
-
-    /** JUnit runs these after the others, which need the room. */
-    @Nested
-    class WhenTwoSitesDisksAreNearlyFull {
-        @ParameterizedTest(name = "{0}", allowZeroInvocations = true)
-        @MethodSource("io.quorate.acceptance.YarnReferenceIT#onFullDisks")
-        void ofBytes(ReferenceCase job) {
-            comparison.leaveOnTwoDisks(200, 100_000);
-            compare(job);
-        }
-
-        @ParameterizedTest(name = "{0}", allowZeroInvocations = true)
-        @MethodSource("io.quorate.acceptance.YarnReferenceIT#withFewInodes")
-        void ofFiles(ReferenceCase job) {
-            comparison.leaveOnTwoDisks(60_000, 600);
-            compare(job);
-        }
+        return ReferenceCases.all().stream()
+                .filter(each -> CHOSEN.matcher(each.name()).find())
+                .toList();
     }
 
     /** Only a verdict on Quorate is an {@link AssertionError}, so a broken stage cannot pass for a known bug. */
-    private static void compare(ReferenceCase job) {
+    @ParameterizedTest(name = "{0}")
+    @MethodSource("cases")
+    void aJobGivesTheClustersAnswerOrFailsWithTheReason(ReferenceCase job) {
         if (job.text().startsWith("node ")) {
             Tools.require("a streaming job in JavaScript", "node");
         }
@@ -104,8 +65,9 @@ class YarnReferenceIT {
                     .as("%s: the certified answer, where the cluster's is %s", job, reference)
                     .isEqualTo(job.onQuorate());
         } else if (run.exitCode() == FAILED || run.exitCode() == REFUSED) {
-            // The job's name and command could match the pattern by themselves.
-            String error = run.err().replace(job.text(), "").replace(job.name(), "");
+            // The job's name, its command and a stack trace could match the pattern by themselves.
+            String error =
+                    run.err().replace(job.text(), "").replace(job.name(), "").replaceAll("(?m)^\\s*at .*", "");
             assertThat(job.reason())
                     .as("%s is an ordinary job, and failed: %s", job, run.err())
                     .isPresent();

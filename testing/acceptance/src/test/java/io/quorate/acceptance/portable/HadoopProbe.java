@@ -72,15 +72,15 @@ enum HadoopProbe {
                         FileSystem.getLocal(settings),
                         new Path(File.createTempFile("pairs", null).getPath()));
             case RELATIVE_TEMPORARY_FILE -> keepsRate(files, new Path("scratch-" + context.getTaskAttemptID()));
-            case RELATIVE_FILE -> files.exists(new Path("rates"));
-            case ABSOLUTE_FILE -> holdsRate(files, new Path(folder, "rates"));
-            case FILE_IN_TMP -> files.exists(new Path("/tmp/rates"));
-            case SIBLING -> input.getFileSystem(settings).exists(new Path(input.getParent(), "_rates"));
-            case GLOB -> files.globStatus(new Path("ra*s")).length == 1;
+            case RELATIVE_FILE -> files.exists(new Path("fees"));
+            case ABSOLUTE_FILE -> holdsRate(files, new Path(folder, "fees"));
+            case FILE_IN_TMP -> files.exists(new Path("/tmp/fees"));
+            case SIBLING -> input.getFileSystem(settings).exists(new Path(input.getParent(), "_fees"));
+            case GLOB -> files.globStatus(new Path("fe*s")).length == 1;
             case LISTING ->
                 Stream.of(input.getFileSystem(settings).listStatus(input.getParent()))
-                        .anyMatch(each -> each.getPath().getName().equals("_rates"));
-            case FILE_CONTEXT -> FileContext.getFileContext(settings).util().exists(new Path("rates"));
+                        .anyMatch(each -> each.getPath().getName().equals("_fees"));
+            case FILE_CONTEXT -> FileContext.getFileContext(settings).util().exists(new Path(folder, "fees"));
             case SITE_FILE -> files.exists(new Path("/srv/site/rate"));
             case LOCAL_SITE_FILE -> holdsRate(FileSystem.getLocal(settings), new Path("/var/tmp/site/rate"));
         };

@@ -12,6 +12,7 @@ import io.quorate.acceptance.harness.JobJar;
 import io.quorate.acceptance.harness.Tools;
 import io.quorate.acceptance.reference.IsolatedHosts.Host;
 import io.quorate.acceptance.reference.ReferenceCase.Form;
+import io.quorate.acceptance.reference.ReferenceCase.Room;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,10 +39,12 @@ public final class Comparison implements AutoCloseable {
             "export QUORATE_HOME=/srv/lab/home QUORATE_NO_BUILD=1; quorate() { /srv/quorate/quorate \"$@\"; }; ";
     private static final String SCRATCH_DISKS = "for disk in /srv/disks/{a,b}; do %s; done";
     private static final int JOBS_AT_ONCE =
-            Math.max(2, Math.min(6, Runtime.getRuntime().availableProcessors() / 4));
+            Math.max(2, Math.min(8, Runtime.getRuntime().availableProcessors() / 4));
 
     private final Path folder = Checkout.scratch("reference");
     private final ExecutorService onYarn = Executors.newFixedThreadPool(JOBS_AT_ONCE);
+    private final ExecutorService onLab = Executors.newFixedThreadPool(JOBS_AT_ONCE);
+    private final Map<ReferenceCase, CompletableFuture<Finished>> labRuns = new HashMap<>();
     private final Map<ReferenceCase, CompletableFuture<String>> clusterAnswers = new HashMap<>();
     private final IsolatedHosts network = new IsolatedHosts(folder);
     private final Host node = network.host("cluster");
@@ -56,7 +59,7 @@ public final class Comparison implements AutoCloseable {
         IsolatedHosts.require();
     }
 
-    /** Returns when the lab is up. The cluster then works through these cases in the background. */
+    /** Returns when the lab is up. Both then work through these cases in the background. */
     public void start(List<ReferenceCase> cases) throws IOException {
         for (Host host : List.of(node, lab)) {
             for (String file : List.of("install", "services.py", "ask.py", "audited")) {
@@ -70,10 +73,11 @@ public final class Comparison implements AutoCloseable {
                         + " udp:127.0.0.1:5436 abstract:rates dns:127.0.0.1:53");
         Files.copy(JobJar.pack("portable"), submitter.file(JAR));
         submitter.write("/srv/home/tables/euro", "7\n");
-        submitter.write("/srv/root/tmp/rates", "7\n");
+        submitter.write("/srv/root/tmp/fees", "7\n");
         writeDatasets("/srv/datasets");
         startCluster(cases);
         startLab();
+        startJobs(cases);
     }
 
     private void startCluster(List<ReferenceCase> cases) {
@@ -91,11 +95,13 @@ public final class Comparison implements AutoCloseable {
         for (ReferenceCase each : drivers) {
             writeFolder("/srv/hdfs" + WORK + "/" + each.name(), List.of());
             writeDatasets("/srv/hdfs" + WORK + "/" + each.name());
+            // FileContext ignores the setting for where homes are.
+            writeDatasets("/srv/hdfs/user/" + each.name());
         }
         writeFolder(WORK + "/tasks", lines);
         writeFolder("/srv/hdfs" + WORK + "/tasks", lines);
         writeDatasets("/srv/hdfs");
-        submitter.write("/srv/hdfs/tmp/rates", "7\n");
+        submitter.write("/srv/hdfs/tmp/fees", "7\n");
 
         CompletableFuture<Void> ready = runAsync(
                 () -> {
@@ -106,7 +112,6 @@ public final class Comparison implements AutoCloseable {
         // One job serves for all lines, since each is a map with a container of its own.
         CompletableFuture<Map<String, String>> byLine = ready.thenApplyAsync(
                 unused -> lines.isEmpty() ? Map.of() : byLine(answer(cluster.jar("tasks", JOBS + LINES))), onYarn);
-        CompletableFuture<Void> queued = ready.thenRunAsync(() -> {}, onYarn);
         for (ReferenceCase each : cases) {
             String words = JOBS + each.text().replace("$DATASETS", "hdfs:");
             clusterAnswers.put(
@@ -124,16 +129,34 @@ public final class Comparison implements AutoCloseable {
                 "up",
                 QUORATE + "quorate lab up --cores 2 --heap 768M --rtt 2ms --set engine.rehearsal_scenes=0"
                         + " --set engine.task_sandbox=required"
- + " --set a:engine.scratch=/srv/disks/a --set b:engine.scratch=/srv/disks/b");
+                        + " --set a:engine.scratch=/srv/disks/a --set b:engine.scratch=/srv/disks/b");
         submitter.prepare(
                 "datasets", QUORATE + "cd /srv/datasets; for name in *; do quorate dataset put $name $name; done");
+    }
+
+    /** Those on full disks come last, and one by one, since a site may take no task for a while after them. */
+    private void startJobs(List<ReferenceCase> cases) {
+        cases.stream()
+                .filter(each -> each.room().isEmpty())
+                .forEach(each -> labRuns.put(each, supplyAsync(() -> submit(each, ""), onLab)));
+        cases.stream()
+                .filter(each -> each.room().isPresent())
+                .forEach(each -> labRuns.put(
+                        each,
+                        CompletableFuture.allOf(labRuns.values().toArray(CompletableFuture[]::new))
+                                .handleAsync(
+                                        (unused, failure) -> {
+                                            leaveOnTwoDisks(each.room().orElseThrow());
+                                            return submit(each, "--prefer a,b");
+                                        },
+                                        onLab)));
     }
 
     private void writeFolder(String path, List<String> lines) {
         for (int i = 0; i < lines.size(); i++) {
             submitter.write(path + "/lines/" + i, lines.get(i) + "\n");
         }
-        for (String file : List.of("rates", "table", "lines/_rates", "euro", "euro_rates.py")) {
+        for (String file : List.of("fees", "table", "lines/_fees", "euro", "euro_rates.py")) {
             submitter.write(path + "/" + file, "7\n");
         }
         for (String file : SHIPPED.split(",", -1)) {
@@ -171,7 +194,11 @@ public final class Comparison implements AutoCloseable {
 
     /** Its stdout is the answer. It exits with 9 if a job has committed, and its result cannot be had. */
     public Finished onQuorate(ReferenceCase job) {
-        String options = " --prefer a,b --timeout 4m ";
+        return labRuns.get(job).join();
+    }
+
+    private Finished submit(ReferenceCase job, String sites) {
+        String options = " --timeout 4m " + sites + " ";
         String submit = "quorate submit $1" + options;
         String get = " >&2; quorate get $1 result >&2 || exit 9; cat result/part-*";
         String hadoop = "quorate hadoop" + options + "$1 " + JAR + " " + JOBS;
@@ -186,18 +213,18 @@ public final class Comparison implements AutoCloseable {
         return submitter.run(job.name(), QUORATE + "cd " + WORK + "/$1; " + script, job.name(), job.text());
     }
 
-    /** Leaves this much on the scratch disks of sites a and b, which are the first to get each job. */
-    public void leaveOnTwoDisks(int mebibytes, int files) {
+    private void leaveOnTwoDisks(Room room) {
         lab.administer("fill", SCRATCH_DISKS.formatted("""
                 read -r bytes files < <(df -B1 --output=used,iused $disk | tail -n 1)
                 mount --options-mode=ignore -o remount,size=$((bytes + (%d << 20))),nr_inodes=$((files + %d)) $disk\
-                """.formatted(mebibytes, files)));
+                """.formatted(room.mebibytes(), room.files())));
     }
 
     /** Keeps the logs and the transcripts, and deletes what is bulky. */
     @Override
     public void close() throws IOException {
         onYarn.shutdownNow();
+        onLab.shutdownNow();
         network.close();
         for (String bulky : List.of("cluster/hadoop/tmp", "submitter/root")) {
             if (Files.exists(folder.resolve(bulky))) {

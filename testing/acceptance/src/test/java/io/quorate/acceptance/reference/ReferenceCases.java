@@ -5,6 +5,7 @@ import static io.quorate.acceptance.reference.ReferenceCase.Form.JAVA;
 import static io.quorate.acceptance.reference.ReferenceCase.Form.MAPPER;
 import static io.quorate.acceptance.reference.ReferenceCase.Form.STREAMING;
 
+import io.quorate.acceptance.reference.ReferenceCase.Room;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -34,21 +35,9 @@ public final class ReferenceCases {
                         hadoopFiles(),
                         temporaryFolders(),
                         names(),
-                        refusedWrites())
+                        refusedWrites(),
+                        fullDisks())
                 .flatMap(Function.identity())
-                .toList();
-    }
-
-    /** Each needs more than the 200 MiB or 200 files that are left at two sites. The cluster has room. */
-    public static List<ReferenceCase> onFullDisks() {
-        return both(STREAMING.of("full-fallocate", tries("fallocate -l 300M big") + "; rm -f big", 7))
-                .map(each -> each.orFails(SPACE))
-                .toList();
-    }
-
-    public static List<ReferenceCase> withFewInodes() {
-        return both(STREAMING.of("full-inodes", tries("mkdir many && touch many/{1..900}") + "; rm -rf many", 7))
-                .map(each -> each.orFails(SPACE))
                 .toList();
     }
 
@@ -158,13 +147,13 @@ public final class ReferenceCases {
     /** What the submitter has as local files, the cluster has in HDFS. */
     private static Stream<ReferenceCase> hadoopFiles() {
         return Stream.of(
-                MAPPER.of("fs-relative", "hadoop:RELATIVE_FILE", 7).orFails("rates"),
-                MAPPER.of("fs-absolute", "hadoop:ABSOLUTE_FILE", 7).orFails("rates"),
-                MAPPER.of("fs-in-tmp", "hadoop:FILE_IN_TMP", 7).orFails("rates"),
-                MAPPER.of("fs-sibling", "hadoop:SIBLING", 7).orFails("rates"),
+                MAPPER.of("fs-relative", "hadoop:RELATIVE_FILE", 7).orFails("fees"),
+                MAPPER.of("fs-absolute", "hadoop:ABSOLUTE_FILE", 7).orFails("fees"),
+                MAPPER.of("fs-in-tmp", "hadoop:FILE_IN_TMP", 7).orFails("fees"),
+                MAPPER.of("fs-sibling", "hadoop:SIBLING", 7).orFails("fees"),
                 MAPPER.of("fs-glob", "hadoop:GLOB", 7).orFails("ship"),
                 MAPPER.of("fs-listing", "hadoop:LISTING", 7).orFails("ship"),
-                MAPPER.of("fs-context", "hadoop:FILE_CONTEXT", 7).orFails("rates"),
+                MAPPER.of("fs-context", "hadoop:FILE_CONTEXT", 7).orFails("fees"),
                 MAPPER.of("fs-site-file", "hadoop:SITE_FILE", 1).orFails("rate"),
                 MAPPER.of("fs-local-site-file", "hadoop:LOCAL_SITE_FILE", 7).orFails("rate"),
                 MAPPER.of("cached-as-typed", "hadoop:CACHED_AS_TYPED", 1)
@@ -234,6 +223,17 @@ public final class ReferenceCases {
                                         MAPPER.of("write-mkdir", "jdk:MKDIR", 7)))
                         .flatMap(Function.identity())
                         .map(each -> each.orFails(WRITE)));
+    }
+
+    /** The cluster has room for these. */
+    private static Stream<ReferenceCase> fullDisks() {
+        return Stream.concat(
+                        both(STREAMING.of("full-fallocate", tries("fallocate -l 300M big") + "; rm -f big", 7))
+                                .map(each -> each.with(new Room(200, 100_000))),
+                        both(STREAMING.of(
+                                        "full-inodes", tries("mkdir many && touch many/{1..900}") + "; rm -rf many", 7))
+                                .map(each -> each.with(new Room(60_000, 600))))
+                .map(each -> each.orFails(SPACE));
     }
 
     /** The command hides why it failed. */
