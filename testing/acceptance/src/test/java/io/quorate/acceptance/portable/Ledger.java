@@ -50,7 +50,8 @@ public final class Ledger {
             inputs = options.get("stage");
         }
         if (options.containsKey("rule")) {
-            settings.set(MRJobConfig.MAP_CLASS_ATTR, PACKAGE + "RuleMapper");
+            boolean usesFile = options.get("rule").matches("ABSOLUTE_FILE|FILE_WITH_DOTS");
+            settings.set(MRJobConfig.MAP_CLASS_ATTR, PACKAGE + (usesFile ? "FileRuleMapper" : "RuleMapper"));
             settings.set("rule", options.get("rule"));
         } else if (options.containsKey("plug-in")) {
             settings.set(MRJobConfig.MAP_CLASS_ATTR, PACKAGE + "PlugInMapper");

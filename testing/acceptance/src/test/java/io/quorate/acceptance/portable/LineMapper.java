@@ -3,6 +3,7 @@ package io.quorate.acceptance.portable;
 import java.io.File;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.io.LongWritable;
 import org.apache.hadoop.io.Text;
@@ -29,6 +30,11 @@ public final class LineMapper extends Mapper<LongWritable, Text, Text, Text> {
         Job job = Job.getInstance(settings);
         job.setMapperClass(LineMapper.class);
         job.getConfiguration().set("folder", new File("").getAbsolutePath());
+        for (File file : new File("lines").listFiles()) {
+            if (Files.readString(file.toPath()).contains(HadoopProbe.CACHED_AS_TYPED.name())) {
+                job.getConfiguration().set("typed-probe", TypedPathProbe.class.getName());
+            }
+        }
         job.addCacheFile(URI.create(new File("table").getAbsolutePath() + "#link"));
         Ledger.run(job.getConfiguration(), "lines", "answers").forEach(System.out::println);
     }

@@ -1,6 +1,5 @@
 package io.quorate.acceptance.portable;
 
-import java.io.File;
 import java.io.IOException;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
@@ -16,9 +15,7 @@ enum PathRule {
     WORKING_DIRECTORY,
     WORKING_DIRECTORY_AS_TEXT,
     FILE_SCHEME,
-    USER_DIR,
-    ABSOLUTE_FILE,
-    FILE_WITH_DOTS;
+    USER_DIR;
 
     boolean isDebit(Path file, Configuration settings) throws IOException {
         FileSystem files = FileSystem.get(settings);
@@ -39,8 +36,6 @@ enum PathRule {
             case WORKING_DIRECTORY_AS_TEXT -> text.startsWith(files.getWorkingDirectory() + "/owed/");
             case FILE_SCHEME -> text.matches("file:.*/owed/.*");
             case USER_DIR -> text.contains(System.getProperty("user.dir") + "/owed/");
-            case ABSOLUTE_FILE -> text.contains(new File("owed").getAbsolutePath());
-            case FILE_WITH_DOTS -> text.contains(new File(detour).getCanonicalPath());
         };
     }
 }

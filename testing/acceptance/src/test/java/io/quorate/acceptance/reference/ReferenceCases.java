@@ -59,6 +59,7 @@ public final class ReferenceCases {
                                 MAPPER.of("optional-file", "jdk:OPTIONAL_FILE", 1),
                                 MAPPER.of("optional-include", "hadoop:OPTIONAL_INCLUDE", 7),
                                 MAPPER.of("temporary", "hadoop:TEMPORARY_FILE", 7),
+                                MAPPER.of("temporary-in-tmp", "hadoop:TEMPORARY_FILE_IN_TMP", 7),
                                 MAPPER.of("temporary-local", "hadoop:LOCAL_TEMPORARY_FILE", 7),
                                 MAPPER.of("temporary-relative", "hadoop:RELATIVE_TEMPORARY_FILE", 7)))
                 .flatMap(Function.identity());
@@ -122,6 +123,10 @@ public final class ReferenceCases {
                                         STREAMING.of("service-other-address", ASK + "own tcp:127.0.0.7:5434", 7),
                                         STREAMING.of("service-any-address", ASK + "own tcp:127.0.0.9:5435", 7),
                                         STREAMING.of("service-high-port", ASK + "own tcp:127.0.0.1:61500", 7),
+                                        STREAMING.of(
+                                                "service-process",
+                                                tries("grep 'services[.]py' /proc/[0-9]*/cmdline -q"),
+                                                7),
                                         STREAMING.of("service-udp", ASK + "own udp:127.0.0.1:5436", 7),
                                         STREAMING.of("service-unix", ASK + "unix:/srv/site/rates.sock", 7),
                                         STREAMING.of("service-unix-in-tmp", ASK + "unix:/tmp/site/rates.sock", 7),
@@ -156,6 +161,13 @@ public final class ReferenceCases {
                 MAPPER.of("fs-context", "hadoop:FILE_CONTEXT", 7).orFails("fees"),
                 MAPPER.of("fs-site-file", "hadoop:SITE_FILE", 1).orFails("rate"),
                 MAPPER.of("fs-local-site-file", "hadoop:LOCAL_SITE_FILE", 7).orFails("rate"),
+                MAPPER.of("fs-own-default", "hadoop:FILE_OR_OWN_DEFAULT", 7).orFails("fees"),
+                MAPPER.of("cached-path-of-uri", "hadoop:CACHED_BY_PATH_OF_URI", 1)
+                        .butKeeps(7)
+                        .orFails("table"),
+                MAPPER.of("cached-link-in-fs", "hadoop:CACHED_BY_LINK_IN_FILE_SYSTEM", 1)
+                        .butKeeps(7)
+                        .orFails("link"),
                 MAPPER.of("cached-as-typed", "hadoop:CACHED_AS_TYPED", 1)
                         .butKeeps(7)
                         .orFails("table"));
@@ -220,6 +232,7 @@ public final class ReferenceCases {
                                         STREAMING.of("write-forbidden", tries("echo x > /proc/version"), 1),
                                         JAVA.of("write-mkdir", "jdk:MKDIR", 7),
                                         JAVA.of("write-own-stderr", "jdk:WRITE_WITH_OWN_STDERR", 7),
+                                        MAPPER.of("write-by-process", tries("echo x > /srv/undeclared/y"), 7),
                                         MAPPER.of("write-mkdir", "jdk:MKDIR", 7)))
                         .flatMap(Function.identity())
                         .map(each -> each.orFails(WRITE)));
