@@ -5,6 +5,7 @@ import static io.quorate.acceptance.reference.ReferenceCase.Form.JAVA;
 import static io.quorate.acceptance.reference.ReferenceCase.Form.MAPPER;
 import static io.quorate.acceptance.reference.ReferenceCase.Form.STREAMING;
 
+import io.quorate.acceptance.reference.ReferenceCase.Room;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -34,21 +35,9 @@ public final class ReferenceCases {
                         hadoopFiles(),
                         temporaryFolders(),
                         names(),
-                        refusedWrites())
+                        refusedWrites(),
+                        fullDisks())
                 .flatMap(Function.identity())
-                .toList();
-    }
-
-    /** Each needs more than the 200 MiB or 200 files that are left at two sites. The cluster has room. */
-    public static List<ReferenceCase> onFullDisks() {
-        return both(STREAMING.of("full-fallocate", tries("fallocate -l 300M big") + "; rm -f big", 7))
-                .map(each -> each.orFails(SPACE))
-                .toList();
-    }
-
-    public static List<ReferenceCase> withFewInodes() {
-        return both(STREAMING.of("full-inodes", tries("mkdir many && touch many/{1..900}") + "; rm -rf many", 7))
-                .map(each -> each.orFails(SPACE))
                 .toList();
     }
 
@@ -70,6 +59,7 @@ public final class ReferenceCases {
                                 MAPPER.of("optional-file", "jdk:OPTIONAL_FILE", 1),
                                 MAPPER.of("optional-include", "hadoop:OPTIONAL_INCLUDE", 7),
                                 MAPPER.of("temporary", "hadoop:TEMPORARY_FILE", 7),
+                                MAPPER.of("temporary-in-tmp", "hadoop:TEMPORARY_FILE_IN_TMP", 7),
                                 MAPPER.of("temporary-local", "hadoop:LOCAL_TEMPORARY_FILE", 7),
                                 MAPPER.of("temporary-relative", "hadoop:RELATIVE_TEMPORARY_FILE", 7)))
                 .flatMap(Function.identity());
@@ -133,6 +123,10 @@ public final class ReferenceCases {
                                         STREAMING.of("service-other-address", ASK + "own tcp:127.0.0.7:5434", 7),
                                         STREAMING.of("service-any-address", ASK + "own tcp:127.0.0.9:5435", 7),
                                         STREAMING.of("service-high-port", ASK + "own tcp:127.0.0.1:61500", 7),
+                                        STREAMING.of(
+                                                "service-process",
+                                                tries("grep 'services[.]py' /proc/[0-9]*/cmdline -q"),
+                                                7),
                                         STREAMING.of("service-udp", ASK + "own udp:127.0.0.1:5436", 7),
                                         STREAMING.of("service-unix", ASK + "unix:/srv/site/rates.sock", 7),
                                         STREAMING.of("service-unix-in-tmp", ASK + "unix:/tmp/site/rates.sock", 7),
@@ -158,15 +152,22 @@ public final class ReferenceCases {
     /** What the submitter has as local files, the cluster has in HDFS. */
     private static Stream<ReferenceCase> hadoopFiles() {
         return Stream.of(
-                MAPPER.of("fs-relative", "hadoop:RELATIVE_FILE", 7).orFails("rates"),
-                MAPPER.of("fs-absolute", "hadoop:ABSOLUTE_FILE", 7).orFails("rates"),
-                MAPPER.of("fs-in-tmp", "hadoop:FILE_IN_TMP", 7).orFails("rates"),
-                MAPPER.of("fs-sibling", "hadoop:SIBLING", 7).orFails("rates"),
+                MAPPER.of("fs-relative", "hadoop:RELATIVE_FILE", 7).orFails("fees"),
+                MAPPER.of("fs-absolute", "hadoop:ABSOLUTE_FILE", 7).orFails("fees"),
+                MAPPER.of("fs-in-tmp", "hadoop:FILE_IN_TMP", 7).orFails("fees"),
+                MAPPER.of("fs-sibling", "hadoop:SIBLING", 7).orFails("fees"),
                 MAPPER.of("fs-glob", "hadoop:GLOB", 7).orFails("ship"),
                 MAPPER.of("fs-listing", "hadoop:LISTING", 7).orFails("ship"),
-                MAPPER.of("fs-context", "hadoop:FILE_CONTEXT", 7).orFails("rates"),
+                MAPPER.of("fs-context", "hadoop:FILE_CONTEXT", 7).orFails("fees"),
                 MAPPER.of("fs-site-file", "hadoop:SITE_FILE", 1).orFails("rate"),
                 MAPPER.of("fs-local-site-file", "hadoop:LOCAL_SITE_FILE", 7).orFails("rate"),
+                MAPPER.of("fs-own-default", "hadoop:FILE_OR_OWN_DEFAULT", 7).orFails("fees"),
+                MAPPER.of("cached-path-of-uri", "hadoop:CACHED_BY_PATH_OF_URI", 1)
+                        .butKeeps(7)
+                        .orFails("table"),
+                MAPPER.of("cached-link-in-fs", "hadoop:CACHED_BY_LINK_IN_FILE_SYSTEM", 1)
+                        .butKeeps(7)
+                        .orFails("link"),
                 MAPPER.of("cached-as-typed", "hadoop:CACHED_AS_TYPED", 1)
                         .butKeeps(7)
                         .orFails("table"));
@@ -231,9 +232,21 @@ public final class ReferenceCases {
                                         STREAMING.of("write-forbidden", tries("echo x > /proc/version"), 1),
                                         JAVA.of("write-mkdir", "jdk:MKDIR", 7),
                                         JAVA.of("write-own-stderr", "jdk:WRITE_WITH_OWN_STDERR", 7),
+                                        MAPPER.of("write-by-process", tries("echo x > /srv/undeclared/y"), 7),
                                         MAPPER.of("write-mkdir", "jdk:MKDIR", 7)))
                         .flatMap(Function.identity())
                         .map(each -> each.orFails(WRITE)));
+    }
+
+    /** The cluster has room for these. */
+    private static Stream<ReferenceCase> fullDisks() {
+        return Stream.concat(
+                        both(STREAMING.of("full-fallocate", tries("fallocate -l 300M big") + "; rm -f big", 7))
+                                .map(each -> each.with(new Room(200, 100_000))),
+                        both(STREAMING.of(
+                                        "full-inodes", tries("mkdir many && touch many/{1..900}") + "; rm -rf many", 7))
+                                .map(each -> each.with(new Room(60_000, 600))))
+                .map(each -> each.orFails(SPACE));
     }
 
     /** The command hides why it failed. */
