@@ -117,8 +117,7 @@ public final class Comparison implements AutoCloseable {
             clusterAnswers.put(
                     each,
                     each.form() == Form.DRIVER
-                            ? queued.thenCompose(unused ->
-                                    supplyAsync(() -> answer(cluster.jar(each.name(), words)), onYarn))
+                            ? ready.thenApplyAsync(unused -> answer(cluster.jar(each.name(), words)), onYarn)
                             : byLine.thenApply(answers -> answers.get(each.text())));
         }
     }
