@@ -97,7 +97,9 @@ final class SubmitCheck {
         // A document may name a further file, as XML does in an include. Words of plain text would match by chance.
         Stream.concat(
                         wordsOfCachedFiles().stream(),
-                        code.strings().stream().filter(text -> text.contains("<")).flatMap(BETWEEN_WORDS::splitAsStream))
+                        code.strings().stream()
+                                .filter(text -> text.contains("<"))
+                                .flatMap(BETWEEN_WORDS::splitAsStream))
                 .filter(word -> word.contains(".") || word.contains("/"))
                 .forEach(words::add);
         for (String className : code.classesWithStrings()) {

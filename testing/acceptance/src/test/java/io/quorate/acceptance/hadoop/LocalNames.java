@@ -1,14 +1,13 @@
 package io.quorate.acceptance.hadoop;
 
-import org.xml.sax.InputSource;
-import javax.xml.parsers.DocumentBuilderFactory;
-import java.io.StringReader;
 import java.io.File;
 import java.io.IOException;
+import java.io.StringReader;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Paths;
 import java.util.logging.Logger;
+import javax.xml.parsers.DocumentBuilderFactory;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.conf.Configured;
 import org.apache.hadoop.fs.FileSystem;
@@ -22,6 +21,7 @@ import org.apache.hadoop.mapreduce.lib.input.FileInputFormat;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
 import org.apache.hadoop.util.Tool;
 import org.apache.hadoop.util.ToolRunner;
+import org.xml.sax.InputSource;
 
 /**
  * {@code LocalNames MAPPER}: prints whether the mapper found its file. The working directory holds {@code input},
