@@ -43,6 +43,7 @@ mapper often share a class. It also still says whether the job's name and user a
 No path and no byte that a task sees depends on it. What it misses gets the cluster's answer.
 
 It cannot tell which branch of a method will run. The comparison with YARN first had all its probes in one `switch`, and so every case would have been refused. They are now apart.
+That comparison also found a glob for Hadoop's `Path` taken for a computed local name, so constants that become a `Path` are now matched only whole.
 
 ## The prototype's faults
 
@@ -52,6 +53,8 @@ It cannot tell which branch of a method will run. The comparison with YARN first
 
 ## What it costs
 
+- A task fails if it looks for a file on the default file system and then makes it, unless the path holds the job's ID. The release and the first draft excused that, but a task that falls back on a
+  default of its own then gives 1 where the cluster gives 7. On a cluster a fixed scratch name would be shared by all tasks anyway.
 - A repeat from another folder, with the same bytes at the same relative paths, gets the result that was computed with the first folder's paths, and a warning. Before, it exited with 3 if the tasks looked at paths.
 - The sites learn the driver's working directory for every job with local input.
 - A job is refused if its tasks name a file that the submitter happens to have, or make a scratch name absolute that is also an input's. One setting lifts that.

@@ -102,6 +102,7 @@ final class SubmitCheck {
                                 .flatMap(BETWEEN_WORDS::splitAsStream))
                 .filter(word -> word.contains(".") || word.contains("/"))
                 .forEach(words::add);
+        Set<String> whole = new TreeSet<>();
         for (String className : code.classesWithStrings()) {
             Set<String> names = code.stringsOf(List.of(className));
             names.addAll(values);
@@ -111,12 +112,15 @@ final class SubmitCheck {
                     .filter(path -> path.getNameCount() > (path.isAbsolute() ? 1 : 0)
                             && !path.toString().matches("[./]*")
                             && Files.isDirectory(path))
-                    .forEach(folder -> names.forEach(name -> words.add(folder + "/" + name)));
+                    .forEach(folder ->
+                            names.forEach(name -> (code.isWholePath(name) ? whole : words).add(folder + "/" + name)));
         }
         List<String> quoted = words.stream()
+                .filter(word -> !code.isWholePath(word))
                 .map(word -> '"' + word.replace(TaskCode.GAP, "%s") + '"')
                 .toList();
         words.addAll(session.namesComputedFrom(quoted, values));
+        words.addAll(whole);
         Set<Path> inputs = new HashSet<>(shipped.inputs());
         for (Path name : words.stream().flatMap(SubmitCheck::asPath).toList()) {
             Path file = ShownPaths.HERE.resolve(name).normalize();

@@ -56,6 +56,9 @@ final class TaskCode {
 
     private final Map<String, Set<String>> calls = new TreeMap<>();
 
+    /** The constants that become one of Hadoop's paths as they are. */
+    private final Set<String> wholePaths = new HashSet<>();
+
     /** @param classes those that a task may make objects of. A name that is no class is skipped */
     TaskCode(ClassLoader loader, Collection<String> classes) throws IOException {
         classes.forEach(this::instantiate);
@@ -88,6 +91,10 @@ final class TaskCode {
     boolean mentions(String wanted) {
         return !callersOf(wanted).isEmpty()
                 || strings().stream().anyMatch(Pattern.compile(wanted).asMatchPredicate());
+    }
+
+    boolean isWholePath(String text) {
+        return wholePaths.contains(text);
     }
 
     Set<String> classesWithStrings() {
@@ -145,6 +152,7 @@ final class TaskCode {
 
     private final class Notes extends MethodVisitor {
         private final String className;
+        private String lastString = GAP;
 
         Notes(String className) {
             super(ASM9);
@@ -155,6 +163,10 @@ final class TaskCode {
         public void visitMethodInsn(int opcode, String owner, String method, String type, boolean onInterface) {
             calls.computeIfAbsent(className, name -> new HashSet<>()).add(owner + "." + method);
             reach(owner, method);
+            if (owner.equals("org/apache/hadoop/fs/Path") && method.equals("<init>") && !lastString.contains(GAP)) {
+                wholePaths.add(lastString);
+            }
+            lastString = GAP;
         }
 
         @Override
@@ -180,6 +192,7 @@ final class TaskCode {
             } else if (constant instanceof String text) {
                 strings.computeIfAbsent(className, name -> new HashSet<>()).add(text);
                 instantiate(text);
+                lastString = text;
             }
         }
     }

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 /**
  * What one task has of the file system that a cluster's tasks share with their driver: the files of its split, the cached
  * files, and those that it makes itself. On a cluster any other file may be there, and what a task leaves would stay. So
- * the task fails if it looks for a file that it never makes, or leaves one behind. Thread-safe.
+ * the task fails if it looks for a file that it has not made, or leaves one behind. Thread-safe.
  */
 final class SharedFiles {
     /** A task that keeps missing files is stopped before these fill its heap. */
@@ -43,27 +43,30 @@ final class SharedFiles {
         return Optional.ofNullable(input.get(path));
     }
 
-    /** Where to look for a file that is no input. One that is absent may yet be made, so it is judged when the task ends. */
+    /** Where to look for a file that is no input. Nobody else has one that is named after this job, so the task may yet make that. */
     synchronized Path toRead(Path path) {
         Optional<Path> cached = task.folders.cachedAt(path);
         if (cached.isPresent()) {
             return cached.get();
         }
+        if (isUnknown(path) && !path.toString().contains(task.id.getJobID().appendTo(new StringBuilder()))) {
+            throw task.refuseUse(path);
+        }
+        return toChange(path);
+    }
+
+    /** Where to delete or rename it. A task may clear the place for a file, so one that is absent is judged when it ends. */
+    synchronized Path toChange(Path path) {
         Path own = own(path);
-        if (!task.folders.isOwn(path)
-                && !made.contains(path)
-                && !madeFolders.contains(path.getParent())
-                && missing.add(path)
-                && missing.size() > MOST_MISSING) {
+        if (isUnknown(path) && missing.add(path) && missing.size() > MOST_MISSING) {
             refuseMissing();
         }
         return own;
     }
 
-    /** Where to delete or rename it. */
-    synchronized Path toChange(Path path) {
-        own(path);
-        return toRead(path);
+    private boolean isUnknown(Path path) {
+        task.folders.refuseBesideCached(path);
+        return !task.folders.isOwn(path) && !made.contains(path) && !madeFolders.contains(path.getParent());
     }
 
     synchronized Path toMake(Path path, boolean isFolder) {

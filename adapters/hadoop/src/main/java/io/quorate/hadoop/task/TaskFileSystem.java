@@ -113,6 +113,12 @@ public final class TaskFileSystem extends QuorateFileSystem {
     }
 
     @Override
+    public boolean createNewFile(Path path) throws IOException {
+        files().toMake(whole(path), false);
+        return super.createNewFile(path);
+    }
+
+    @Override
     public FSDataOutputStream append(Path path, int bufferSize, Progressable progress) throws IOException {
         return disk.append(onDisk(files().toChange(whole(path))), bufferSize);
     }

@@ -124,6 +124,11 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
         unserved(
                 "context-hdfs", "hdfs://n", task -> FileContext.getFileContext().open(new Path("hdfs://n/rates")));
         unserved("map-file", "/index", task -> new MapFile.Reader(new Path("index"), task.settings()));
+        unserved("own-default", "/rates", task -> {
+            Path rates = new Path("rates");
+            return task.files().exists(rates)
+                    || (task.files().createNewFile(rates) && task.files().delete(rates, false));
+        });
         unserved("create", "/side behind", task -> task.files().createNewFile(new Path("side")));
         unserved("mkdirs", "/rates.d", task -> task.files().mkdirs(task.rates().suffix(".d")));
         unserved("rename", "/link", task -> task.files().rename(new Path("link"), task.rates()));
@@ -322,7 +327,7 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
                 file.writeLong(7);
             }
             java.nio.file.Path folder = Files.createTempDirectory("scratch");
-            Path here = new Path("scratch");
+            Path here = new Path("scratch-" + task.context().getTaskAttemptID());
             boolean before = task.files().exists(here);
             try (OutputStream out = task.files().create(here)) {
                 out.write('a');
