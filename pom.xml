@@ -20,6 +20,7 @@
   <modules>
     <module>api</module>
     <module>core/kernel</module>
+    <module>core/sandbox</module>
     <module>jobs</module>
     <module>client/trial</module>
     <module>adapters/hadoop</module>
@@ -36,6 +37,7 @@
     <module>testing/faults</module>
     <module>testing/lab-hdfs</module>
     <module>testing/lab</module>
+    <module>testing/yarn-cluster</module>
     <module>testing/check</module>
     <module>testing/acceptance</module>
   </modules>
@@ -70,6 +72,11 @@
       <dependency>
         <groupId>io.quorate</groupId>
         <artifactId>quorate-kernel</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.quorate</groupId>
+        <artifactId>quorate-sandbox</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

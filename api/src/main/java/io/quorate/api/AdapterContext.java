@@ -7,6 +7,9 @@ import java.util.function.Supplier;
 
 /** What a task needs beyond a {@link Context} when it drives itself, or a process. */
 public interface AdapterContext extends Context {
+    /** The parameter of any job that says how many MiB one of its tasks may hold in files. */
+    String SCRATCH_MIB = "quorate.task.scratch.mib";
+
     /** A file of the dataset, by its path there and its length as stored. */
     record InputFile(String path, long lengthBytes) {}
 
@@ -18,6 +21,9 @@ public interface AdapterContext extends Context {
 
     /** In a map: whether {@link RawSplit#decoded} decodes the file at this place in {@link #inputFiles}. It reads the file's start. */
     boolean isCompressed(int file);
+
+    /** In a map: all of the file at this place in {@link #inputFiles}, as it is stored. */
+    RawSplit inputFile(int file);
 
     /** In a map: the length of every split but a file's last. */
     long splitBytes();
@@ -31,8 +37,14 @@ public interface AdapterContext extends Context {
     /** Should the task hang, this text is shown to the submitter. It is asked for on another thread. */
     void explainHangWith(Supplier<String> explanation);
 
-    /** A folder of this attempt's own, at first empty, and deleted afterwards. Never emit its path. */
+    /**
+     * A folder of this attempt's own, at first empty, and deleted afterwards. Never emit its path. At a site no write to it is
+     * refused, and a task fails if it holds more than {@link #SCRATCH_MIB}.
+     */
     Path folder();
+
+    /** The same on the machine's disk, without that size. Pass every error that it gives to {@link #machineTrouble}. */
+    Path spillFolder();
 
     /** Throw what this returns when the machine fails, as with a full disk: the task is tried again without a vote. */
     RuntimeException machineTrouble(IOException cause);

@@ -5,7 +5,9 @@ import io.quorate.hadoop.launch.Program;
 import io.quorate.hadoop.launch.Step;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -67,6 +69,10 @@ public final class Session {
 
     String storedPath(DatasetFileSystem.Place place) {
         return datasetsOfMaps.contains(place.dataset()) ? place.path().replace("part-m-", "part-r-") : place.path();
+    }
+
+    List<String> namesComputedFrom(List<String> quoted, Collection<String> values) {
+        return backend.namesComputedFrom(quoted, values);
     }
 
     /** Which of this driver's jobs last wrote the folder. */
