@@ -90,7 +90,7 @@ enum HadoopProbe {
             case ABSOLUTE_FILE -> holdsRate(files, new Path(folder, FEES));
             case FILE_IN_TMP -> files.exists(new Path("/tmp", FEES));
             case SIBLING -> input.getFileSystem(settings).exists(new Path(input.getParent(), "_fees"));
-            case GLOB -> files.globStatus(new Path("fe*s")).length == 1;
+            case GLOB -> files.globStatus(new Path(FEES.replace('e', '?'))).length == 1;
             case LISTING ->
                 Stream.of(input.getFileSystem(settings).listStatus(input.getParent()))
                         .anyMatch(each -> each.getPath().getName().equals("_fees"));

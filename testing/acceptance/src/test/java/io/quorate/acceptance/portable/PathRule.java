@@ -34,7 +34,7 @@ enum PathRule {
                                 .matches(text);
             case WORKING_DIRECTORY -> folder.equals(files.makeQualified(new Path(files.getWorkingDirectory(), "owed")));
             case WORKING_DIRECTORY_AS_TEXT -> text.startsWith(files.getWorkingDirectory() + "/owed/");
-            case FILE_SCHEME -> text.matches("file:.*/owed/.*");
+            case FILE_SCHEME -> text.split(":", -1)[0].equals("file") && text.contains("/owed/");
             case USER_DIR -> text.contains(System.getProperty("user.dir") + "/owed/");
         };
     }
