@@ -26,7 +26,7 @@ public final class RejectLimit {
         this.text = text;
     }
 
-    /** @throws IllegalArgumentException unless it is a whole number, or a percentage up to 100 */
+    /** Throws {@link IllegalArgumentException} unless it is a whole number, or a percentage up to 100. */
     public static RejectLimit parse(String text) {
         RejectLimit limit = new RejectLimit(text);
         if (!text.matches("[0-9]{1,18}|[0-9]{1,3}(\\.[0-9]{1,18})?%")
