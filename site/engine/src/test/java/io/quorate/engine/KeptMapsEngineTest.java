@@ -177,7 +177,8 @@ class KeptMapsEngineTest {
                 job -> job.setCodeDigest(longerJar),
                 job -> job.addParameters(Parameter.newBuilder().setName("word")),
                 // This job judges no files, so its maps can see the parameter.
-                job -> job.addParameters(0, Parameter.newBuilder().setName("max.rejected").setValue("5")),
+                job -> job.addParameters(
+                        0, Parameter.newBuilder().setName("max.rejected").setValue("5")),
                 job -> job.addFiles(ShippedFile.newBuilder().setName("word").setDigest(word)),
                 job -> job.setPartitions(0, 3),
                 job -> job.setStripeStarts(0, ByteString.EMPTY),
