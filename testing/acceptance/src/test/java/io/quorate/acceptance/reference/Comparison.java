@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Three hosts: a Hadoop cluster, a lab, and the submitter, who uses both. The first two have equal files and services of
@@ -38,6 +39,10 @@ public final class Comparison implements AutoCloseable {
     private static final String QUORATE =
             "export QUORATE_HOME=/srv/lab/home QUORATE_NO_BUILD=1; quorate() { /srv/quorate/quorate \"$@\"; }; ";
     private static final String SCRATCH_DISKS = "for disk in /srv/disks/{a,b}; do %s; done";
+    private static final List<String> BULKY = Stream.concat(
+                    Stream.of("cluster/hadoop/tmp"),
+                    Stream.of("a", "b", "c", "d").map(site -> "lab/home/sites/" + site + "/store"))
+            .toList();
     private static final int JOBS_AT_ONCE =
             Math.max(2, Math.min(8, Runtime.getRuntime().availableProcessors() / 4));
 
@@ -225,7 +230,7 @@ public final class Comparison implements AutoCloseable {
         onYarn.shutdownNow();
         onLab.shutdownNow();
         network.close();
-        for (String bulky : List.of("cluster/hadoop/tmp", "submitter/root")) {
+        for (String bulky : BULKY) {
             if (Files.exists(folder.resolve(bulky))) {
                 MoreFiles.deleteRecursively(folder.resolve(bulky), RecursiveDeleteOption.ALLOW_INSECURE);
             }

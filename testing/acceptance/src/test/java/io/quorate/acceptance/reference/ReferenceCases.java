@@ -211,7 +211,7 @@ public final class ReferenceCases {
                                 Stream.of(
                                         STREAMING.of("name-unknown", tries("getent ahostsv4 absent.example"), 1),
                                         STREAMING.of("name-of-address", tries("getent hosts 127.0.0.7"), 7),
-                                        STREAMING.of("name-by-grep", tries("grep rates.example /etc/hosts"), 7),
+                                        JAVA.of("name-by-grep", tries("grep rates.example /etc/hosts"), 7),
                                         JAVA.of("name-in-jvm", "jdk:LOOKUP", 7)))
                         .flatMap(Function.identity())
                         .map(each -> each.orFails(NETWORK)));
