@@ -29,6 +29,20 @@ An ordinary job must give the answer. Where the manual had promised another answ
 - **The cluster and the lab have separate copies of the sites' files**, since the cluster's writes last.
 - **Each line is a map in its own container.** One job on the cluster serves them all, as a job's start costs far more than a map. Quorate gets a job for each, since a failure ends the whole job.
 
+## What it found
+
+The 121 cases took 251 s as root and 228 s as an ordinary user, on 32 cores with a load of about 100.
+
+Against the sandbox of overlays and the adapter with whole paths, every case of the eight rows gave the cluster's answer or failed with its reason. Five new cases were certified with another answer:
+
+| A task that | Cluster | Quorate at that time |
+|---|---|---|
+| looks for a file through `FileSystem`, and makes a default of that name if it is absent | finds the file | used its default. This was then mended |
+| asks a site's service on an abstract Unix socket | is served | was refused, and no counter showed it |
+| tries a lock that a site's service holds | does not get it | got it, since an overlay has its own locks |
+| renames a site's folder with `rename(2)` | succeeds | failed, since an unprivileged overlay cannot do that |
+| looks for a site's process in `/proc` | finds it | saw only its own |
+
 ## Wrong guesses
 
 - I ran the cases on full disks in a nested class, and took it that JUnit runs those last. It ran them first, and all others then met two sites without room. The harness now orders the jobs itself.
