@@ -69,7 +69,8 @@ class RandomLayoutsTest {
         random = new Random(seed);
         int longest = oneOf(1, 17, 64, 9_000, CHUNK_BYTES, 1 << 20);
         Plan sort = new Sort().plan(NONE);
-        Plan plan = sort.longestLine(longest)
+        Plan plan = sort.byteLines()
+                .longestLine(longest)
                 .mappedBy(() -> countingLongLines(sort.mapper().get()));
         List<String> lines = anyLines(longest);
 
@@ -133,7 +134,7 @@ class RandomLayoutsTest {
         random = new Random(seed);
         List<String> lines =
                 Stream.generate(this::anyReport).limit(1 << random.nextInt(13)).toList();
-        Plan plan = new Settlement().plan(NONE);
+        Plan plan = InvalidFilesTest.stoppedByNoFile().plan(NONE);
         boolean onlySets = random.nextBoolean();
 
         String result = run(plan, lines, () -> {
@@ -163,7 +164,7 @@ class RandomLayoutsTest {
         random = new Random(0);
         LoadedJob job = new LoadedJob(
                         Settlement.class.getName(), new Settlement().plan(NONE), List.of(1, 1), 2, Map.of())
-                .withStripeStarts(List.of(new byte[] {-1, 0}));
+                .withStripeStarts(List.of(bytes("\u00ff".repeat(17))));
 
         assertThatThrownBy(() -> run(job, 2, List.of(1, 1), List.of(validReport(), "invalid")))
                 .isInstanceOf(JobFailure.class)

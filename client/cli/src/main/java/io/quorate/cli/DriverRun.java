@@ -13,6 +13,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -105,6 +106,13 @@ abstract class DriverRun implements Backend {
             note(e);
             throw e;
         }
+    }
+
+    @Override
+    public final List<String> namesComputedFrom(List<String> quoted, Collection<String> values) {
+        return new ComputedNames(values, List.of(Path.of("")))
+                .inStrings(String.join("\n", quoted))
+                .toList();
     }
 
     /** Refuses if there is no such dataset. */

@@ -4,6 +4,8 @@ import io.quorate.api.AdapterContext;
 import io.quorate.api.Bytes;
 import io.quorate.api.Counter;
 import io.quorate.api.Keys;
+import io.quorate.api.RawSplit;
+import io.quorate.kernel.input.RawSplits;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -23,14 +25,17 @@ final class AdapterRun implements AdapterContext {
     /** Which task of its round this is, and {@link AdapterContext#partitions}. */
     record Place(int index, int partitions) {}
 
+    record MapInput(Dataset dataset, RawSplits splits) {}
+
     private final TaskContext context;
     private final Task task;
     private final Place place;
-    private final Optional<Dataset> input;
+    private final Optional<MapInput> input;
     private Path folder;
+    private Path spillFolder;
 
     /** @param input empty in a reduce */
-    AdapterRun(TaskContext context, Place place, Optional<Dataset> input) {
+    AdapterRun(TaskContext context, Place place, Optional<MapInput> input) {
         this.input = input;
         this.context = context;
         this.task = context.task;
@@ -82,7 +87,20 @@ final class AdapterRun implements AdapterContext {
     public boolean isCompressed(int file) {
         task.reusableWith = Optional.empty();
         Objects.checkIndex(file, dataset().files());
-        return new InputFiles(dataset(), task).formatOf(file).isDecoded();
+        try {
+            return dataset().file(file).isCompressed();
+        } catch (Throwable thrown) {
+            throw task.blame().onMachine(thrown);
+        }
+    }
+
+    @Override
+    public RawSplit inputFile(int file) {
+        task.reusableWith = Optional.empty();
+        Objects.checkIndex(file, dataset().files());
+        return input.orElseThrow()
+                .splits()
+                .open(dataset().file(file), 0, dataset().lengthBytes(file));
     }
 
     @Override
@@ -91,7 +109,8 @@ final class AdapterRun implements AdapterContext {
     }
 
     private Dataset dataset() {
-        return input.orElseThrow(() -> new IllegalStateException("only a map can ask about the job's input"));
+        return input.orElseThrow(() -> new IllegalStateException("only a map can ask about the job's input"))
+                .dataset();
     }
 
     @Override
@@ -114,15 +133,27 @@ final class AdapterRun implements AdapterContext {
     @Override
     public Path folder() {
         if (folder == null) {
-            try {
-                folder = Files.createTempDirectory(task.resources().scratch(), "task-")
-                        .toAbsolutePath();
-            } catch (IOException e) {
-                throw machineTrouble(e);
-            }
-            task.onClose(this::deleteFolder);
+            folder = newFolderIn(Path.of(System.getProperty("java.io.tmpdir")));
         }
         return folder;
+    }
+
+    @Override
+    public Path spillFolder() {
+        if (spillFolder == null) {
+            spillFolder = newFolderIn(task.resources().scratch());
+        }
+        return spillFolder;
+    }
+
+    private Path newFolderIn(Path parent) {
+        try {
+            Path made = Files.createTempDirectory(parent, "task-").toAbsolutePath();
+            task.onClose(() -> deleteFolder(made));
+            return made;
+        } catch (IOException e) {
+            throw machineTrouble(e);
+        }
     }
 
     @Override
@@ -130,7 +161,7 @@ final class AdapterRun implements AdapterContext {
         return task.blame().onMachine(cause);
     }
 
-    private void deleteFolder() {
+    private static void deleteFolder(Path folder) {
         try {
             delete(folder);
         } catch (IOException e) {

@@ -2,12 +2,14 @@ package io.quorate.coordinator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import io.quorate.coordinator.core.Journal;
 import io.quorate.protocol.core.Effects;
 import io.quorate.protocol.core.JournalKeys;
+import io.quorate.store.Store;
 import io.quorate.transport.FederationFile;
 import io.quorate.transport.Identity;
 import io.quorate.transport.SiteEntry;
@@ -57,6 +59,15 @@ class SiteCheckTest {
                         folder.resolve("store").toUri()));
         site = SiteConfiguration.read(siteFile);
         journal = site.state().resolve("journal.db");
+    }
+
+    @Test
+    void aStoreThatHasBeenUsedDoesNotPassForANewSites() throws Exception {
+        try (Store store = site.openStore()) {
+            store.blobs().put(ByteString.copyFromUtf8("code"));
+        }
+        assertThatThrownBy(() -> Main.initialise(siteFile)).hasMessageContaining("has been used");
+        assertThat(journal).doesNotExist();
     }
 
     @Test

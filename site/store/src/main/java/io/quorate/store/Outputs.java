@@ -67,6 +67,14 @@ public final class Outputs {
         return copies;
     }
 
+    /** The IDs of the jobs that have a folder here, in order. */
+    public List<String> jobs() throws IOException {
+        return volume.namesIn(StorePaths.OUTPUTS).stream()
+                .filter(Names::isValid)
+                .sorted()
+                .toList();
+    }
+
     /** For whoever counts a copy that it has found: its writer may have been killed before it had synced the name. */
     public void syncNames(String jobId) throws IOException {
         volume.syncNamesIn(StorePaths.outputs(jobId));

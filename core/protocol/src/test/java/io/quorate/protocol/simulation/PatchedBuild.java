@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 
 /** Loads a second copy of the module, with some sources edited. So no switch for a bug is in the real code. */
@@ -40,8 +41,11 @@ final class PatchedBuild extends ClassLoader {
     }
 
     private Path apply(Edit edit) throws IOException {
-        String sources = edit.file().startsWith("simulation/") ? "src/test/java" : "src/main/java";
-        Path original = Path.of(sources, PACKAGE.replace('.', '/'), edit.file() + ".java");
+        Path original = Stream.of("src/main/java", "src/test/java", "../receipt/src/main/java")
+                .map(sources -> Path.of(sources, PACKAGE.replace('.', '/'), edit.file() + ".java"))
+                .filter(Files::exists)
+                .findFirst()
+                .orElseThrow();
         Path copy = folder.resolve(original.getFileName());
         Pattern text = Pattern.compile(edit.text()
                 .replace(" ", "")

@@ -2,17 +2,30 @@ package io.quorate.acceptance.hadoop;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.github.luben.zstd.ZstdInputStream;
+import java.io.BufferedReader;
+import java.io.DataInput;
+import java.io.DataOutput;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.zip.GZIPInputStream;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.io.LongWritable;
 import org.apache.hadoop.io.Text;
 import org.apache.hadoop.io.compress.CompressionCodecFactory;
 import org.apache.hadoop.mapreduce.InputSplit;
+import org.apache.hadoop.mapreduce.JobContext;
 import org.apache.hadoop.mapreduce.RecordReader;
 import org.apache.hadoop.mapreduce.TaskAttemptContext;
+import org.apache.hadoop.mapreduce.lib.db.DBInputFormat;
 import org.apache.hadoop.mapreduce.lib.input.FileInputFormat;
 import org.apache.hadoop.mapreduce.lib.input.FileSplit;
+import org.apache.hadoop.mapreduce.lib.input.TextInputFormat;
 
 /** Input formats of a job's own, for {@link CopyLines}. Each makes one record of a split. */
 public final class Formats {
@@ -57,6 +70,120 @@ public final class Formats {
         @Override
         String read(InputStream file, FileSplit split, Configuration settings) {
             return split.getStart() % 5 == 0 ? "aligned" : "torn";
+        }
+    }
+
+    /** Decodes with native code, which looks at no byte until the first line is read. */
+    public static final class Unzstding extends TextInputFormat {
+        @Override
+        public RecordReader<LongWritable, Text> createRecordReader(InputSplit split, TaskAttemptContext context) {
+            return new OwnLines(ZstdInputStream::new);
+        }
+    }
+
+    /** Reads lines by itself, and has no decoder. */
+    public static final class Buffering extends TextInputFormat {
+        @Override
+        public RecordReader<LongWritable, Text> createRecordReader(InputSplit split, TaskAttemptContext context) {
+            return new OwnLines(file -> file);
+        }
+    }
+
+    private interface Decoder {
+        InputStream open(InputStream file) throws IOException;
+    }
+
+    private static final class OwnLines extends RecordReader<LongWritable, Text> {
+        private final Decoder decoder;
+        private BufferedReader lines;
+        private String line;
+
+        OwnLines(Decoder decoder) {
+            this.decoder = decoder;
+        }
+
+        @Override
+        public void initialize(InputSplit split, TaskAttemptContext context) throws IOException {
+            Path path = ((FileSplit) split).getPath();
+            InputStream file = path.getFileSystem(context.getConfiguration()).open(path);
+            lines = new BufferedReader(new InputStreamReader(decoder.open(file), UTF_8));
+        }
+
+        @Override
+        public boolean nextKeyValue() throws IOException {
+            line = lines.readLine();
+            return line != null;
+        }
+
+        @Override
+        public LongWritable getCurrentKey() {
+            return new LongWritable();
+        }
+
+        @Override
+        public Text getCurrentValue() {
+            return new Text(line);
+        }
+
+        @Override
+        public float getProgress() {
+            return 0;
+        }
+
+        @Override
+        public void close() throws IOException {
+            lines.close();
+        }
+    }
+
+    /** As Parquet's does, it makes splits of its own kind. They say more than where they are, and it leaves tasks a setting. */
+    public static final class Labelling extends OneRecord {
+        @Override
+        public List<InputSplit> getSplits(JobContext job) throws IOException {
+            job.getConfiguration().set("prefix", "at ");
+            List<InputSplit> splits = new ArrayList<>();
+            for (FileStatus file : listStatus(job)) {
+                // The last one starts at the very end.
+                for (long start = 0; start <= file.getLen(); start += 10) {
+                    splits.add(new LabelledSplit(file.getPath(), start));
+                }
+            }
+            return splits;
+        }
+
+        @Override
+        String read(InputStream file, FileSplit split, Configuration settings) {
+            return settings.get("prefix") + ((LabelledSplit) split).label;
+        }
+    }
+
+    public static final class LabelledSplit extends FileSplit {
+        private String label = "";
+
+        public LabelledSplit() {}
+
+        LabelledSplit(Path file, long start) {
+            super(file, start, 10, new String[0]);
+            label = "byte " + start;
+        }
+
+        @Override
+        public void write(DataOutput out) throws IOException {
+            super.write(out);
+            out.writeUTF(label);
+        }
+
+        @Override
+        public void readFields(DataInput in) throws IOException {
+            super.readFields(in);
+            label = in.readUTF();
+        }
+    }
+
+    public static final class OfNoFile extends TextInputFormat {
+        @Override
+        public List<InputSplit> getSplits(JobContext job) {
+            return List.of(new DBInputFormat.DBInputSplit(0, 1));
         }
     }
 

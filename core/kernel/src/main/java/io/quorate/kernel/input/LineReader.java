@@ -1,0 +1,260 @@
+package io.quorate.kernel.input;
+
+import io.quorate.api.Bytes;
+import io.quorate.api.Plan;
+import java.io.IOException;
+import java.util.Arrays;
+
+/**
+ * Reads the lines that start within a split, holding no more than the longest one that the job allows. Unless the job's
+ * input is raw, a file that is not text throws {@link UnreadableInputException}.
+ */
+public final class LineReader implements AutoCloseable {
+    private static final int CHUNK_BYTES = StoredFile.CHUNK_BYTES;
+
+    /** Stands for the length of decoded content until its end is found. Adding a chunk to it cannot overflow. */
+    public static final long UNKNOWN_LENGTH = Long.MAX_VALUE / 2;
+
+    /** Small enough to still be in the cache when its lines are mapped. */
+    private static final int READ_BYTES = 4 * CHUNK_BYTES;
+
+    public static final int BUFFER_BYTES = READ_BYTES + CHUNK_BYTES;
+
+    private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+
+    private final ReadingTask task;
+    private final int longestLineBytes;
+    private final boolean raw;
+    private final boolean dropsCarriageReturns;
+    private final Bytes line = new Bytes();
+    private final LineFeeds lineFeeds = new LineFeeds();
+
+    private byte[] buffer;
+    private int position;
+    private int limit;
+    private StoredFile file;
+    private long fileLength;
+
+    /** Null unless the lines are those of a compressed file. */
+    private DecodedFile decoded;
+    /** Where in the file the byte at {@code limit} is. */
+    private long readEnd;
+
+    private long splitEnd;
+    private long lineStart;
+    private boolean tooLong;
+
+    public LineReader(Plan plan, byte[] buffer, ReadingTask task) {
+        this.raw = plan.raw();
+        this.dropsCarriageReturns = !raw && !plan.hasByteLines();
+        this.longestLineBytes = plan.longestLineBytes();
+        this.buffer = buffer;
+        this.task = task;
+    }
+
+    /**
+     * Starts on a split. Call {@link #close} before the next.
+     *
+     * @param decodedBytes how much of a compressed file's content its first split reads; the others read nothing
+     */
+    public void open(StoredFile newFile, long offsetBytes, long lengthBytes, long decodedBytes) throws IOException {
+        TextCheck check = dropsCarriageReturns ? TextCheck.LINES : TextCheck.BYTE_LINES;
+        if (raw) {
+            openStored(newFile, offsetBytes, lengthBytes);
+        } else if (!newFile.isCompressed()) {
+            newFile.requireText(check, offsetBytes == 0, task);
+            openStored(newFile, offsetBytes, lengthBytes);
+        } else if (offsetBytes > 0) {
+            openStored(newFile, offsetBytes, 0);
+        } else {
+            file = newFile;
+            decoded = new DecodedFile(file, task);
+            decoded.requireText(check);
+            fileLength = UNKNOWN_LENGTH;
+            splitEnd = decodedBytes;
+            startAt(0);
+            read();
+            skipByteOrderMark();
+        }
+    }
+
+    /** Frees what decoding the split took. The reader may be opened again. */
+    @Override
+    public void close() {
+        if (decoded != null) {
+            decoded.close();
+            decoded = null;
+        }
+    }
+
+    private void openStored(StoredFile newFile, long offsetBytes, long lengthBytes) throws IOException {
+        // A line starts at the split's first byte only if the byte before is LF.
+        long first = Math.max(0, offsetBytes - 1);
+        boolean buffered = newFile.equals(file) && first >= readEnd - limit && first < readEnd;
+        file = newFile;
+        fileLength = file.lengthBytes();
+        splitEnd = Math.min(fileLength, offsetBytes + lengthBytes);
+        if (offsetBytes >= splitEnd) {
+            startAt(splitEnd);
+            return;
+        }
+        if (!buffered) {
+            startAt(first - first % CHUNK_BYTES);
+            read();
+        }
+        position = (int) (limit - (readEnd - first));
+        if (offsetBytes > 0) {
+            skipRestOfLine();
+        } else {
+            skipByteOrderMark();
+        }
+    }
+
+    public boolean next() throws IOException {
+        lineStart = readEnd - (limit - position);
+        if (lineStart >= splitEnd) {
+            return false;
+        }
+        if (!raw) {
+            if (limit - position < CompressionFormat.HEADER_BYTES && readEnd < fileLength) {
+                read();
+                if (lineStart == fileLength) {
+                    return false;
+                }
+            }
+            refuseAppendedStream(position);
+        }
+        int end = findLineFeed(position);
+        while (end == limit && readEnd < fileLength) {
+            int searched = limit - position;
+            // The last byte may turn out to be the CR of a CRLF.
+            if (searched - 1 > longestLineBytes) {
+                tooLong = true;
+                skipRestOfLine();
+                return true;
+            }
+            read();
+            if (lineStart == fileLength) {
+                return false;
+            }
+            end = findLineFeed(searched);
+        }
+        tooLong = view(position, end).length() > longestLineBytes;
+        position = Math.min(end + 1, limit);
+        return true;
+    }
+
+    /**
+     * Passes over the next lines for as long as they are in the buffer already and are not too long, and returns how
+     * many. {@link #lineAt} shows them until {@link #next} is called.
+     *
+     * @param starts gets where each starts, and then where the line after them does
+     */
+    public int nextLines(int[] starts) {
+        // A line that starts in the last bytes of the buffer is left to next(), which reads on to see a whole header.
+        long stop = Math.min(limit - (readEnd - splitEnd), limit - CompressionFormat.HEADER_BYTES);
+        starts[0] = position;
+        int found = position < stop ? lineFeeds.findStarts(buffer, limit, starts) : 0;
+        // Usually all of them together are short enough, and lie within the split.
+        int count = starts[found] - position <= longestLineBytes && starts[found] <= stop ? found : 0;
+        while (count < found && starts[count] < stop && starts[count + 1] - starts[count] - 1 <= longestLineBytes) {
+            count++;
+        }
+        for (int index = 0; index < count && !raw; index++) {
+            refuseAppendedStream(starts[index]);
+        }
+        lineFeeds.pass(count);
+        position = starts[count];
+        return count;
+    }
+
+    public Bytes lineAt(int[] starts, int index) {
+        lineStart = readEnd - (limit - starts[index]);
+        return view(starts[index], starts[index + 1] - 1);
+    }
+
+    public boolean isTooLong() {
+        return tooLong;
+    }
+
+    /** Only if it is not too long. */
+    public Bytes line() {
+        return line;
+    }
+
+    public String describePlace() {
+        return " on the line at byte " + lineStart + " of file " + file.path();
+    }
+
+    private Bytes view(int start, int end) {
+        boolean hasCarriageReturn = dropsCarriageReturns && end > start && buffer[end - 1] == '\r';
+        return line.view(buffer, start, end - start - (hasCarriageReturn ? 1 : 0));
+    }
+
+    private void skipByteOrderMark() {
+        int length = BYTE_ORDER_MARK.length;
+        if (!raw && Arrays.equals(buffer, 0, Math.min(limit, length), BYTE_ORDER_MARK, 0, length)) {
+            position = length;
+            // The first line is the first split's, however short that is.
+            splitEnd = Math.min(fileLength, Math.max(splitEnd, length + 1));
+        }
+    }
+
+    private void refuseAppendedStream(int start) {
+        if (AppendedStreams.startsAt(buffer, start, limit)) {
+            throw AppendedStreams.foundIn(file.path());
+        }
+    }
+
+    private void startAt(long offset) {
+        position = 0;
+        limit = 0;
+        lineFeeds.forget();
+        readEnd = offset;
+    }
+
+    /** Gives up at the end of the split, after which no line is ours. */
+    private void skipRestOfLine() throws IOException {
+        int end = findLineFeed(position);
+        while (end == limit && readEnd < splitEnd) {
+            position = limit;
+            read();
+            end = findLineFeed(0);
+        }
+        position = Math.min(end + 1, limit);
+    }
+
+    /** Moves the unread bytes to the front, and appends whole chunks. */
+    private void read() throws IOException {
+        long chunksLeft = Math.max(1, (splitEnd - readEnd + CHUNK_BYTES - 1) / CHUNK_BYTES);
+        int length = (int) Math.min(Math.min(READ_BYTES, chunksLeft * CHUNK_BYTES), fileLength - readEnd);
+        int unread = limit - position;
+        byte[] target = buffer;
+        if (unread + length > buffer.length) {
+            target = new byte[(int) Math.min(2L * buffer.length, longestLineBytes + 1L + BUFFER_BYTES)];
+        }
+        if (position > 0 || target != buffer) {
+            System.arraycopy(buffer, position, target, 0, unread);
+        }
+        buffer = target;
+        if (decoded == null) {
+            file.read(readEnd, buffer, unread, length);
+        } else {
+            int count = decoded.readNBytes(buffer, unread, length);
+            if (count < length) {
+                length = count;
+                fileLength = readEnd + count;
+                splitEnd = Math.min(splitEnd, fileLength);
+            }
+        }
+        readEnd += length;
+        position = 0;
+        limit = unread + length;
+        lineFeeds.forget();
+    }
+
+    /** Returns {@code limit} if there is none. */
+    private int findLineFeed(int from) {
+        return lineFeeds.find(buffer, from, limit);
+    }
+}

@@ -1,0 +1,243 @@
+package io.quorate.kernel.input;
+
+import io.quorate.api.Plan;
+import io.quorate.api.RawSplit;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Shows splits to a mapper that finds its own records. All that fails in the store is noted as the machine's trouble. */
+public final class RawSplits {
+    private static final int CHUNK_BYTES = StoredFile.CHUNK_BYTES;
+
+    /** A LF and a header. */
+    private static final int SEAM_BYTES = 1 + CompressionFormat.HEADER_BYTES;
+
+    @FunctionalInterface
+    private interface Reading<T> {
+        T get() throws IOException;
+    }
+
+    private final boolean raw;
+    private final TextCheck check;
+    private final ReadingTask task;
+    private final Consumer<Runnable> onClose;
+
+    /** @param onClose is given what must run when the task ends */
+    public RawSplits(Plan plan, ReadingTask task, Consumer<Runnable> onClose) {
+        this.raw = plan.raw();
+        this.check = plan.hasByteLines() && !raw ? TextCheck.BYTE_LINES : TextCheck.OWN_RECORDS;
+        this.task = task;
+        this.onClose = onClose;
+    }
+
+    /** The split's bytes as they are stored. */
+    public RawSplit open(StoredFile file, long offsetBytes, long lengthBytes) {
+        return new StoredSplit(file, offsetBytes, lengthBytes);
+    }
+
+    /** The file's own faults are the job's, and all others the machine's. */
+    private <T> T blaming(Reading<T> reading) {
+        try {
+            return reading.get();
+        } catch (UnreadableInputException e) {
+            throw e;
+        } catch (Throwable thrown) {
+            throw task.onMachine(thrown);
+        }
+    }
+
+    private abstract class BufferedSplit implements RawSplit {
+        final StoredFile file;
+
+        /** Not the workspace's, which a thread that the job left behind could spoil for the next task. */
+        final byte[] buffer = new byte[4 * CHUNK_BYTES];
+
+        private long start;
+        private int held;
+        private boolean isText;
+
+        BufferedSplit(StoredFile file) {
+            this.file = file;
+        }
+
+        /** Fills the start of the buffer. The position is a multiple of the chunk size. */
+        abstract void fill(long positionBytes, int length) throws IOException;
+
+        @Override
+        public String path() {
+            return file.path();
+        }
+
+        @Override
+        public int read(long positionBytes, byte[] target, int offset, int length) {
+            Objects.checkFromIndexSize(offset, length, target.length);
+            Objects.checkIndex(positionBytes, Long.MAX_VALUE);
+            if (positionBytes >= fileLengthBytes()) {
+                return -1;
+            }
+            if (positionBytes < start || positionBytes >= start + held) {
+                task.refuseAfterTrouble();
+                long heldEnd = start + held;
+                byte[] seam = Arrays.copyOfRange(buffer, Math.max(0, held - SEAM_BYTES), held);
+                held = 0;
+                start = positionBytes - positionBytes % CHUNK_BYTES;
+                int wanted = (int) Math.min(buffer.length, fileLengthBytes() - start);
+                try {
+                    fill(start, wanted);
+                } catch (Throwable thrown) {
+                    throw task.onMachine(thrown);
+                }
+                held = wanted;
+                if (isText) {
+                    refuseAppendedStream(start == heldEnd ? seam : new byte[0]);
+                }
+            }
+            int count = (int) Math.min(length, start + held - positionBytes);
+            System.arraycopy(buffer, (int) (positionBytes - start), target, offset, count);
+            return count;
+        }
+
+        abstract void checkStart() throws IOException;
+
+        /** From now on, reading also fails the job where a line starts compressed data. */
+        @Override
+        public final void requireText() {
+            blaming(() -> {
+                checkStart();
+                return this;
+            });
+            isText = true;
+            refuseAppendedStream(new byte[0]);
+        }
+
+        /** @param before the bytes before the buffer's, in which a header may begin */
+        private void refuseAppendedStream(byte[] before) {
+            byte[] seam = Arrays.copyOf(before, before.length + Math.min(held, SEAM_BYTES));
+            System.arraycopy(buffer, 0, seam, before.length, seam.length - before.length);
+            if (AppendedStreams.isIn(seam, seam.length) || AppendedStreams.isIn(buffer, held)) {
+                throw task.insistOn(AppendedStreams.foundIn(path()));
+            }
+        }
+    }
+
+    private final class StoredSplit extends BufferedSplit {
+        private final long offsetBytes;
+        private final long lengthBytes;
+
+        StoredSplit(StoredFile file, long offsetBytes, long lengthBytes) {
+            super(file);
+            this.offsetBytes = offsetBytes;
+            this.lengthBytes = lengthBytes;
+        }
+
+        @Override
+        public long fileLengthBytes() {
+            return file.lengthBytes();
+        }
+
+        @Override
+        public long offsetBytes() {
+            return offsetBytes;
+        }
+
+        @Override
+        public long lengthBytes() {
+            return Math.min(lengthBytes, fileLengthBytes() - offsetBytes());
+        }
+
+        @Override
+        public Optional<RawSplit> decoded() {
+            // A job with raw input may read an archive's entries itself, as Hadoop's formats for zip and workbooks do.
+            Optional<CompressionFormat> compression = blaming(file::compression);
+            if (compression.isEmpty() || (raw && compression.get() == CompressionFormat.ZIP)) {
+                return Optional.of(this);
+            }
+            return offsetBytes() == 0 ? Optional.of(blaming(() -> new DecodedSplit(file))) : Optional.empty();
+        }
+
+        @Override
+        void checkStart() throws IOException {
+            if (file.isCompressed()) {
+                throw new UnreadableInputException(
+                        path(),
+                        "is compressed with " + file.compression().orElseThrow() + ", which this job does not decode");
+            }
+            file.requireText(check, offsetBytes == 0, task);
+        }
+
+        @Override
+        void fill(long positionBytes, int length) throws IOException {
+            file.read(positionBytes, buffer, 0, length);
+        }
+    }
+
+    /**
+     * All of a compressed file, shown as if it were stored plain. The file is decoded once to learn its length, and
+     * again as it is read. So it takes no disk, and damage is found before a job's reader could catch the exception.
+     */
+    private final class DecodedSplit extends BufferedSplit {
+        private final long lengthBytes;
+        private DecodedFile content;
+        private long decodedBytes;
+
+        DecodedSplit(StoredFile file) throws IOException {
+            super(file);
+            content = new DecodedFile(file, task);
+            onClose.accept(() -> content.close());
+            skipTo(Long.MAX_VALUE);
+            lengthBytes = decodedBytes;
+        }
+
+        @Override
+        public long fileLengthBytes() {
+            return lengthBytes;
+        }
+
+        @Override
+        public long offsetBytes() {
+            return 0;
+        }
+
+        @Override
+        public long lengthBytes() {
+            return lengthBytes;
+        }
+
+        @Override
+        public Optional<RawSplit> decoded() {
+            return Optional.of(this);
+        }
+
+        @Override
+        void checkStart() throws IOException {
+            content.requireText(check);
+        }
+
+        @Override
+        void fill(long positionBytes, int length) throws IOException {
+            if (positionBytes < decodedBytes) {
+                content.close();
+                content = new DecodedFile(file, task);
+                decodedBytes = 0;
+            }
+            skipTo(positionBytes);
+            decodedBytes += content.readNBytes(buffer, 0, length);
+            if (decodedBytes != positionBytes + length) {
+                throw new IOException(path() + " was shorter when it was decoded again");
+            }
+            if (decodedBytes == lengthBytes) {
+                // The task may go on to many other files.
+                content.close();
+            }
+        }
+
+        private void skipTo(long positionBytes) throws IOException {
+            for (int count = 1; count > 0 && decodedBytes < positionBytes; decodedBytes += count) {
+                count = content.readNBytes(buffer, 0, (int) Math.min(buffer.length, positionBytes - decodedBytes));
+            }
+        }
+    }
+}

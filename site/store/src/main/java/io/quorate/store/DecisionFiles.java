@@ -1,0 +1,126 @@
+package io.quorate.store;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.wire.RegisterHead;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/**
+ * The register's decisions, one in each file, which nothing ever deletes. The name {@code job/night} is kept as
+ * {@code quorate-register/<first byte of the name's SHA-256>/job.night}, since a folder of HDFS holds a million files at
+ * most. The checksum needs no key, so the files outlive a site's keys; the signatures inside are what proves them.
+ *
+ * <pre>| SHA-256(path, content) (32) | content |</pre>
+ */
+public final class DecisionFiles {
+    private static final String HEAD = StorePaths.REGISTER + "/head-";
+
+    /** Hadoop deletes a file before it replaces it, and a store without a head counts for nothing in a rebuild. */
+    private static final int HEAD_SLOTS = 2;
+
+    private static final Pattern SHARD = Pattern.compile("[0-9a-f]{2}");
+
+    private final Volume volume;
+
+    DecisionFiles(Volume volume) {
+        this.volume = volume;
+    }
+
+    /** Returns once it is synced. A good copy stays as it is, and one of another value is set aside. */
+    public void save(String name, Decision decision) throws IOException {
+        String path = pathOf(name);
+        Optional<Decision> present = read(name);
+        if (present.isPresent() && present.get().getProposal().equals(decision.getProposal())) {
+            volume.syncNamesIn(folderOf(name));
+            return;
+        }
+        if (present.isPresent()) {
+            write(path + "~" + Digests.hex(Digests.sha256(present.get().getProposal())), present.get());
+        }
+        write(path, decision);
+    }
+
+    /** Empty if it is missing or damaged. */
+    public Optional<Decision> read(String name) throws IOException {
+        Optional<ByteString> content = readChecked(pathOf(name), true);
+        return content.isEmpty() ? Optional.empty() : Optional.of(Decision.parseFrom(content.get()));
+    }
+
+    /** The names that have a file, none of which is read. A killed writer may not have synced them, so this does. */
+    public List<String> list() throws IOException {
+        List<String> names = new ArrayList<>();
+        for (String shard : volume.namesIn(StorePaths.REGISTER)) {
+            if (SHARD.matcher(shard).matches()) {
+                String folder = StorePaths.REGISTER + "/" + shard;
+                for (StoredFile file : volume.list(folder)) {
+                    String name = file.path().replaceFirst("[.]", "/");
+                    if (Names.isBindable(name) && folderOf(name).equals(folder) && file.lengthBytes() > Digests.BYTES) {
+                        names.add(name);
+                    }
+                }
+                volume.syncNamesIn(folder);
+            }
+        }
+        return names;
+    }
+
+    /** The latest that is intact. Unless told to skip it, one that the medium cannot produce now is an error. */
+    public Optional<RegisterHead> readHead(boolean skipUnreadable) throws IOException {
+        List<RegisterHead> heads = new ArrayList<>();
+        for (int slot = 0; slot < HEAD_SLOTS; slot++) {
+            Optional<ByteString> content = readChecked(HEAD + slot, skipUnreadable);
+            if (content.isPresent()) {
+                heads.add(RegisterHead.parseFrom(content.get()));
+            }
+        }
+        return heads.stream().max(Comparator.comparingLong(RegisterHead::getGeneration));
+    }
+
+    public void saveHead(RegisterHead head) throws IOException {
+        write(HEAD + head.getGeneration() % HEAD_SLOTS, head);
+    }
+
+    private void write(String path, MessageLite message) throws IOException {
+        ByteString content = message.toByteString();
+        Draft.write(volume, path, checksum(path, content).concat(content).toByteArray());
+    }
+
+    /** Any other failure is passed on: a store that is away must not pass for one that lacks the file. */
+    private Optional<ByteString> readChecked(String path, boolean skipUnreadable) throws IOException {
+        try {
+            ByteString all = volume.read(path, 0, Math.toIntExact(volume.lengthBytes(path)));
+            ByteString content = all.substring(Math.min(Digests.BYTES, all.size()));
+            return Optional.of(content).filter(unused -> all.startsWith(checksum(path, content)));
+        } catch (FileNotFoundException | NoSuchFileException lost) {
+            return Optional.empty();
+        } catch (Volume.UnreadableException perhapsAway) {
+            if (skipUnreadable) {
+                return Optional.empty();
+            }
+            throw new IOException("cannot read " + path + "; delete it if its blocks are lost for good", perhapsAway);
+        }
+    }
+
+    private static ByteString checksum(String path, ByteString content) {
+        return Digests.sha256(ByteString.copyFromUtf8(path + "\0").concat(content));
+    }
+
+    private static String folderOf(String name) {
+        return StorePaths.REGISTER + "/"
+                + Digests.hex(Digests.sha256(ByteString.copyFromUtf8(name))).substring(0, 2);
+    }
+
+    private static String pathOf(String name) {
+        return folderOf(name) + "/" + name.replace('/', '.');
+    }
+}
