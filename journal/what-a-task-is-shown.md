@@ -65,9 +65,11 @@ they often hold the interpreter. So the user's machine is the site, and an absol
 
 ## What remains
 
-The kernel records none of these, so a task that hides the error is certified:
+Of 73 commands in `YarnReferenceIT`, four were certified with another answer than the cluster's: the abstract socket, the process, the lock and the `rename` below.
+The kernel records none of the following, so a task that hides the error is certified:
 
 - A call to an abstract Unix socket, or a datagram to a socket in a temporary folder. Java 17 cannot bind a decoy for either.
+- A look for one of the site's processes. They are hidden so that a task can signal none.
 - A lock that the site holds on a file in an overlay is not seen, and `rename` of a folder of the site's gives `EXDEV`. `mv` copies instead.
 - A write that the user may make is refused if the search did not prepare it: to a file of another owner or group of over 4 MiB, or beyond 32 MiB of such files; to anything of another
   owner inside the user's own folder; beyond the 1,000 shallowest places; in a folder that became writable since the search; deeper than three levels on NFS; or on a file system that takes no overlay, such as FUSE.

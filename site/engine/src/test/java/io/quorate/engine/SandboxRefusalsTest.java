@@ -213,6 +213,12 @@ class SandboxRefusalsTest {
     }
 
     @Test
+    @ExpectedToFail(value = "a task has a PID namespace of its own", withExceptions = AssertionError.class)
+    void aTaskSeesTheSitesProcesses() throws Exception {
+        assertHolds("grep -qs 'engine[.]properties' /proc/[0-9]*/cmdline");
+    }
+
+    @Test
     @ExpectedToFail(value = "an unprivileged overlay answers with EXDEV", withExceptions = AssertionError.class)
     void aTaskMayRenameAFolderOfTheSites() throws Exception {
         Path old = Files.createDirectory(rig.folder.resolve("old"));
