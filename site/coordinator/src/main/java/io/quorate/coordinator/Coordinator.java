@@ -22,6 +22,7 @@ import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.custody.Custody;
 import io.quorate.protocol.model.Notary;
 import io.quorate.protocol.model.Signer;
+import io.quorate.protocol.register.Register;
 import io.quorate.protocol.site.Event;
 import io.quorate.protocol.site.Site;
 import io.quorate.protocol.site.SiteCore;
@@ -33,12 +34,15 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.ServiceLoader;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,7 +65,9 @@ final class Coordinator implements Shell {
     private final EngineSupervisor engine;
     private final StoreWorker store;
     private final Server server;
+    private final ScheduledExecutorService watch = Executors.newSingleThreadScheduledExecutor(daemons("register-log"));
     private boolean hasSaved;
+    private String loggedTrouble = "";
 
     Coordinator(SiteConfiguration site, Journal journal) throws IOException {
         this.site = site;
@@ -115,6 +121,7 @@ final class Coordinator implements Shell {
         }
         engine.start();
         peers.start();
+        var unused = watch.scheduleWithFixedDelay(this::logRegister, 3, 3, TimeUnit.SECONDS);
         LOG.info(
                 "site {} listens on {}; release {}, federation {}",
                 site.name(),
@@ -160,6 +167,21 @@ final class Coordinator implements Shell {
         effects.store().forEach(store::perform);
     }
 
+    /** An ordinary catch-up is over before the first look. */
+    private void logRegister() {
+        var unused = loop.call(SiteCore::registerTrouble)
+                .thenAcceptAsync(
+                        trouble -> {
+                            if (!trouble.orElse("").equals(loggedTrouble)) {
+                                loggedTrouble = trouble.orElse("");
+                                trouble.ifPresentOrElse(
+                                        words -> LOG.warn("site {} binds no name: {}", site.name(), words),
+                                        () -> LOG.info("site {} takes part in the register", site.name()));
+                            }
+                        },
+                        watch);
+    }
+
     private static ThreadFactory daemons(String nameFormat) {
         return new ThreadFactoryBuilder()
                 .setNameFormat(nameFormat)
@@ -176,7 +198,11 @@ final class Coordinator implements Shell {
             LOG.warn("the journal is empty, so this site catches up as one that lost its disk."
                     + " (The sites of a new federation are prepared with `quorate site init`.)");
         }
-        List<Effects.JournalChange> changes = StateCheck.changesForStart(site, journal, recovered);
+        List<Effects.JournalChange> changes = new ArrayList<>(StateCheck.changesForStart(site, journal, recovered));
+        if (journal.hasLostCommits()) {
+            LOG.warn("the journal lacks commits that it had synced, so this site catches up as one that lost its disk");
+            changes.add(Register.lostJournal(site.federation().federation(), site.name(), recovered));
+        }
         if (!changes.isEmpty()) {
             journal.commit(changes);
             recovered = journal.recover();
