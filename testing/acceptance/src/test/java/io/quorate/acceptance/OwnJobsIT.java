@@ -125,13 +125,14 @@ class OwnJobsIT {
         Tools.requireSandbox();
         lab.commit("own-victim", "--input own-numbers --mapper cat --reducer %s", "wc -l");
         String parts = "$(find " + lab.home() + " -path '*/outputs/own-victim/*' -type f 2> /dev/null)";
-        String script = "cat > /dev/null; rm " + parts + " 2> /dev/null; n=$(echo " + parts + "); echo ${n:+kept}";
+        // Its own view loses the parts, so a later job looks for them.
+        String look = "cat > /dev/null; n=$(echo " + parts + "); echo ${n:+kept}";
+        String job = "--input own-numbers --mapper %s --reducer uniq -D quorate.allow.unshipped.files=true";
 
-        lab.commit(
-                "own-vandal",
-                "--input own-numbers --mapper %s --reducer uniq -D quorate.allow.unshipped.files=true",
-                script);
+        lab.commit("own-vandal", job, look + "; rm $n 2> /dev/null; true");
+        lab.commit("own-witness", job, look);
 
+        assertThat(lab.result("own-witness").strip()).isEqualTo("kept");
         assertThat(lab.result("own-vandal").strip()).isEqualTo("kept");
         assertThat(lab.result("own-victim")).isNotBlank();
     }
