@@ -26,3 +26,7 @@ Each task that opens a cached file in that way copies it once.
 A task still fails if it opens a cached file for writing in another way, as with a `FileChannel` or by reflection. So does one that opens a file of the site's for writing and only reads, as SQLite does.
 To excuse a refusal that is followed by an open for reading was weighed, and is not safe. SQLite falls back in the same way before an `INSERT`, which it then refuses without a system call.
 A script that hid that error would give a wrong result at every site.
+
+## Since then
+
+The adapter no longer works this way. It [shows a task what a cluster does](../what-a-hadoop-task-is-shown.md).

@@ -25,3 +25,7 @@ A driver that makes such a lookup and ignores the answer is refused too.
 
 A second tester found that a lookup by `java.io.File` or `FileContext` is not seen. Nor is the job refused if it names its other input as `quorate:/night/due`.
 Refusing that too would refuse a driver that clears a local output folder which has the dataset's name. Neither cure was built. `HadoopIT.norIfItsOtherInputHasTheScheme` is expected to fail.
+
+## Since then
+
+The adapter no longer works this way. It [shows a task what a cluster does](../what-a-hadoop-task-is-shown.md).

@@ -38,3 +38,7 @@ The JDK has no public way to replace this handler, so the adapter reads one priv
 ## What is not checked
 
 Files that the JDK reads for its own settings, such as a trust store that a system property names. Tasks get none of the driver's system properties.
+
+## Since then
+
+The adapter no longer works this way. It [shows a task what a cluster does](../what-a-hadoop-task-is-shown.md).

@@ -52,3 +52,7 @@ The first tester found two drivers whose repeat exits with 3. Neither gets a sec
 
 - A job reads a randomly named folder and something else. Its files are told apart by their paths, so that name is in the dataset too.
 - Jobs come from several threads, and are numbered as they arrive. A repeat cannot tell a job that comes early from one that has changed.
+
+## Since then
+
+The adapter no longer works this way. It [shows a task what a cluster does](../what-a-hadoop-task-is-shown.md).

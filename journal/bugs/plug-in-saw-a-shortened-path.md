@@ -29,3 +29,7 @@ A class with a computed name fails the job even if it only logs such a path.
 
 An input format that searches its split's `toString()` sees the shortened path. A tester got 700 for -700 that way, with `try`. `HadoopIT.andIfItsReaderSearchesTheTextOfItsSplit` is expected to fail.
 We weighed two cures, and built neither. A refusal would fail every format that logs its split, since that is the same call. The whole path for every job with its own format would keep those from being repeated if they read a randomly named folder.
+
+## Since then
+
+The adapter no longer works this way. It [shows a task what a cluster does](../what-a-hadoop-task-is-shown.md).
