@@ -50,6 +50,10 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [while-adopt-waits](while-adopt-waits.md) | May `adopt` bind what the sites come to agree on while it waits? |
 | [queue-and-housekeeping](queue-and-housekeeping.md) | How do sites queue jobs without a common order, and what may they delete? |
 | [ended-jobs-on-disk](ended-jobs-on-disk.md) | How can a pure core forget old jobs and still answer for them? It is handed a lookup in its own journal. |
+| [register-in-the-stores](register-in-the-stores.md) | What must survive when more than f journals are lost, and how is the register rebuilt? |
+| [which-stores-are-fit](which-stores-are-fit.md) | How does a site know that a file system can keep the promises? |
+| [checksums-of-deliveries](checksums-of-deliveries.md) | How is a bank's plain SHA-256 checked, when a manifest's digests are of chunks? |
+| [files-that-stop-a-night](files-that-stop-a-night.md) | Where are whole files judged, and how is the refusal kept from liars? |
 
 ## Speed
 
@@ -105,6 +109,10 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [counters](counters.md) | How does a client get a job's totals when only one of its witnesses answers? |
 | [input-formats](input-formats.md) | Which files are input, and how is a compressed or binary one kept from being read as lines? |
 | [trial](trial.md) | How is nondeterminism found without any site? |
+| [ordinary-files](ordinary-files.md) | How are lines, encodings and compressions told apart without refusing ordinary files? |
+| [what-a-task-is-shown](what-a-task-is-shown.md) | How does a task get a cluster's answer without detectors? |
+| [what-a-hadoop-task-is-shown](what-a-hadoop-task-is-shown.md) | How does a Hadoop task get a cluster's answer without a rewriting of its code? |
+| [splits-of-an-input-format](splits-of-an-input-format.md) | Who cuts a Hadoop job's splits, and who decodes its files? |
 
 ## Knowing that it works
 
@@ -130,6 +138,8 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [stripes-in-custody](stripes-in-custody.md) | How is output proven and restored when no site holds all of it? |
 | [stripes-in-the-engine](stripes-in-the-engine.md) | How does a job declare stripes, and what does skipping a line cost? |
 | [a-cheaper-scan](a-cheaper-scan.md) | Where does a striped map spend its time, and what made it cheaper? |
+| [yarn-reference](yarn-reference.md) | What is the right answer of a Hadoop or streaming job? |
+| [test-tiers](test-tiers.md) | How do half an hour of tests become six minutes for a newcomer, with none dropped? |
 
 ## Bugs
 

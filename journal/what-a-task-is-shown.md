@@ -9,7 +9,7 @@ Five ways to a wrong result remained, and correct jobs failed: a site's log, SQL
 The same commands were then run on Hadoop 3.5.0 with HDFS and YARN. All of those correct jobs work there. A command that misses an unshipped
 file goes on without it there too. A needed file and an optional one make the same system calls, so a detector can only move cases between "wrong" and "stops".
 
-The rule is now: a task gives the answer that it gives on that cluster, or the job fails with the reason. `YarnReferenceIT` compares the two.
+The rule is now: a task gives the answer that it gives on that cluster, or the job fails with the reason. `AgainstYarnIT` compares the two.
 
 ## Files
 
@@ -65,7 +65,7 @@ they often hold the interpreter. So the user's machine is the site, and an absol
 
 ## What remains
 
-Of 73 commands in `YarnReferenceIT`, four were certified with another answer than the cluster's: the abstract socket, the process, the lock and the `rename` below.
+Of 73 commands in `AgainstYarnIT`, four were certified with another answer than the cluster's: the abstract socket, the process, the lock and the `rename` below.
 The kernel records none of the following, so a task that hides the error is certified:
 
 - A call to an abstract Unix socket, or a datagram to a socket in a temporary folder. Java 17 cannot bind a decoy for either.

@@ -10,7 +10,7 @@ A prototype ran the eight known wrong results on a real cluster. One row, and pa
 
 ## The decision
 
-`YarnReferenceIT` starts Hadoop 3.5.0 with HDFS and YARN beside a lab, and gives both the same jobs. Quorate must give the cluster's answer, or fail with the reason.
+`AgainstYarnIT` starts Hadoop 3.5.0 with HDFS and YARN beside a lab, and gives both the same jobs. Quorate must give the cluster's answer, or fail with the reason.
 An ordinary job must give the answer. Where the manual had promised another answer, the job keeps that one or is refused.
 
 | Option | Verdict |

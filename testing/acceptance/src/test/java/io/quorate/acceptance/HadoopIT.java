@@ -57,7 +57,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Unchanged Hadoop jobs give what Hadoop gives. {@link YarnReferenceIT} has the cases where a cluster and the local runner differ. The lab is its own, since a site loses its good name here. */
+/** Unchanged Hadoop jobs give what Hadoop gives. {@link AgainstYarnIT} has the cases where a cluster and the local runner differ. The lab is its own, since a site loses its good name here. */
 @Order(55)
 class HadoopIT {
     private static final Path JAR = JobJar.pack("hadoop");

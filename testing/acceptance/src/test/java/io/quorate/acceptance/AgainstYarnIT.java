@@ -26,7 +26,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  * A job gives the answer that it gives on a real Hadoop cluster, or fails with the reason. An ordinary job gives the
  * answer. {@code -Dquorate.cases=PATTERN} runs only the cases whose names match.
  */
-class YarnReferenceIT {
+class AgainstYarnIT {
     private static final Pattern CHOSEN = Pattern.compile(System.getProperty("quorate.cases", ""));
     private static final int FAILED = 1;
     private static final int REFUSED = 2;
