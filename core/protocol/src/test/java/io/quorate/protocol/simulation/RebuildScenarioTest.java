@@ -3,11 +3,13 @@ package io.quorate.protocol.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.core.JournalKeys;
 import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.site.SiteCore;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Specification;
+import io.quorate.protocol.wire.StoredPart;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** More than f journals are lost. The oracle sees to it that no name gets a second value and no output is deleted. */
 class RebuildScenarioTest {
@@ -229,6 +232,71 @@ class RebuildScenarioTest {
 
         assertThat(sites(ALL)).allMatch(node -> !node.core().view().getRefusal().isEmpty());
         assertThat(scenario.fewestCopies()).isGreaterThanOrEqualTo(2);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the journals stay marked as old, and a store without a head counts for nothing in a rebuild",
+            withExceptions = AssertionError.class)
+    void soundJournalsOfAnEarlierReleaseServeAgainOnceStrayOutputIsMovedAway() {
+        sites(ALL).forEach(Node::crash);
+        sites(ALL).forEach(node -> node.store().decisions.wipe());
+        StoredPart stray = StoredPart.newBuilder().setJobId("stray").build();
+        sites("ab").forEach(node -> node.store().write(stray));
+        sites(ALL).forEach(Node::start);
+        scenario.pass(MINUTE);
+        sites("ab").forEach(node -> node.store().loseParts());
+        orderRebuild(ALL);
+        scenario.pass(5 * MINUTE);
+
+        assertThat(sites(ALL)).allMatch(Node::isCaughtUp);
+    }
+
+    @Test
+    void aSiteThatWasAwayReplacesTheDecisionThatOnlyItsStoreHad() {
+        Node away = bindAnewWhatOnlyOneStoreHad();
+        away.start();
+
+        assertStoreAgreesOnceReady(away);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a start compares only the names in the store with those in the journal",
+            withExceptions = AssertionError.class)
+    void itAlsoDoesIfItIsRestartedWhileItCatchesUp() {
+        Node away = bindAnewWhatOnlyOneStoreHad();
+        away.start();
+        scenario.await(() -> away.copyOfJournal().containsKey(JournalKeys.DECISIONS + Names.JOB + "again"));
+        away.crash();
+        away.start();
+
+        assertStoreAgreesOnceReady(away);
+    }
+
+    /** Returns the site that was away, still down and without its journal. */
+    private Node bindAnewWhatOnlyOneStoreHad() {
+        Node away = scenario.site("d");
+        backUp();
+        scenario.submit(scenario.job("again"));
+        scenario.await(() -> away.store().decisions.byName.containsKey(Names.JOB + "again"));
+        scenario.pass(700);
+        sites(ALL).forEach(Node::crash);
+        sites(ALL).forEach(node -> node.engine().forgetEverything());
+        sites(ALL).forEach(node -> node.replaceJournal(new TreeMap<>()));
+        // As if the others had been slower to save it.
+        sites("abc").forEach(node -> node.store().decisions.replaceWith(storeBackups.get(node)));
+        scenario.world.oracle().forgetAllBut(Set.of(Names.DATASET + scenario.dataset.name()));
+        rebuild("abc");
+        scenario.run(new FakeJob("again", "other code", scenario.dataset, List.of(4, 2)));
+        return away;
+    }
+
+    private void assertStoreAgreesOnceReady(Node node) {
+        scenario.await(node::isReady);
+        String name = Names.JOB + "again";
+        assertThat(node.store().decisions.byName.get(name).getProposal())
+                .isEqualTo(node.core().decision(name).orElseThrow().getProposal());
     }
 
     /** With journals from the same backup as the decisions, the output is all that shows the loss. */
