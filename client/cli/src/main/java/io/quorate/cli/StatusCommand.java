@@ -25,8 +25,16 @@ final class StatusCommand extends Subcommand {
     /** Prints the job's status and standing. */
     @CanIgnoreReturnValue
     static JobStatus report(Client client, Terminal terminal, String id) {
+        return report(client, terminal, id, () -> {});
+    }
+
+    /** @param beforeOutcome runs if the job has ended, and may fail before anything is printed */
+    static JobStatus report(Client client, Terminal terminal, String id, Runnable beforeOutcome) {
         CompletableFuture<StandingReport> asked = CompletableFuture.supplyAsync(() -> StandingReport.ask(client, id));
         JobStatus status = client.status(id);
+        if (status.state().hasEnded()) {
+            beforeOutcome.run();
+        }
         StandingReport report = asked.join();
         JobStatus shown = report.doubt().map(status::withWarning).orElse(status);
         Table table = StatusReport.table(shown);

@@ -37,7 +37,8 @@ final class WaitCommand extends Subcommand {
                 client.await(id, timeout, display::show);
             }
         }
-        JobStatus status = StatusCommand.report(client, terminal, id);
+        // The wait may have run out while the outcome was decided, but in too few stores.
+        JobStatus status = StatusCommand.report(client, terminal, id, () -> client.requireSavedOutcome(id));
         if (status.state().hasEnded()) {
             return explainEnd(terminal, status);
         }

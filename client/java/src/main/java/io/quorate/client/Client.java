@@ -240,6 +240,14 @@ public final class Client implements AutoCloseable {
         return jobs.await(awaited(id, timeout), deadline, progress);
     }
 
+    /**
+     * For an outcome that {@link #status} has shown, which takes only one site's proof. Fails unless a quorum of stores hold
+     * it, or soon do. It asks nobody after an {@link #await} that has returned the outcome.
+     */
+    public void requireSavedOutcome(String id) {
+        var unused = register.awaitSaved(Names.OUTCOME + jobId(id), soon());
+    }
+
     public JobStatus status(String id) {
         return jobs.status(jobId(id));
     }

@@ -81,6 +81,22 @@ class RestartIT {
     }
 
     @Test
+    void aWaitThatRunsOutAcknowledgesNoOutcomeThatTooFewStoresHold() {
+        startAndMap("unsaved");
+        lab.run("lab fill c --only store").expect(0);
+        lab.run("lab fill d --only store").expect(0);
+        Stream.of("a", "b").forEach(site -> lab.write("unsaved-watch", Map.of("open-" + site, "")));
+        Lab.awaitUntil(
+                "the outcome is decided", () -> lab.status("unsaved").state().equals("committed"));
+
+        assertThat(lab.run("wait unsaved --timeout 1s").expect(4).err()).contains("not seen in the stores of 3 sites");
+
+        lab.run("lab heal").expect(0);
+        finishAt("unsaved", "a", "b");
+        refillAndAwaitReady();
+    }
+
+    @Test
     void aStoppedCoordinatorTakesItsEngineWithIt() throws IOException {
         ProcessHandle coordinator = process("c", "coordinator.pid");
         ProcessHandle engine = process("c", "engine/engine.pid");
