@@ -30,8 +30,8 @@ final class DecisionWriter {
     /** Decided since the start, so a client may be waiting. */
     private final Set<String> fresh = new LinkedHashSet<>();
 
-    /** Found missing from the store. */
-    private Set<String> backlog = new LinkedHashSet<>();
+    /** Found missing from the store, or still to be compared with it. */
+    private final Set<String> backlog = new LinkedHashSet<>();
 
     /** Synced since the listing that is under way was asked for. Empty if none is. */
     private Optional<Set<String>> savedBesideListing = Optional.of(new HashSet<>());
@@ -63,7 +63,6 @@ final class DecisionWriter {
     void listed(Set<String> stored) {
         queueArrivals();
         Set<String> saved = savedBesideListing.orElseThrow();
-        backlog = new LinkedHashSet<>();
         site.log().arrivalsFrom(0).stream()
                 .filter(name -> !stored.contains(name) && !saved.contains(name) && !fresh.contains(name))
                 .forEach(backlog::add);

@@ -65,6 +65,10 @@ public final class StoreMirror {
     private Optional<String> failure = Optional.empty();
     private int storedCount;
     private boolean isSuspect;
+
+    /** An earlier start may have learned a name that a rebuild bound anew, and ended before it had replaced the file. */
+    private boolean mayHoldOtherValues;
+
     private boolean hasForgottenFiles;
     private boolean isChecked;
     private boolean isReconciled;
@@ -76,6 +80,7 @@ public final class StoreMirror {
         writer = new DecisionWriter(site);
         decidedAtStart = site.log().size();
         isSuspect = journal.entries().containsKey(SUSPECT);
+        mayHoldOtherValues = isSuspect;
     }
 
     /** Whether the event is for {@link #onAnswer}. */
@@ -232,7 +237,9 @@ public final class StoreMirror {
         hasForgottenFiles |= !isReconciled && !unexplained.isEmpty();
         unexplained.stream().filter(stored::contains).forEach(unread::add);
         storedCount = stored.size();
-        writer.listed(stored);
+        // Saving compares each file with the journal's decision, and leaves an equal one alone.
+        writer.listed(mayHoldOtherValues ? Set.of() : stored);
+        mayHoldOtherValues = false;
         isChecked = true;
         phase = Phase.RESTORING;
     }
@@ -248,7 +255,7 @@ public final class StoreMirror {
         unexplained.removeIf(site.log()::contains);
         if (!unexplained.isEmpty()) {
             suspect();
-        } else if (isSuspect && !site.disk().isOld()) {
+        } else if (isSuspect && !site.disk().isOld() && writer.isAllSaved()) {
             isSuspect = false;
             site.context().outbox().erase(SUSPECT);
         }

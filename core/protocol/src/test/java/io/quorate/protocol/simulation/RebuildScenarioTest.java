@@ -261,9 +261,6 @@ class RebuildScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a start compares only the names in the store with those in the journal",
-            withExceptions = AssertionError.class)
     void itAlsoDoesIfItIsRestartedWhileItCatchesUp() {
         Node away = bindAnewWhatOnlyOneStoreHad();
         away.start();
