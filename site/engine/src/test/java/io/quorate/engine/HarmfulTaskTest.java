@@ -1,11 +1,13 @@
 package io.quorate.engine;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.engine.scripted.Neighbours;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.FailureKind;
 import io.quorate.protocol.wire.Specification;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -144,6 +146,41 @@ class HarmfulTaskTest {
             job.await(job.all());
 
             job.assertRightAndNeverFailed();
+        }
+    }
+
+    @Test
+    void norAChildThatIsKilledAsItStarts() throws Exception {
+        try (Rig rig = start("cores=1")) {
+            TestJob job = new TestJob(rig, "starting", 1, TestJob.ordinaryFiles(1));
+            job.arm(1, "HOLD");
+            job.ask(job.all(), false);
+            job.awaitHeld(1);
+            rig.process().destroyForcibly().waitFor();
+            Files.delete(job.fault(1, "HELD"));
+
+            rig.start();
+            job.open();
+            job.ask(job.all(), false);
+            // The task is held, so the child is there to be killed however late this thread looks.
+            Rig.eventually(() -> rig.process()
+                    .children()
+                    .filter(HarmfulTaskTest::isChildJvm)
+                    .anyMatch(ProcessHandle::destroyForcibly));
+            Files.delete(job.fault(1, "HOLD"));
+            job.await(job.all());
+
+            job.assertRightAndNeverFailed();
+        }
+    }
+
+    /** The sandbox's command line is too long for {@link ProcessHandle#info}, and a trial of the sandbox has no mark. */
+    private static boolean isChildJvm(ProcessHandle process) {
+        try {
+            return Files.readString(Path.of("/proc/" + process.pid() + "/environ"), ISO_8859_1)
+                    .contains("QUORATE_CHILD=");
+        } catch (IOException ended) {
+            return false;
         }
     }
 
