@@ -328,9 +328,18 @@ final class Register {
         return Optional.of(proof);
     }
 
-    /** Of f+1 sites that speak for a quorum, one is correct. So an earlier result needs no quorum to be up. */
+    /**
+     * Of f+1 sites that speak for a quorum, one is correct. So an earlier result needs no quorum to be up. Fewer do if all the
+     * others are out of reach: those are then over f, and a result must stay readable from any one site.
+     */
     private Optional<Proof> acknowledgedIn(Replies<Saved> replies) {
         Collection<Saved> all = replies.answers().values();
+        long unreachable = replies.troubles().values().stream()
+                .filter(Canvass::meansUnreachable)
+                .count();
+        boolean areOthersGone = unreachable > sites.federation().faults()
+                && all.size() + unreachable == replies.asked().size();
+        int speakers = areOthersGone ? 1 : sites.federation().witnesses();
         return all.stream()
                 .map(Saved::proof)
                 .filter(proof -> {
@@ -338,8 +347,7 @@ final class Register {
                             .filter(each -> each.proof().value().equals(proof.value()))
                             .toList();
                     return same.size() >= sites.federation().quorum()
-                            || same.stream().filter(Saved::byQuorum).count()
-                                    >= sites.federation().witnesses();
+                            || same.stream().filter(Saved::byQuorum).count() >= speakers;
                 })
                 .findFirst();
     }

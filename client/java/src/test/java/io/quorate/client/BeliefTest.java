@@ -39,6 +39,17 @@ class BeliefTest extends WithFakeSites {
         federation.commit("job", "x", "y");
         List.of("a", "b", "c").forEach(site -> federation.site(site).dark = true);
         assertThat(federation.client().status("job").state()).isEqualTo(JobState.COMMITTED);
+        assertThat(federation.client().await("job", AMPLE).map(Outcome::state)).contains(JobState.COMMITTED);
+    }
+
+    @Test
+    void butNotOneThatKnowsOnlyOfItsOwnStore() {
+        federation.commit("job", "x", "y");
+        List.of("a", "b", "c").forEach(site -> federation.site(site).refusal = Optional.of(Status.DEADLINE_EXCEEDED));
+        assertThat(federation.client().await("job", AMPLE)).isPresent();
+
+        federation.site("d").savedByQuorum = false;
+        assertThat(federation.client().await("job", Duration.ofSeconds(2))).isEmpty();
     }
 
     @Test
