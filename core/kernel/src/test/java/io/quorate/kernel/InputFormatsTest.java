@@ -298,6 +298,16 @@ class InputFormatsTest extends InputFixture {
         assertRefused("a", zip("a", RECORD).replace("EUR", "USD"), "checksum");
     }
 
+    @Test
+    void aZipWhoseStartIsDamagedOrLostIsNotReadWithoutItsFirstFile() throws Exception {
+        for (String whole : List.of(zip("a", RECORD), pack("zip", RECORD), zip("a", RECORD, "b", RECORD))) {
+            assertRefused("a.zip", "Q" + whole.substring(1), "its start is damaged");
+            assertRefused("a.zip", "\0".repeat(40) + whole.substring(40), "its start is damaged");
+            assertRefused("a.zip", whole.substring(5), "its start is damaged");
+        }
+        assertReads("a.zip", "PK00" + zip("a", RECORD), RECORD);
+    }
+
     /** An archive that stores each content, which follows its name, as it is. */
     private static String zip(String... namesAndContents) throws IOException {
         ByteArrayOutputStream stored = new ByteArrayOutputStream();

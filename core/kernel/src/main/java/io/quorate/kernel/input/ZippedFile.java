@@ -1,5 +1,7 @@
 package io.quorate.kernel.input;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -24,6 +26,11 @@ final class ZippedFile extends BlockInputStream {
 
     private static final byte[] EMPTY_ARCHIVE = Arrays.copyOf(new byte[] {'P', 'K', 5, 6}, 22);
 
+    /** A file's header, which may follow the mark of a split archive that turned out to have one part. */
+    private static final Pattern START = Pattern.compile("(PK00)?PK\\x03\\x04");
+
+    private static final int START_BYTES = 8;
+
     private final BoundedInputStream counted;
     private final ZipArchiveInputStream archive;
     private final CRC32 checksum = new CRC32();
@@ -36,6 +43,10 @@ final class ZippedFile extends BlockInputStream {
         if (Arrays.equals(peek(in, EMPTY_ARCHIVE.length), EMPTY_ARCHIVE)) {
             in.skipNBytes(EMPTY_ARCHIVE.length);
             return InputStream.nullInputStream();
+        }
+        // The library would pass over all bytes before the first header that it knows, even the directory's.
+        if (!START.matcher(new String(peek(in, START_BYTES), ISO_8859_1)).lookingAt()) {
+            throw new IOException("its start is damaged or missing");
         }
         return new ZippedFile(in);
     }
