@@ -10,6 +10,7 @@ import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.EngineEvent;
+import io.quorate.protocol.wire.FailureKind;
 import io.quorate.protocol.wire.KeptOutputs;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
@@ -28,6 +29,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
@@ -58,6 +61,9 @@ public final class Preparation {
 
     /** By map, its first run. Only that one's chunks go into the digest, and a later run may have read other bytes. */
     private final Map<Integer, Long> firstRuns = new HashMap<>();
+
+    /** By file, what its map has thrown, as it does if the file cannot be decoded or is not text. */
+    private final SortedMap<Integer, String> failedFiles = new TreeMap<>();
 
     private Optional<List<ByteString>> starts = Optional.empty();
     private String whyMissing = "";
@@ -171,11 +177,15 @@ public final class Preparation {
     }
 
     private void explain(Attempt attempt) {
+        String thrown = attempt.getDetail().lines().findFirst().orElse("");
+        if (attempt.getResult().getFailure() == FailureKind.FAILURE_KIND_EXCEPTION) {
+            failedFiles.putIfAbsent(
+                    splits.get(job().ownTask(attempt.getTask())).get(0).file(), thrown);
+        }
         if (whyMissing.isEmpty() && attempt.hasTrouble()) {
             whyMissing = attempt.getTrouble().getDescription();
         } else if (whyMissing.isEmpty() && attempt.getResult().getFailureValue() != 0) {
-            whyMissing = "the job fails on " + attempt.getInput() + ": "
-                    + attempt.getDetail().lines().findFirst().orElse("");
+            whyMissing = "the job fails on " + attempt.getInput() + ": " + thrown;
         }
     }
 
@@ -235,6 +245,7 @@ public final class Preparation {
                         request,
                         manifest.build(),
                         splits,
+                        failedFiles.values(),
                         map -> added.get(maps.get(map)).stream().findFirst().or(() -> findKept(maps.get(map))))
                 .ifPresent(answer::setVerdicts);
         if (request.getKeepNothing()) {

@@ -1,5 +1,6 @@
 package io.quorate.engine.plan;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.quorate.api.Bytes;
 import io.quorate.api.BytesReader;
@@ -10,6 +11,7 @@ import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.FileVerdicts;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.PrepareFiles;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
@@ -30,11 +32,13 @@ public final class PreparedFiles {
      * Empty unless the last stripe was asked for, since only its maps see every rejected line.
      *
      * @param splits by map, in the order of files and offsets. Each map has one
+     * @param failures one for each file on which a map has failed, so that no limit lets it through
      */
     static Optional<FileVerdicts> judge(
             PrepareFiles request,
             Manifest files,
             List<List<Manifests.Split>> splits,
+            Collection<String> failures,
             IntFunction<Optional<KeptMaps.Output>> outputOfMap) {
         int lastStripe = Math.max(1, request.getSpecification().getStripes()) - 1;
         if (!request.getStripesList().contains(lastStripe)) {
@@ -58,8 +62,9 @@ public final class PreparedFiles {
             }
         }
         return Optional.of(FileVerdicts.newBuilder()
-                .setInvalidFiles(report.filesOverLimit())
-                .addAllObjections(report.objections())
+                .setInvalidFiles(failures.size() + report.filesOverLimit())
+                .addAllObjections(
+                        Iterables.limit(Iterables.concat(failures, report.objections()), RejectReport.MAX_FILES))
                 .build());
     }
 

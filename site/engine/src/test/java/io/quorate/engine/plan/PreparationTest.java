@@ -2,14 +2,19 @@ package io.quorate.engine.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.engine.model.AttemptOutcome;
 import io.quorate.engine.model.MachineInfo;
 import io.quorate.engine.model.ProbeResult;
 import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.FailureKind;
+import io.quorate.protocol.wire.FileVerdicts;
 import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.OpenJob;
 import io.quorate.protocol.wire.PrepareFiles;
 import io.quorate.protocol.wire.RunTasks;
 import io.quorate.protocol.wire.Specification;
+import io.quorate.protocol.wire.TaskResult;
 import io.quorate.store.UnhashedFile;
 import java.util.List;
 import java.util.Optional;
@@ -92,6 +97,21 @@ class PreparationTest {
         planner.step();
 
         assertThat(stoppedRunsAfter(Preparation.YIELD_AFTER_TICKS)).containsExactly(RUN);
+    }
+
+    @Test
+    void aFileOnWhichItsMapFailsIsAmongThoseThatWouldStopTheJob() {
+        String problem = "the input file bank is in the format UTF-16";
+        Attempt attempt = Attempt.newBuilder()
+                .setResult(TaskResult.newBuilder().setFailure(FailureKind.FAILURE_KIND_EXCEPTION))
+                .setDetail(problem + "\n")
+                .build();
+        maps.taskEnded(RUN, new TaskReport.NoOutput(new AttemptOutcome.Failed(attempt)));
+        preparation.advance();
+
+        FileVerdicts verdicts = preparation.finish().getVerdicts();
+        assertThat(verdicts.getInvalidFiles()).isEqualTo(1);
+        assertThat(verdicts.getObjectionsList()).containsExactly(problem);
     }
 
     @Test
