@@ -1,8 +1,10 @@
 package io.quorate.jobs;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -33,6 +35,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No bank drops out of a night unnoticed. The files are named by their numbers. */
 class InvalidFilesTest {
@@ -215,6 +218,16 @@ class InvalidFilesTest {
         assertThatThrownBy(() -> plan(Settlement.class, Map.of("max.rejected", limit)))
                 .isInstanceOf(InvalidJobException.class)
                 .hasMessageContaining("must be a number of lines");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a file that the kernel refuses stops the night under every limit",
+            withExceptions = AssertionError.class)
+    void underALimitOfAHundredPercentNotEvenAFileInUtf16StopsTheNight() {
+        List<byte[]> files = List.of(valid(9).getBytes(ISO_8859_1), valid(9).getBytes(UTF_16));
+        assertThatCode(() -> run(Map.of("max.rejected", "100%"), 3, 5_000, ONE_STRIPE, files))
+                .doesNotThrowAnyException();
     }
 
     /** Over 28 sets, so that every stripe has some. */
