@@ -12,6 +12,7 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Text as people save it gives the clean file's lines, or fails the job with the file's name and the cause. */
 class TextInputTest extends InputFixture {
@@ -80,6 +81,23 @@ class TextInputTest extends InputFixture {
         }
         option = Plan::byteLines;
         assertRefused("a", encode(RECORD.repeat(9), encoding), encoding);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "UTF-16 with neither a mark nor a line's end may be read as bytes",
+            withExceptions = AssertionError.class)
+    void utf16IsRefusedEvenWithoutAMarkOrALinesEnd() throws Exception {
+        assertRefused("a", encode("id,名前,上海", "UTF-16LE"), "UTF-16");
+    }
+
+    /** Windows PowerShell's {@code >>} appends so. */
+    @Test
+    @ExpectedToFail(
+            value = "UTF-16 after a file's first 64 KiB is read as bytes",
+            withExceptions = AssertionError.class)
+    void andIfItWasAppendedToALongText() throws Exception {
+        assertRefused("a", RECORD.repeat(1_000) + encode(RECORD.repeat(1_000), "UTF-16LE"), "UTF-16");
     }
 
     @ParameterizedTest
