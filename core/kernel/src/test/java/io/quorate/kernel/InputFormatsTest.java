@@ -16,6 +16,7 @@ import io.quorate.api.SplitMapper;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CancellationException;
@@ -306,6 +307,31 @@ class InputFormatsTest extends InputFixture {
             assertRefused("a.zip", whole.substring(5), "its start is damaged");
         }
         assertReads("a.zip", "PK00" + zip("a", RECORD), RECORD);
+    }
+
+    /** It was made by {@code zip -0 - a | cat}. */
+    @Test
+    @ExpectedToFail(
+            value = "a zip that stores its file as it is, and was written to a pipe, fails the job",
+            withExceptions = AssertionError.class)
+    void aStoredZipThatWasWrittenToAPipeIsRead() {
+        assertReadsOneLine(
+                "a.zip",
+                "UEsDBAoACAAAAFtxKF4AAAAAAgAAAAIAAAABAAAAYWEKUEsHCAeh6t0CAAAAAgAAAFBLAQIeAwoACAAAAFtxKF4HoerdAgAAAAIA"
+                        + "AAABAAAAAAAAAAAAAACkgQAAAABhUEsFBgAAAAABAAEALwAAADEAAAAAAA==");
+    }
+
+    /** They were made by {@code lz4 -l} and {@code xz -F lzma}. */
+    @Test
+    @ExpectedToFail(value = "the old formats of lz4 and xz fail the job", withExceptions = AssertionError.class)
+    void theOldFormatsOfLz4AndXzAreRead() {
+        assertReadsOneLine("a.lz4", "AiFMGAMAAAAgYQo=");
+        assertReadsOneLine("a.lzma", "XQAAgAD//////////wAwgpz/////8AAAAA==");
+    }
+
+    private void assertReadsOneLine(String name, String base64) {
+        String stored = new String(Base64.getDecoder().decode(base64), ISO_8859_1);
+        assertThatCode(() -> assertReads(name, stored, "a\n")).doesNotThrowAnyException();
     }
 
     /** An archive that stores each content, which follows its name, as it is. */
