@@ -30,6 +30,7 @@ import org.apache.commons.compress.compressors.lz4.FramedLZ4CompressorOutputStre
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -462,6 +463,18 @@ class InputFormatsTest extends InputFixture {
         option = Plan::rawInput;
         assertThat(read(ofSplits, "a", content)).isEqualTo(content);
         assertThat(read(ofSplits, "a.gz", pack("gzip", content))).isEqualTo(pack("gzip", content));
+    }
+
+    /** Each holds a line or two. */
+    @ParameterizedTest
+    @CsvSource({
+        "LZMA, XQAAgAD//////////wAwgpz/////8AAAAA==",
+        "compress (.Z), H52QYRQA",
+        "OpenSSL, U2FsdGVkX18AESIzRFVmd+puorju4hpUChqmC1R/no0=",
+        "PGP, jA0ECQMCg/tz8RLHWstg0jQBRXVKuQtZGBaZX0MxgAQTLvhihv5yhh3ZSaTmk3RZen1zb9uKmIfwXlcUwyo25zeWX2Ac"
+    })
+    void soIsOneThatIsTooShortToLookBinary(String format, String base64) {
+        assertRefused("a", new String(Base64.getDecoder().decode(base64), ISO_8859_1), "the format " + format);
     }
 
     @Test

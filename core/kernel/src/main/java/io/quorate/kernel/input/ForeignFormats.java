@@ -10,8 +10,8 @@ import java.util.regex.Pattern;
 import org.apache.commons.compress.archivers.tar.TarUtils;
 
 /**
- * Formats that would pass for text, because they are printable or store lines as they are. Other binary data needs no
- * entry here: see {@link TextCheck}.
+ * Formats that would pass for text, because they are printable, store lines as they are, or can be too short to look
+ * binary. Other binary data needs no entry here: see {@link TextCheck}.
  */
 final class ForeignFormats {
     private record Signature(String label, Pattern start) {
@@ -40,12 +40,19 @@ final class ForeignFormats {
             new Signature("LZ4 without frames", "\\x02\\x21L\\x18|LZ4Block[\\x10-\\x2f].{3}\\x00"),
             new Signature("Snappy", "\\xff\\x06\\x00\\x00sNaPpY|\\x82SNAPPY\\x00"),
             new Signature("LZO", "\\x89LZO\\x00"),
-            new Signature("PGP", "-----BEGIN PGP MESSAGE-----|[\\x90\\xc4]\\x0d\\x03[\\x00\\x01]"),
+            new Signature("LZMA", "\\x5d\\x00\\x00.[\\x00-\\x08](\\xff{8}|.{5}\\x00{3})\\x00|LZIP\\x01.\\x00"),
+            new Signature("compress (.Z)", "\\x1f\\x9d[\\x89-\\x90]"),
+            new Signature(
+                    "PGP",
+                    "-----BEGIN PGP MESSAGE-----|[\\x90\\xc4]\\x0d\\x03[\\x00\\x01]"
+                            + "|[\\x8c\\xc3][\\x04-\\x2e]\\x04[\\x01-\\x0d][\\x00\\x01\\x03]"),
             new Signature(
                     "PKCS #7",
                     "0.{1,5}\\x06[\\t\\x0b]\\*\\x86H\\x86\\xf7\\r\\x01[\\x07\\t]|-----BEGIN (PKCS7|CMS)-----"
                             + "|MIME-Version:.{0,500}application/(x-)?pkcs7-mime"),
-            new Signature("OpenSSL or age encryption", "U2FsdGVkX1[\\w+/]{22}|age-encryption\\.org/v1\\n"),
+            new Signature(
+                    "OpenSSL or age encryption",
+                    "Salted__(?=.{8})(?![\\x01-\\x7f]{8})|U2FsdGVkX1[\\w+/]{22}|age-encryption\\.org/v1\\n"),
             // A mainframe's printable characters, with a space or comma, and two digits that no UTF-8 has in a row.
             new Signature(
                     "EBCDIC", "(?=.{0,127}[\\x40\\x6b])(?=.{0,126}[\\xf0-\\xf9]{2})[\\x40-\\xf9\\r\\x15\\x25]{128}"));
