@@ -478,6 +478,14 @@ class InputFormatsTest extends InputFixture {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "a short file of deflate that is cut and has no suffix is read as lines",
+            withExceptions = AssertionError.class)
+    void andSoIsAShortOneOfDeflateThatWasCutAndHasNoSuffix() throws Exception {
+        assertRefused("a", pack("deflate", "hello world\n").substring(0, 17), "deflate");
+    }
+
+    @Test
     void everySplitOfABinaryFileIsRefused() {
         Dataset dataset = dataset("a", "Obj\1\4\u0016avro.schema" + LINES);
         LoadedJob job = Tasks.job(Plan.map(() -> ofLines).reduce(Tasks.copying()), 1);
