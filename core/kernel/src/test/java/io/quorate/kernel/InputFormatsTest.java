@@ -574,6 +574,11 @@ class InputFormatsTest extends InputFixture {
                 "\0\0\0\0"
             })
     void aLineThatOnlyStartsLikeABinaryFormatIsText(String line) throws Exception {
+        // Only a job that judges its lines is given the mark of UTF-16, or the CR of a CRLF.
+        if (!line.startsWith("\u00ff\u00fe") && !line.endsWith("\r")) {
+            String plain = line + "\nan ordinary line\n\0\1\2\n" + line + "\n";
+            assertReads("a.csv", plain, plain);
+        }
         option = Plan::byteLines;
         String text = line + "\n" + RECORD + "\0\1\2\n" + line + "\n";
         assertReads("a.csv", text, text);

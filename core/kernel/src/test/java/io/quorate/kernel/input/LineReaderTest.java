@@ -12,6 +12,8 @@ import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LineReaderTest {
     private static final String TOO_LONG = "<too long>";
@@ -156,12 +158,13 @@ class LineReaderTest {
         assertThat(read("\n", 10, 10, false, false)).containsExactly("");
     }
 
-    @Test
-    void aSplitAtTheStartOrInTheMiddleOfAnEndlessLineReadsLittleBeyondItself() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSplitAtTheStartOrInTheMiddleOfAnEndlessLineReadsLittleBeyondItself(boolean raw) throws IOException {
         long[] readBytes = {0};
         StoredFile endless =
                 new StoredFile("a", 1L << 50, (position, target, offset, length) -> readBytes[0] += length);
-        LineReader reader = reader(1000, true);
+        LineReader reader = reader(1000, raw);
         reader.open(endless, 0, 1 << 20, 0);
         assertThat(reader.next() && reader.isTooLong()).isTrue();
         assertThat(reader.next()).isFalse();
