@@ -16,6 +16,7 @@ import io.quorate.api.SplitMapper;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CancellationException;
@@ -29,6 +30,7 @@ import org.apache.commons.compress.compressors.lz4.FramedLZ4CompressorOutputStre
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -298,6 +300,41 @@ class InputFormatsTest extends InputFixture {
         assertRefused("a", zip("a", RECORD).replace("EUR", "USD"), "checksum");
     }
 
+    @Test
+    void aZipWhoseStartIsDamagedOrLostIsNotReadWithoutItsFirstFile() throws Exception {
+        for (String whole : List.of(zip("a", RECORD), pack("zip", RECORD), zip("a", RECORD, "b", RECORD))) {
+            assertRefused("a.zip", "Q" + whole.substring(1), "its start is damaged");
+            assertRefused("a.zip", "\0".repeat(40) + whole.substring(40), "its start is damaged");
+            assertRefused("a.zip", whole.substring(5), "its start is damaged");
+        }
+        assertReads("a.zip", "PK00" + zip("a", RECORD), RECORD);
+    }
+
+    /** It was made by {@code zip -0 - a | cat}. */
+    @Test
+    @ExpectedToFail(
+            value = "a zip that stores its file as it is, and was written to a pipe, fails the job",
+            withExceptions = AssertionError.class)
+    void aStoredZipThatWasWrittenToAPipeIsRead() {
+        assertReadsOneLine(
+                "a.zip",
+                "UEsDBAoACAAAAFtxKF4AAAAAAgAAAAIAAAABAAAAYWEKUEsHCAeh6t0CAAAAAgAAAFBLAQIeAwoACAAAAFtxKF4HoerdAgAAAAIA"
+                        + "AAABAAAAAAAAAAAAAACkgQAAAABhUEsFBgAAAAABAAEALwAAADEAAAAAAA==");
+    }
+
+    /** They were made by {@code lz4 -l} and {@code xz -F lzma}. */
+    @Test
+    @ExpectedToFail(value = "the old formats of lz4 and xz fail the job", withExceptions = AssertionError.class)
+    void theOldFormatsOfLz4AndXzAreRead() {
+        assertReadsOneLine("a.lz4", "AiFMGAMAAAAgYQo=");
+        assertReadsOneLine("a.lzma", "XQAAgAD//////////wAwgpz/////8AAAAA==");
+    }
+
+    private void assertReadsOneLine(String name, String base64) {
+        String stored = new String(Base64.getDecoder().decode(base64), ISO_8859_1);
+        assertThatCode(() -> assertReads(name, stored, "a\n")).doesNotThrowAnyException();
+    }
+
     /** An archive that stores each content, which follows its name, as it is. */
     private static String zip(String... namesAndContents) throws IOException {
         ByteArrayOutputStream stored = new ByteArrayOutputStream();
@@ -428,6 +465,26 @@ class InputFormatsTest extends InputFixture {
         assertThat(read(ofSplits, "a.gz", pack("gzip", content))).isEqualTo(pack("gzip", content));
     }
 
+    /** Each holds a line or two. */
+    @ParameterizedTest
+    @CsvSource({
+        "LZMA, XQAAgAD//////////wAwgpz/////8AAAAA==",
+        "compress (.Z), H52QYRQA",
+        "OpenSSL, U2FsdGVkX18AESIzRFVmd+puorju4hpUChqmC1R/no0=",
+        "PGP, jA0ECQMCg/tz8RLHWstg0jQBRXVKuQtZGBaZX0MxgAQTLvhihv5yhh3ZSaTmk3RZen1zb9uKmIfwXlcUwyo25zeWX2Ac"
+    })
+    void soIsOneThatIsTooShortToLookBinary(String format, String base64) {
+        assertRefused("a", new String(Base64.getDecoder().decode(base64), ISO_8859_1), "the format " + format);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a short file of deflate that is cut and has no suffix is read as lines",
+            withExceptions = AssertionError.class)
+    void andSoIsAShortOneOfDeflateThatWasCutAndHasNoSuffix() throws Exception {
+        assertRefused("a", pack("deflate", "hello world\n").substring(0, 17), "deflate");
+    }
+
     @Test
     void everySplitOfABinaryFileIsRefused() {
         Dataset dataset = dataset("a", "Obj\1\4\u0016avro.schema" + LINES);
@@ -517,6 +574,11 @@ class InputFormatsTest extends InputFixture {
                 "\0\0\0\0"
             })
     void aLineThatOnlyStartsLikeABinaryFormatIsText(String line) throws Exception {
+        // Only a job that judges its lines is given the mark of UTF-16, or the CR of a CRLF.
+        if (!line.startsWith("\u00ff\u00fe") && !line.endsWith("\r")) {
+            String plain = line + "\nan ordinary line\n\0\1\2\n" + line + "\n";
+            assertReads("a.csv", plain, plain);
+        }
         option = Plan::byteLines;
         String text = line + "\n" + RECORD + "\0\1\2\n" + line + "\n";
         assertReads("a.csv", text, text);
