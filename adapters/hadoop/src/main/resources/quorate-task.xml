@@ -5,6 +5,7 @@
   <property><name>fs.quorate.impl.disable.cache</name><value>true</value></property>
   <property><name>fs.file.impl</name><value>io.quorate.hadoop.task.TaskLocalFileSystem</value></property>
   <property><name>fs.file.impl.disable.cache</name><value>true</value></property>
+  <property><name>fs.AbstractFileSystem.file.impl</name><value>io.quorate.hadoop.task.TaskLocalFileSystem$ForContext</value></property>
   <property><name>fs.AbstractFileSystem.quorate.impl</name><value>io.quorate.hadoop.task.TaskFileSystem$ForContext</value></property>
   <property><name>fs.quorate.impl</name><value>io.quorate.hadoop.task.TaskFileSystem</value></property>
   <!-- A cluster may reach these, so a task that tries one fails. -->

@@ -116,6 +116,15 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
                 task -> task.split()
                         .getFileSystem(new Configuration(false))
                         .exists(new Path(task.split().getParent(), "_rates")));
+        unserved("qualified", "/rates", task -> task.qualified().getFileSystem(task.settings()).exists(task.qualified()));
+        unserved(
+                "qualified-context",
+                "/rates",
+                task -> FileContext.getFileContext().util().exists(task.qualified()));
+        unserved(
+                "by-cached-uri",
+                "/rates",
+                task -> FileSystem.get(task.context().getCacheFiles()[0], task.settings()).exists(task.rates()));
         unserved("hdfs", "hdfs://n/rates", task -> task.files().exists(new Path("hdfs://n/rates")));
         unserved("s3a", "s3a://b", task -> new Path("s3a://b/rates").getFileSystem(new Configuration()));
         unserved("dataset", "/rates", task -> task.files().exists(new Path("quorate:/rates")));
@@ -442,6 +451,11 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
 
         Path rates() {
             return new Path(settings().get("rates"));
+        }
+
+        /** As a driver's {@code makeQualified} gives it. */
+        Path qualified() {
+            return new Path("file:" + rates());
         }
 
         Path split() {
