@@ -2,15 +2,19 @@ package io.quorate.hadoop.task;
 
 import io.quorate.api.RawSplit;
 import io.quorate.hadoop.pairs.SplitStream;
+import java.io.IOException;
 import java.io.Reader;
 import java.lang.reflect.Field;
 import java.util.Scanner;
 import java.util.function.Predicate;
 import org.apache.hadoop.mapreduce.InputFormat;
 import org.apache.hadoop.mapreduce.RecordReader;
+import org.apache.hadoop.mapreduce.StatusReporter;
 import org.apache.hadoop.mapreduce.TaskAttemptContext;
 import org.apache.hadoop.mapreduce.lib.input.FileSplit;
 import org.apache.hadoop.mapreduce.lib.input.LineRecordReader;
+import org.apache.hadoop.mapreduce.lib.map.WrappedMapper;
+import org.apache.hadoop.mapreduce.task.MapContextImpl;
 import org.apache.hadoop.mapreduce.task.TaskAttemptContextImpl;
 import org.apache.hadoop.util.LineReader;
 
@@ -74,7 +78,7 @@ final class ReaderTrial implements HadoopTask.Body {
         try (RecordReader<?, ?> reader = task.instantiate(
                         InputFormat.class, task.configuration.getClassByName(source.format()))
                 .createRecordReader(split, attempt)) {
-            reader.initialize(split, attempt);
+            reader.initialize(split, uncounted(task, split, reader));
             if (holds(reader, LineRecordReader.class::isInstance, MAX_WRAPPERS)) {
                 return Finding.HADOOPS_LINES;
             }
@@ -87,6 +91,15 @@ final class ReaderTrial implements HadoopTask.Body {
         } catch (Exception cannotReadIt) {
             return Finding.THROWS;
         }
+    }
+
+    /** Hadoop initialises a reader with the mapper's context, and readers cast it to that. */
+    private static <K, V> TaskAttemptContext uncounted(HadoopTask task, FileSplit split, RecordReader<K, V> reader)
+            throws IOException {
+        StatusReporter nobody = new TaskAttemptContextImpl.DummyReporter();
+        return new WrappedMapper<K, V, K, V>()
+                .getMapContext(
+                        new MapContextImpl<>(task.configuration, task.id, reader, null, task.committer(), nobody, split));
     }
 
     static boolean readsText(RecordReader<?, ?> reader) throws IllegalAccessException {

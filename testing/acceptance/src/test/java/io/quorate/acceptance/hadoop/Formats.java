@@ -20,6 +20,7 @@ import org.apache.hadoop.io.Text;
 import org.apache.hadoop.io.compress.CompressionCodecFactory;
 import org.apache.hadoop.mapreduce.InputSplit;
 import org.apache.hadoop.mapreduce.JobContext;
+import org.apache.hadoop.mapreduce.MapContext;
 import org.apache.hadoop.mapreduce.RecordReader;
 import org.apache.hadoop.mapreduce.TaskAttemptContext;
 import org.apache.hadoop.mapreduce.lib.db.DBInputFormat;
@@ -104,7 +105,8 @@ public final class Formats {
 
         @Override
         public void initialize(InputSplit split, TaskAttemptContext context) throws IOException {
-            Path path = ((FileSplit) split).getPath();
+            // In Hadoop it is the mapper's context.
+            Path path = ((FileSplit) ((MapContext<?, ?, ?, ?>) context).getInputSplit()).getPath();
             InputStream file = path.getFileSystem(context.getConfiguration()).open(path);
             lines = new BufferedReader(new InputStreamReader(decoder.open(file), UTF_8));
         }
