@@ -841,6 +841,8 @@ class HadoopIT {
         "Joined, rates-EUR.txt",
         "Formatted, rates-EUR.txt",
         "InSetting, rates-EUR.txt",
+        "InSettingOfItsClass, rates-EUR.txt",
+        "InSearchPath, rates-EUR.txt",
         "InFolder absolute, rates-EUR.txt",
         "InRelativeFolder, tables/EUR.csv",
         "Reflected, rates-EUR.txt",

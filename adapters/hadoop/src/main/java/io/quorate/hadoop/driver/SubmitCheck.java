@@ -72,11 +72,17 @@ final class SubmitCheck {
                 .map(text -> text.split(TaskCode.GAP + "|%", -1)[0])
                 .filter(start -> !start.isEmpty())
                 .collect(Collectors.toSet());
+        // A setting's name may start with that of a class, which is no constant.
+        List<String> ends = code.strings().stream()
+                .map(text -> text.substring(text.lastIndexOf(TaskCode.GAP) + 1))
+                .filter(end -> end.length() > 2 && !Character.isLetter(end.charAt(0)))
+                .toList();
         settings.forEach((name, value) -> {
-            if (starts.stream()
-                    .anyMatch(start -> name.equals(start) || (start.length() > 2 && name.startsWith(start)))) {
+            if (starts.stream().anyMatch(start -> name.equals(start) || (start.length() > 2 && name.startsWith(start)))
+                    || ends.stream().anyMatch(name::endsWith)) {
                 values.add(value);
                 values.addAll(List.of(value.split("\\s*[,;#=]\\s*", -1)));
+                values.addAll(List.of(value.split("[\\s,;#=:|]+", -1)));
             }
         });
     }

@@ -44,6 +44,8 @@ public final class LocalNames extends Configured implements Tool {
         Configuration settings = job.getConfiguration();
         settings.set("currency", "EUR");
         settings.set("rates.file", "rates-EUR.txt");
+        settings.set("search.path", "none.txt:rates-EUR.txt");
+        settings.set(InSettingOfItsClass.class.getName() + ".source", "rates-EUR.txt");
         settings.set("only.for.the.driver", Files.readString(Paths.get("other.xml")));
         if (arguments.length > 1) {
             settings.set("folder", new File("").getAbsolutePath());
@@ -99,6 +101,20 @@ public final class LocalNames extends Configured implements Tool {
         @Override
         boolean finds(Configuration settings) throws IOException {
             return FileSystem.getLocal(settings).exists(new Path(settings.get("rates.file")));
+        }
+    }
+
+    public static final class InSettingOfItsClass extends Looking {
+        @Override
+        boolean finds(Configuration settings) {
+            return new File(settings.get(getClass().getName() + ".source")).exists();
+        }
+    }
+
+    public static final class InSearchPath extends Looking {
+        @Override
+        boolean finds(Configuration settings) {
+            return new File(settings.get("search.path").split(File.pathSeparator, -1)[1]).exists();
         }
     }
 
