@@ -507,6 +507,25 @@ class HadoopIT {
 
     @Test
     @Execution(CONCURRENT)
+    void aCombinedSplitHoldsNoBufferForEachOfItsFiles() throws IOException, InterruptedException {
+        Path input = lab.write(
+                "small-files", Maps.toMap(IntStream.range(0, 600).mapToObj(n -> "f" + n).toList(), name -> name + "\n"));
+        ProcessBuilder trial = new ProcessBuilder(
+                Checkout.ROOT.resolve("quorate").toString(),
+                "try",
+                "--hadoop",
+                JAR.toString(),
+                PrintRecords.class.getName(),
+                "-Dmapreduce.job.inputformat.class=org.apache.hadoop.mapreduce.lib.input.CombineTextInputFormat",
+                input.toString(),
+                lab.file("small-files-out").toString());
+        trial.environment().putAll(Map.of("QUORATE_NO_BUILD", "1", "JAVA_TOOL_OPTIONS", "-Xmx128m"));
+        Tools.run(trial);
+        assertThat(Lab.joinParts(lab.file("small-files-out"))).hasLineCount(600);
+    }
+
+    @Test
+    @Execution(CONCURRENT)
     void aSignedJarRuns() throws IOException, InterruptedException {
         Path here = lab.write("signed", SideFiles.FILES);
         Path jar = Files.copy(JAR, here.resolve("signed.jar"));

@@ -4,12 +4,13 @@ import io.quorate.api.RawSplit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -23,7 +24,7 @@ final class SharedFiles {
 
     private final HadoopTask task;
     private final Path root;
-    private final Map<Path, RawSplit> input = new HashMap<>();
+    private final Map<Path, Supplier<RawSplit>> input = new ConcurrentHashMap<>();
     private final Set<Path> made = new HashSet<>();
     private final Set<Path> madeFolders = new HashSet<>();
     private final Set<Path> missing = new LinkedHashSet<>();
@@ -35,12 +36,13 @@ final class SharedFiles {
         this.root = root;
     }
 
-    synchronized void show(Path path, RawSplit file) {
+    void show(Path path, Supplier<RawSplit> file) {
         input.put(path, file);
     }
 
-    synchronized Optional<RawSplit> inputAt(Path path) {
-        return Optional.ofNullable(input.get(path));
+    /** Opening takes the task's lock, which a caller of this object may hold. So it happens outside this object's. */
+    Optional<RawSplit> inputAt(Path path) {
+        return Optional.ofNullable(input.get(path)).map(Supplier::get);
     }
 
     /** Where to look for a file that is no input. Nobody else has one that is named after this job, so the task may yet make that. */
