@@ -13,6 +13,7 @@ import io.quorate.acceptance.hadoop.CopyLines;
 import io.quorate.acceptance.hadoop.Documents;
 import io.quorate.acceptance.hadoop.Formats;
 import io.quorate.acceptance.hadoop.Habits;
+import io.quorate.acceptance.hadoop.ListedDebits;
 import io.quorate.acceptance.hadoop.LocalNames;
 import io.quorate.acceptance.hadoop.ManyCounters;
 import io.quorate.acceptance.hadoop.Numbering;
@@ -509,7 +510,8 @@ class HadoopIT {
     @Execution(CONCURRENT)
     void aCombinedSplitHoldsNoBufferForEachOfItsFiles() throws IOException, InterruptedException {
         Path input = lab.write(
-                "small-files", Maps.toMap(IntStream.range(0, 600).mapToObj(n -> "f" + n).toList(), name -> name + "\n"));
+                "small-files",
+                Maps.toMap(IntStream.range(0, 600).mapToObj(n -> "f" + n).toList(), name -> name + "\n"));
         ProcessBuilder trial = new ProcessBuilder(
                 Checkout.ROOT.resolve("quorate").toString(),
                 "try",
@@ -727,6 +729,28 @@ class HadoopIT {
         String line = "try --hadoop %s %s ruled ../due,../owed ResolvedUpwards";
         Finished run = lab.startIn(here, line, JAR, Balance.class.getName()).await();
         assertThat(run.expect(2).err()).contains("\"../owed\" absolute");
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aCachedListOfTheDriversQualifiedPathsIsRefused() {
+        assertThat(listedDebits("debits").expect(2).err()).contains("the scheme file: in the cached file");
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    @ExpectedToFail(
+            value = "a driver's paths have another scheme than its tasks'",
+            withExceptions = AssertionError.class)
+    void aMapperFindsItsSplitInAListThatSubmitCannotRead() {
+        Finished run = listedDebits("debits.gz");
+        assertThat(run.exitCode() == 0 ? run.out() : run.err()).containsAnyOf("-600", "the scheme file:");
+    }
+
+    private static Finished listedDebits(String list) {
+        Path here = lab.write("listed-" + list, Map.of("owed/a", "600\n"));
+        return lab.startIn(here, "try --hadoop %s %s %s", JAR, ListedDebits.class.getName(), list)
+                .await();
     }
 
     @Test

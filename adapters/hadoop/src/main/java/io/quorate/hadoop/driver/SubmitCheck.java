@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -87,8 +88,11 @@ final class SubmitCheck {
         });
     }
 
-    void run() throws IOException {
+    void run() throws IOException, Unsupported {
         if (!Boolean.parseBoolean(settings.get(StreamingJob.ALLOW_UNSHIPPED))) {
+            if (code.mentions(READS_PATHS)) {
+                ShownPaths.refuseQualified(shipped.inputs().stream(), "cached file", startsOfCachedFiles());
+            }
             refuseAbsoluteInput();
             refuseUnshippedFiles();
         }
@@ -181,15 +185,19 @@ final class SubmitCheck {
     }
 
     private List<String> wordsOfCachedFiles() throws IOException {
-        List<String> words = new ArrayList<>();
+        return startsOfCachedFiles().values().stream()
+                .flatMap(BETWEEN_WORDS::splitAsStream)
+                .toList();
+    }
+
+    private Map<String, String> startsOfCachedFiles() throws IOException {
+        Map<String, String> starts = new TreeMap<>();
         for (Path file : new TreeSet<>(shipped.cached().values())) {
             try (InputStream content = Files.newInputStream(file)) {
-                BETWEEN_WORDS
-                        .splitAsStream(new String(content.readNBytes(CACHED_BYTES), StandardCharsets.UTF_8))
-                        .forEach(words::add);
+                starts.put(file.toString(), new String(content.readNBytes(CACHED_BYTES), StandardCharsets.UTF_8));
             }
         }
-        return words;
+        return starts;
     }
 
     private static Stream<Path> asPath(String word) {

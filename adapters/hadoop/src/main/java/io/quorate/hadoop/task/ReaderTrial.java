@@ -98,8 +98,8 @@ final class ReaderTrial implements HadoopTask.Body {
             throws IOException {
         StatusReporter nobody = new TaskAttemptContextImpl.DummyReporter();
         return new WrappedMapper<K, V, K, V>()
-                .getMapContext(
-                        new MapContextImpl<>(task.configuration, task.id, reader, null, task.committer(), nobody, split));
+                .getMapContext(new MapContextImpl<>(
+                        task.configuration, task.id, reader, null, task.committer(), nobody, split));
     }
 
     static boolean readsText(RecordReader<?, ?> reader) throws IllegalAccessException {

@@ -20,6 +20,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Paths;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -34,6 +35,7 @@ import java.util.jar.Manifest;
 import java.util.stream.Stream;
 import javax.xml.parsers.DocumentBuilderFactory;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.CreateFlag;
 import org.apache.hadoop.fs.FileContext;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
@@ -116,7 +118,10 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
                 task -> task.split()
                         .getFileSystem(new Configuration(false))
                         .exists(new Path(task.split().getParent(), "_rates")));
-        unserved("qualified", "/rates", task -> task.qualified().getFileSystem(task.settings()).exists(task.qualified()));
+        unserved(
+                "qualified",
+                "/rates",
+                task -> task.qualified().getFileSystem(task.settings()).exists(task.qualified()));
         unserved(
                 "qualified-context",
                 "/rates",
@@ -124,7 +129,8 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
         unserved(
                 "by-cached-uri",
                 "/rates",
-                task -> FileSystem.get(task.context().getCacheFiles()[0], task.settings()).exists(task.rates()));
+                task -> FileSystem.get(task.context().getCacheFiles()[0], task.settings())
+                        .exists(task.rates()));
         unserved("hdfs", "hdfs://n/rates", task -> task.files().exists(new Path("hdfs://n/rates")));
         unserved("s3a", "s3a://b", task -> new Path("s3a://b/rates").getFileSystem(new Configuration()));
         unserved("dataset", "/rates", task -> task.files().exists(new Path("quorate:/rates")));
@@ -321,6 +327,14 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
                                         FileInputStream.class
                                                 .getConstructor(String.class)
                                                 .newInstance("link"))));
+        SERVED.put("own-by-uri", task -> {
+            Path own = new Path(Files.createTempDirectory("own").resolve("rate").toUri());
+            FileContext files = FileContext.getFileContext();
+            try (OutputStream out = files.create(own, EnumSet.of(CreateFlag.CREATE))) {
+                out.write('7');
+            }
+            return read(files.open(own));
+        });
         SERVED.put("read-write", task -> {
             try (FileChannel file = FileChannel.open(Paths.get("link"), READ, WRITE)) {
                 return file.size();
