@@ -12,6 +12,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -76,13 +77,35 @@ final class Overlays {
         return !path.startsWith(SESSIONS) && KERNELS.stream().noneMatch(path::startsWith);
     }
 
+    /**
+     * Whether bubblewrap can get into the folder. This process is asked in vain if it is root's, since the sandbox's
+     * namespace leaves root no rights over another user's folder, such as one with the socket of an ssh-agent.
+     */
+    static boolean mayEnter(Path folder) {
+        try {
+            for (Path each = folder; each != null; each = each.getParent()) {
+                Map<String, Object> unix = Files.readAttributes(each, "unix:uid,gid,mode");
+                int searchBit =
+                        unix.get("uid").equals(0) ? 0100 : unix.get("gid").equals(0) ? 0010 : 0001;
+                if (Files.getAttribute(Path.of("/proc/self"), "unix:uid").equals(0)
+                        && ((Integer) unix.get("mode") & searchBit) == 0) {
+                    return false;
+                }
+            }
+            return Files.isExecutable(folder);
+        } catch (IOException goneOrLocked) {
+            return false;
+        }
+    }
+
     List<String> ofScratch(Path folder) {
         return inMemory(newFolder(), folder);
     }
 
     /** @param visible whether a mount above shows it already, to read */
     private void show(Path path, boolean visible, List<String> options) throws IOException {
-        boolean open = isShown(path) || path.startsWith(SHARED_MEMORY);
+        boolean open =
+                (isShown(path) || path.startsWith(SHARED_MEMORY)) && (!mounts.hasAnyBelow(path) || mayEnter(path));
         boolean mayWrite = open && mounts.takesWritesAt(path) && Files.isWritable(path);
         if (!Files.isDirectory(path, NOFOLLOW_LINKS)) {
             showFile(path, mayWrite, visible, options);

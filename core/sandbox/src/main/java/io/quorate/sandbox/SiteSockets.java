@@ -67,6 +67,7 @@ final class SiteSockets implements Closeable {
                 }
             }
         }
+        sockets.removeIf(socket -> !Overlays.mayEnter(socket.getParent()));
         return sockets;
     }
 
