@@ -8,6 +8,8 @@
   <property><name>fs.AbstractFileSystem.file.impl</name><value>io.quorate.hadoop.task.TaskLocalFileSystem$ForContext</value></property>
   <property><name>fs.AbstractFileSystem.quorate.impl</name><value>io.quorate.hadoop.task.TaskFileSystem$ForContext</value></property>
   <property><name>fs.quorate.impl</name><value>io.quorate.hadoop.task.TaskFileSystem</value></property>
+  <!-- Parquet would count the milliseconds that it reads, and sites vote on counters. -->
+  <property><name>parquet.benchmark.time.read</name><value>false</value></property>
   <!-- A cluster may reach these, so a task that tries one fails. -->
   <property><name>fs.hdfs.impl</name><value>${fs.quorate.impl}</value></property>
   <property><name>fs.webhdfs.impl</name><value>${fs.quorate.impl}</value></property>

@@ -436,6 +436,15 @@ class HadoopIT {
 
     @Test
     @Execution(CONCURRENT)
+    void aReaderThatCountsItsTimeAsParquetsDoesGivesTheSameResultEachTime() {
+        Path input = lab.write("timed", Map.of("a", "line\n"));
+        String format = "-Dmapreduce.job.inputformat.class=" + Formats.Timing.class.getName();
+        lab.run("try --hadoop %s %s %s %s %s", JAR, CopyLines.class.getName(), format, input, lab.file("timed-out"))
+                .expect(0);
+    }
+
+    @Test
+    @Execution(CONCURRENT)
     void aFormatMayDecodeWithNativeCode() throws IOException, URISyntaxException {
         Path input = Files.createDirectories(lab.file("native"));
         for (String name : List.of("a", "b")) {

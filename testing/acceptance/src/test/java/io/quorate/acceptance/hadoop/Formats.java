@@ -90,6 +90,19 @@ public final class Formats {
         }
     }
 
+    /** Counts the time that it takes, unless the setting that Parquet's reader asks turns that off. */
+    public static final class Timing extends TextInputFormat {
+        @Override
+        public RecordReader<LongWritable, Text> createRecordReader(InputSplit split, TaskAttemptContext context) {
+            long startNanos = System.nanoTime();
+            RecordReader<LongWritable, Text> reader = super.createRecordReader(split, context);
+            if (context.getConfiguration().getBoolean("parquet.benchmark.time.read", true)) {
+                context.getCounter("parquet", "timeread").increment(System.nanoTime() - startNanos);
+            }
+            return reader;
+        }
+    }
+
     private interface Decoder {
         InputStream open(InputStream file) throws IOException;
     }
