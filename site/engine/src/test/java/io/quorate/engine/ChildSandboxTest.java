@@ -163,6 +163,28 @@ class ChildSandboxTest {
     }
 
     @Test
+    void aTasksOwnServerNeverDrawsAPortThatHasNoRoute() throws Exception {
+        assertReservesTheSitesPorts(rig);
+    }
+
+    /** So they are in a container, and in the engine's sandbox at a site that runs as root. */
+    @Test
+    @ExpectedToFail(value = "only a setting of the kernel's reserves a port", withExceptions = AssertionError.class)
+    void norDoesItWhereTheKernelsSettingsAreReadOnly(@TempDir Path folder) throws Exception {
+        String script = "PATH=${PATH#*:} exec unshare -rm sh -ec"
+                + " 'mount --bind -o ro /proc/sys /proc/sys; exec unshare \"$@\"' - \"$@\"";
+        try (Rig host = startWith("unshare", folder, script)) {
+            assertReservesTheSitesPorts(host);
+        }
+    }
+
+    /** An engine always listens on some. */
+    private static void assertReservesTheSitesPorts(Rig where) throws Exception {
+        String command = "echo ports $(grep -c '[0-9]' /proc/sys/net/ipv4/ip_local_reserved_ports)";
+        assertThat(answersOf(open(where, command))).containsExactly("ports 1");
+    }
+
+    @Test
     void norOnOneWhoseBubblewrapMakesNoOverlay(@TempDir Path folder) throws Exception {
         String script = "case \"$*\" in *--overlay*) echo Unknown option --overlay-src; exit 1;; esac; ";
         try (Rig host = startWithBubblewrap(folder, script + REAL_BUBBLEWRAP)) {
