@@ -897,6 +897,7 @@ class HadoopIT {
         "InSearchPath, rates-EUR.txt",
         "InFolder absolute, rates-EUR.txt",
         "InRelativeFolder, tables/EUR.csv",
+        "Listing, tables",
         "Reflected, rates-EUR.txt",
         "Included, other.xml",
         "InDocument, rates-EUR.txt",

@@ -30,6 +30,9 @@ final class SubmitCheck {
             + "|java/util/(zip/Zip|jar/Jar)File\\..*|java/lang/(ProcessBuilder\\..*|Runtime\\.exec)|javax/xml/.*"
             + "|.*\\.(getLocal\\w*|newInstanceLocal|addResource)|.*LocalFileSystem\\..*|java/net/URL\\.open.*";
 
+    private static final String LISTS_FOLDERS =
+            "java/io/File\\.list(Files)?|java/nio/file/Files\\.(list|walk.*|find|newDirectoryStream)";
+
     private static final String ABSOLUTE = "java/io/File\\.(get(Absolute|Canonical).*|toUR[IL])"
             + "|java/nio/file/Path\\.(toAbsolutePath|toUri)|.*LocalFileSystem\\.makeQualified|.*FileSystem\\.getLocal";
 
@@ -119,9 +122,7 @@ final class SubmitCheck {
             // A class may put a folder and a name together.
             names.stream()
                     .flatMap(SubmitCheck::asPath)
-                    .filter(path -> path.getNameCount() > (path.isAbsolute() ? 1 : 0)
-                            && !path.toString().matches("[./]*")
-                            && Files.isDirectory(path))
+                    .filter(SubmitCheck::isSubmittersFolder)
                     .forEach(folder ->
                             names.forEach(name -> (code.isWholePath(name) ? whole : words).add(folder + "/" + name)));
         }
@@ -131,10 +132,11 @@ final class SubmitCheck {
                 .toList();
         words.addAll(session.namesComputedFrom(quoted, values));
         words.addAll(whole);
+        boolean listsFolders = code.mentions(LISTS_FOLDERS);
         Set<Path> inputs = new HashSet<>(shipped.inputs());
         for (Path name : words.stream().flatMap(SubmitCheck::asPath).toList()) {
             Path file = ShownPaths.HERE.resolve(name).normalize();
-            if (Files.isRegularFile(file)
+            if ((Files.isRegularFile(file) || (listsFolders && isSubmittersFolder(name)))
                     && !SYSTEM.matcher(file.toString()).matches()
                     && !inputs.contains(file)
                     && !shipped.jars().contains(file)
@@ -146,6 +148,12 @@ final class SubmitCheck {
                         "no task opens it as a local file");
             }
         }
+    }
+
+    private static boolean isSubmittersFolder(Path path) {
+        return path.getNameCount() > (path.isAbsolute() ? 1 : 0)
+                && !path.toString().matches("[./]*")
+                && Files.isDirectory(path);
     }
 
     /** A task's own working directory is not the driver's, so such a path would match no split's. */

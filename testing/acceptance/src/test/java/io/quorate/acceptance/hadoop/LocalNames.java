@@ -132,6 +132,13 @@ public final class LocalNames extends Configured implements Tool {
         }
     }
 
+    public static final class Listing extends Looking {
+        @Override
+        boolean finds(Configuration settings) {
+            return new File("tables").list().length == 2;
+        }
+    }
+
     public static final class Reflected extends Looking {
         @Override
         boolean finds(Configuration settings) throws ReflectiveOperationException {
