@@ -13,6 +13,7 @@ import io.quorate.acceptance.hadoop.CopyLines;
 import io.quorate.acceptance.hadoop.Documents;
 import io.quorate.acceptance.hadoop.Formats;
 import io.quorate.acceptance.hadoop.Habits;
+import io.quorate.acceptance.hadoop.ListedDebits;
 import io.quorate.acceptance.hadoop.LocalNames;
 import io.quorate.acceptance.hadoop.ManyCounters;
 import io.quorate.acceptance.hadoop.Numbering;
@@ -435,6 +436,15 @@ class HadoopIT {
 
     @Test
     @Execution(CONCURRENT)
+    void aReaderThatCountsItsTimeAsParquetsDoesGivesTheSameResultEachTime() {
+        Path input = lab.write("timed", Map.of("a", "line\n"));
+        String format = "-Dmapreduce.job.inputformat.class=" + Formats.Timing.class.getName();
+        lab.run("try --hadoop %s %s %s %s %s", JAR, CopyLines.class.getName(), format, input, lab.file("timed-out"))
+                .expect(0);
+    }
+
+    @Test
+    @Execution(CONCURRENT)
     void aFormatMayDecodeWithNativeCode() throws IOException, URISyntaxException {
         Path input = Files.createDirectories(lab.file("native"));
         for (String name : List.of("a", "b")) {
@@ -503,6 +513,26 @@ class HadoopIT {
                     .hasLineCount(id.equals("labelled") ? 5 : 6)
                     .isEqualTo(expected);
         }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aCombinedSplitHoldsNoBufferForEachOfItsFiles() throws IOException, InterruptedException {
+        Path input = lab.write(
+                "small-files",
+                Maps.toMap(IntStream.range(0, 600).mapToObj(n -> "f" + n).toList(), name -> name + "\n"));
+        ProcessBuilder trial = new ProcessBuilder(
+                Checkout.ROOT.resolve("quorate").toString(),
+                "try",
+                "--hadoop",
+                JAR.toString(),
+                PrintRecords.class.getName(),
+                "-Dmapreduce.job.inputformat.class=org.apache.hadoop.mapreduce.lib.input.CombineTextInputFormat",
+                input.toString(),
+                lab.file("small-files-out").toString());
+        trial.environment().putAll(Map.of("QUORATE_NO_BUILD", "1", "JAVA_TOOL_OPTIONS", "-Xmx128m"));
+        Tools.run(trial);
+        assertThat(Lab.joinParts(lab.file("small-files-out"))).hasLineCount(600);
     }
 
     @Test
@@ -712,6 +742,28 @@ class HadoopIT {
 
     @Test
     @Execution(CONCURRENT)
+    void aCachedListOfTheDriversQualifiedPathsIsRefused() {
+        assertThat(listedDebits("debits").expect(2).err()).contains("the scheme file: in the cached file");
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    @ExpectedToFail(
+            value = "a driver's paths have another scheme than its tasks'",
+            withExceptions = AssertionError.class)
+    void aMapperFindsItsSplitInAListThatSubmitCannotRead() {
+        Finished run = listedDebits("debits.gz");
+        assertThat(run.exitCode() == 0 ? run.out() : run.err()).containsAnyOf("-600", "the scheme file:");
+    }
+
+    private static Finished listedDebits(String list) {
+        Path here = lab.write("listed-" + list, Map.of("owed/a", "600\n"));
+        return lab.startIn(here, "try --hadoop %s %s %s", JAR, ListedDebits.class.getName(), list)
+                .await();
+    }
+
+    @Test
+    @Execution(CONCURRENT)
     void aCommandRepeatsFromAnotherFolderAndSaysWhichPathsItsTasksSaw() {
         String command = "hadoop --timeout 4m moved";
         assertThat(balance(command, "moved-from", "plain due,owed").expect(0).out())
@@ -841,8 +893,11 @@ class HadoopIT {
         "Joined, rates-EUR.txt",
         "Formatted, rates-EUR.txt",
         "InSetting, rates-EUR.txt",
+        "InSettingOfItsClass, rates-EUR.txt",
+        "InSearchPath, rates-EUR.txt",
         "InFolder absolute, rates-EUR.txt",
         "InRelativeFolder, tables/EUR.csv",
+        "Listing, tables",
         "Reflected, rates-EUR.txt",
         "Included, other.xml",
         "InDocument, rates-EUR.txt",

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -28,6 +29,9 @@ final class SubmitCheck {
     private static final String LOCAL_FILES = "java/io/(File\\w*|RandomAccessFile)\\..*|java/nio/file/.*|file:.*"
             + "|java/util/(zip/Zip|jar/Jar)File\\..*|java/lang/(ProcessBuilder\\..*|Runtime\\.exec)|javax/xml/.*"
             + "|.*\\.(getLocal\\w*|newInstanceLocal|addResource)|.*LocalFileSystem\\..*|java/net/URL\\.open.*";
+
+    private static final String LISTS_FOLDERS =
+            "java/io/File\\.list(Files)?|java/nio/file/Files\\.(list|walk.*|find|newDirectoryStream)";
 
     private static final String ABSOLUTE = "java/io/File\\.(get(Absolute|Canonical).*|toUR[IL])"
             + "|java/nio/file/Path\\.(toAbsolutePath|toUri)|.*LocalFileSystem\\.makeQualified|.*FileSystem\\.getLocal";
@@ -72,17 +76,26 @@ final class SubmitCheck {
                 .map(text -> text.split(TaskCode.GAP + "|%", -1)[0])
                 .filter(start -> !start.isEmpty())
                 .collect(Collectors.toSet());
+        // A setting's name may start with that of a class, which is no constant.
+        List<String> ends = code.strings().stream()
+                .map(text -> text.substring(text.lastIndexOf(TaskCode.GAP) + 1))
+                .filter(end -> end.length() > 2 && !Character.isLetter(end.charAt(0)))
+                .toList();
         settings.forEach((name, value) -> {
-            if (starts.stream()
-                    .anyMatch(start -> name.equals(start) || (start.length() > 2 && name.startsWith(start)))) {
+            if (starts.stream().anyMatch(start -> name.equals(start) || (start.length() > 2 && name.startsWith(start)))
+                    || ends.stream().anyMatch(name::endsWith)) {
                 values.add(value);
                 values.addAll(List.of(value.split("\\s*[,;#=]\\s*", -1)));
+                values.addAll(List.of(value.split("[\\s,;#=:|]+", -1)));
             }
         });
     }
 
-    void run() throws IOException {
+    void run() throws IOException, Unsupported {
         if (!Boolean.parseBoolean(settings.get(StreamingJob.ALLOW_UNSHIPPED))) {
+            if (code.mentions(READS_PATHS)) {
+                ShownPaths.refuseQualified(shipped.inputs().stream(), "cached file", startsOfCachedFiles());
+            }
             refuseAbsoluteInput();
             refuseUnshippedFiles();
         }
@@ -109,9 +122,7 @@ final class SubmitCheck {
             // A class may put a folder and a name together.
             names.stream()
                     .flatMap(SubmitCheck::asPath)
-                    .filter(path -> path.getNameCount() > (path.isAbsolute() ? 1 : 0)
-                            && !path.toString().matches("[./]*")
-                            && Files.isDirectory(path))
+                    .filter(SubmitCheck::isSubmittersFolder)
                     .forEach(folder ->
                             names.forEach(name -> (code.isWholePath(name) ? whole : words).add(folder + "/" + name)));
         }
@@ -121,10 +132,11 @@ final class SubmitCheck {
                 .toList();
         words.addAll(session.namesComputedFrom(quoted, values));
         words.addAll(whole);
+        boolean listsFolders = code.mentions(LISTS_FOLDERS);
         Set<Path> inputs = new HashSet<>(shipped.inputs());
         for (Path name : words.stream().flatMap(SubmitCheck::asPath).toList()) {
             Path file = ShownPaths.HERE.resolve(name).normalize();
-            if (Files.isRegularFile(file)
+            if ((Files.isRegularFile(file) || (listsFolders && isSubmittersFolder(name)))
                     && !SYSTEM.matcher(file.toString()).matches()
                     && !inputs.contains(file)
                     && !shipped.jars().contains(file)
@@ -136,6 +148,12 @@ final class SubmitCheck {
                         "no task opens it as a local file");
             }
         }
+    }
+
+    private static boolean isSubmittersFolder(Path path) {
+        return path.getNameCount() > (path.isAbsolute() ? 1 : 0)
+                && !path.toString().matches("[./]*")
+                && Files.isDirectory(path);
     }
 
     /** A task's own working directory is not the driver's, so such a path would match no split's. */
@@ -175,15 +193,19 @@ final class SubmitCheck {
     }
 
     private List<String> wordsOfCachedFiles() throws IOException {
-        List<String> words = new ArrayList<>();
+        return startsOfCachedFiles().values().stream()
+                .flatMap(BETWEEN_WORDS::splitAsStream)
+                .toList();
+    }
+
+    private Map<String, String> startsOfCachedFiles() throws IOException {
+        Map<String, String> starts = new TreeMap<>();
         for (Path file : new TreeSet<>(shipped.cached().values())) {
             try (InputStream content = Files.newInputStream(file)) {
-                BETWEEN_WORDS
-                        .splitAsStream(new String(content.readNBytes(CACHED_BYTES), StandardCharsets.UTF_8))
-                        .forEach(words::add);
+                starts.put(file.toString(), new String(content.readNBytes(CACHED_BYTES), StandardCharsets.UTF_8));
             }
         }
-        return words;
+        return starts;
     }
 
     private static Stream<Path> asPath(String word) {

@@ -20,6 +20,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Paths;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -34,6 +35,7 @@ import java.util.jar.Manifest;
 import java.util.stream.Stream;
 import javax.xml.parsers.DocumentBuilderFactory;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.CreateFlag;
 import org.apache.hadoop.fs.FileContext;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
@@ -116,6 +118,19 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
                 task -> task.split()
                         .getFileSystem(new Configuration(false))
                         .exists(new Path(task.split().getParent(), "_rates")));
+        unserved(
+                "qualified",
+                "/rates",
+                task -> task.qualified().getFileSystem(task.settings()).exists(task.qualified()));
+        unserved(
+                "qualified-context",
+                "/rates",
+                task -> FileContext.getFileContext().util().exists(task.qualified()));
+        unserved(
+                "by-cached-uri",
+                "/rates",
+                task -> FileSystem.get(task.context().getCacheFiles()[0], task.settings())
+                        .exists(task.rates()));
         unserved("hdfs", "hdfs://n/rates", task -> task.files().exists(new Path("hdfs://n/rates")));
         unserved("s3a", "s3a://b", task -> new Path("s3a://b/rates").getFileSystem(new Configuration()));
         unserved("dataset", "/rates", task -> task.files().exists(new Path("quorate:/rates")));
@@ -130,6 +145,7 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
                     || (task.files().createNewFile(rates) && task.files().delete(rates, false));
         });
         unserved("create", "/side behind", task -> task.files().createNewFile(new Path("side")));
+        unserved("change-cached", "changed a cached file", task -> Files.writeString(Paths.get("link"), "x"));
         unserved("mkdirs", "/rates.d", task -> task.files().mkdirs(task.rates().suffix(".d")));
         unserved("rename", "/link", task -> task.files().rename(new Path("link"), task.rates()));
         unserved(
@@ -311,6 +327,14 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
                                         FileInputStream.class
                                                 .getConstructor(String.class)
                                                 .newInstance("link"))));
+        SERVED.put("own-by-uri", task -> {
+            Path own = new Path(Files.createTempDirectory("own").resolve("rate").toUri());
+            FileContext files = FileContext.getFileContext();
+            try (OutputStream out = files.create(own, EnumSet.of(CreateFlag.CREATE))) {
+                out.write('7');
+            }
+            return read(files.open(own));
+        });
         SERVED.put("read-write", task -> {
             try (FileChannel file = FileChannel.open(Paths.get("link"), READ, WRITE)) {
                 return file.size();
@@ -442,6 +466,11 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
 
         Path rates() {
             return new Path(settings().get("rates"));
+        }
+
+        /** As a driver's {@code makeQualified} gives it. */
+        Path qualified() {
+            return new Path("file:" + rates());
         }
 
         Path split() {
