@@ -76,6 +76,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [layout-and-slow-disks](layout-and-slow-disks.md) | Which layout, compression and bundle size, on a fast disk and on a slow one? |
 | [warming-up](warming-up.md) | What can be done for a standby that has never run a job? |
 | [the-second-job](the-second-job.md) | Why was the second job of every contest slow? |
+| [measurements-before-the-release](measurements-before-the-release.md) | What was measured up to the first release, against which bars and peers? |
 
 ## Scale
 

@@ -6,7 +6,7 @@ are measured against it, alternately and on the same data:
     git worktree add ../baseline 46fc7f4 && (cd ../baseline && mvn -q -Dquick -DskipTests package)
     bench/run versions --size 8G --workers 0 --against ../baseline
 
-The latest comparison is in [performance.md](../docs/performance.md#against-the-baseline). The first follows.
+The latest comparison is in [the journal](measurements-before-the-release.md#against-the-baseline). The first follows.
 
 An ordinary night of 8 GiB, four sites pinned to 8 cores each of a 32-core AMD EPYC virtual machine, the embedded
 engine, 80 ms and 200 Mbit/s, no fault. Another benchmark ran on the two standbys' cores meanwhile. Every answer was the

@@ -45,7 +45,7 @@ run up to 200 disputed maps again, and each of those is a whole shared scan.
 
 ## Measured
 
-The standard setting at `6356e9a`, in turn with `2e777a8`; medians of three runs. [docs/performance.md](../docs/performance.md#stripes) has the ranges, the other nights and the bars,
+The standard setting at `6356e9a`, in turn with `2e777a8`; medians of three runs. [the journal](measurements-before-the-release.md#stripes) has the ranges, the other nights and the bars,
 and [stripes.txt](../testing/bench/results/stripes.txt) has every run.
 
 | | No fault, s | Dark, s | Garbage, s | Core-seconds a GB without a fault, hashing included |

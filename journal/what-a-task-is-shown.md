@@ -74,4 +74,8 @@ The kernel records none of the following, so a task that hides the error is cert
 - A write that the user may make is refused if the search did not prepare it: to a file of another owner or group of over 4 MiB, or beyond 32 MiB of such files; to anything of another
   owner inside the user's own folder; beyond the 1,000 shallowest places; in a folder that became writable since the search; deeper than three levels on NFS; or on a file system that takes no overlay, such as FUSE.
 
+Each of these is a look at the machine's live state, which the sandbox must hide so that a job cannot signal or reach the site's processes. Decoys could make some of them
+loud, one by one, but not `kill -0` on a number from a file, nor the `EXDEV`. Closing the whole kind takes either a tracer of system calls, which is the detector that was just deleted
+and fails correct jobs, or no isolation, which once let a job delete the store. Neither was built.
+
 Everything was run on Linux 7.3 and bubblewrap 0.12. That 5.11 and 0.11 suffice was not tried. Before Linux 6.6 a tmpfs has no user attributes, so making a site's folder anew after deleting it may fail.
