@@ -23,8 +23,8 @@ public final class Limits {
     /** So many files are sampled for the starts of a prepared job's stripes. */
     public static final int MAX_SAMPLED_FILES = 256;
 
-    /** Each is one of Spark's tasks, so one call can fill a site of 250 machines with 16 cores. */
-    public static final int MAX_CHECKSUMMED_FILES = 4_096;
+    /** Each takes up to five of the 5,000 fields that a request may have. */
+    public static final int MAX_CHECKSUMMED_FILES = 960;
 
     /** For one round of all stripes together. A result lists each part in at most 47 bytes, so this many take 1.5 MiB. */
     public static final int MAX_PARTITIONS = 32_768;
