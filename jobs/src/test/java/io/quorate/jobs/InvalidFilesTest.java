@@ -17,10 +17,14 @@ import io.quorate.generator.Night;
 import io.quorate.generator.NightFile;
 import io.quorate.generator.NightKind;
 import io.quorate.kernel.JobFailure;
+import io.quorate.kernel.LoadedJob;
+import io.quorate.kernel.Resources;
+import io.quorate.kernel.Tamper;
 import io.quorate.kernel.TaskOutcome;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -228,6 +232,20 @@ class InvalidFilesTest {
         List<byte[]> files = List.of(valid(9).getBytes(ISO_8859_1), valid(9).getBytes(UTF_16));
         assertThatCode(() -> run(Map.of("max.rejected", "100%"), 3, 5_000, ONE_STRIPE, files))
                 .doesNotThrowAnyException();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a file that the kernel refuses fails the sample, so a first prepare maps and judges no other",
+            withExceptions = AssertionError.class)
+    void stripesAreCutBesideAFileInUtf16() throws Exception {
+        LoadedJob job =
+                new LoadedJob(Settlement.class.getName(), plan(Settlement.class, Map.of()), List.of(1, 1), 2, Map.of());
+        LocalRun.MemoryDataset files = new LocalRun.MemoryDataset(
+                List.of(valid(900).getBytes(ISO_8859_1), valid(900).getBytes(UTF_16)));
+        Resources resources =
+                new Resources(64 << 20, Path.of(System.getProperty("java.io.tmpdir")), false, Tamper.NONE, () -> {});
+        assertThatCode(() -> job.stripeStarts(files, resources)).doesNotThrowAnyException();
     }
 
     /** Over 28 sets, so that every stripe has some. */
