@@ -117,7 +117,10 @@ class OperatingIT {
         // An engine that is warming up deletes scratch files while grep walks them.
         String places = "$MAIL ../*/site.log ../*/state/engine";
         assertThat(DESKS.get("office")
-                        .expect(0, "ls -d %1$s > /dev/null; grep -rs private_ %1$s || true".formatted(places)))
+                        .expect(
+                                0,
+                                "ls -d %1$s > /dev/null; LC_ALL=C grep -r private_ %1$s 2>&1 | grep -v ': No such file or directory$' || true"
+                                        .formatted(places)))
                 .isEmpty();
     }
 
