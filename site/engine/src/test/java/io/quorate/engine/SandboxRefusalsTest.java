@@ -219,6 +219,25 @@ class SandboxRefusalsTest {
     }
 
     @Test
+    @ExpectedToFail(value = "an overlay remembers that a name was missing", withExceptions = AssertionError.class)
+    void aTaskSeesAFileThatTheSiteMadeAfterAnEarlierLook() throws Exception {
+        Path late = rig.folder.resolve("late");
+        String look = "[ -e " + late + " ] && echo 7 || echo 1";
+        Specification.Builder code = Specification.newBuilder().setClassName(Neighbours.RunsItsLine.class.getName());
+        TestJob job = new TestJob(rig, "late", 1, List.of(look, look), code);
+        try {
+            Attempt before = job.run(0, false);
+            Files.createFile(late);
+            Attempt after = job.run(1, false);
+
+            assertThat(after.getResult().getDigest())
+                    .isNotEqualTo(before.getResult().getDigest());
+        } finally {
+            job.close();
+        }
+    }
+
+    @Test
     @ExpectedToFail(value = "an unprivileged overlay answers with EXDEV", withExceptions = AssertionError.class)
     void aTaskMayRenameAFolderOfTheSites() throws Exception {
         Path old = Files.createDirectory(rig.folder.resolve("old"));
