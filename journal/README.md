@@ -140,6 +140,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [stripes-in-the-engine](stripes-in-the-engine.md) | How does a job declare stripes, and what does skipping a line cost? |
 | [a-cheaper-scan](a-cheaper-scan.md) | Where does a striped map spend its time, and what made it cheaper? |
 | [yarn-reference](yarn-reference.md) | What is the right answer of a Hadoop or streaming job? |
+| [zeros-at-a-lines-end](zeros-at-a-lines-end.md) | How is UTF-16 found anywhere in a file? |
 | [test-tiers](test-tiers.md) | How do half an hour of tests become six minutes for a newcomer, with none dropped? |
 
 ## Bugs

@@ -15,9 +15,7 @@ import io.quorate.api.Values;
 public final class Sort implements Job {
     @Override
     public Plan plan(Parameters parameters) {
-        parameters.allowOnly();
-        return Plan.map(Sort::counter)
-                .longestLine(Plan.MAX_LINE_BYTES)
+        return TextPlans.map(Sort::counter, parameters)
                 .stripedBy(StripeKey.ITSELF)
                 .reduce(Round.of(() -> Sort::repeat).combinedBy(Counts::new).partitionedByRange())
                 .writtenAs(Format.KEY_LINES);

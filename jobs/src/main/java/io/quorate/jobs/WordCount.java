@@ -13,9 +13,7 @@ import io.quorate.api.Round;
 public final class WordCount implements Job {
     @Override
     public Plan plan(Parameters parameters) {
-        parameters.allowOnly();
-        return Plan.map(WordCount::splitter)
-                .longestLine(Plan.MAX_LINE_BYTES)
+        return TextPlans.map(WordCount::splitter, parameters)
                 .reduce(Round.of(WordCount::adder).combinedBy(Counts::new));
     }
 

@@ -5,10 +5,13 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.api.Bytes;
+import io.quorate.api.Job;
+import io.quorate.api.Parameters;
 import io.quorate.api.Plan;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
@@ -28,9 +31,8 @@ class SortTest {
             random.ints(random.nextInt(12), 0, 4).forEach(index -> line.append("\0\ra\u00ff".charAt(index)));
             lines.add(line.toString());
         }
-        // With CRLF, a CR before it is data.
-        byte[] saved = file(lines.stream().map(line -> line + "\r").toList());
-        LocalRun run = new LocalRun(new Sort(), List.of(saved), 1 + random.nextInt(20), 500 + random.nextInt(9000));
+        Job ofBytes = none -> new Sort().plan(new Parameters(Map.of("byte.lines", "true")));
+        LocalRun run = new LocalRun(ofBytes, List.of(file(lines)), 1 + random.nextInt(20), 500 + random.nextInt(9000));
         assertThat(run.result()).isEqualTo(file(lines.stream().sorted().toList()));
     }
 

@@ -170,6 +170,7 @@ class InputFormatsTest extends InputFixture {
     void aLineThatOnlyStartsWithASignatureIsTextButEveryRealHeaderOfZstdIsFound() throws Exception {
         for (String start : List.of("(\u00b5/\u00fd", "(\u00b5/\u00fd$", "\u00fd7zXZ\0", "P*M\u0018\4\0\0\0")) {
             String text = "first\n" + start + "and some more dirt\n" + start + "\nan ordinary line\n";
+            option = start.endsWith("\0") ? Plan::byteLines : plan -> plan;
             assertReads("a", text, text);
         }
         byte[] noise = new byte[300_000];
@@ -184,6 +185,7 @@ class InputFormatsTest extends InputFixture {
 
     @Test
     void linesAreNotTakenForTarEvenIfTheyHoldItsSignatureAndChecksum() throws Exception {
+        option = Plan::byteLines;
         String signed =
                 "x".repeat(100) + "0000644\0" + "x".repeat(149) + "ustar  \0\n" + LINES.substring(0, 600) + "\n";
         assertReads("a.csv", signed, signed);
@@ -478,11 +480,16 @@ class InputFormatsTest extends InputFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a short file of deflate that is cut and has no suffix is read as lines",
-            withExceptions = AssertionError.class)
-    void andSoIsAShortOneOfDeflateThatWasCutAndHasNoSuffix() throws Exception {
-        assertRefused("a", pack("deflate", "hello world\n").substring(0, 17), "deflate");
+    void andSoIsAShortOneOfDeflateThatIsCutOrDamagedAndHasNoSuffix() throws Exception {
+        for (String header : List.of("x\1", "x^", "x\u009c", "x\u00da")) {
+            String whole = header + pack("deflate", "hello world\n").substring(2);
+            for (int length = 3; length < whole.length(); length++) {
+                assertRefused("a", whole.substring(0, length), "deflate");
+                assertRefused("a", whole.substring(0, length) + "?" + whole.substring(length + 1), "deflate");
+            }
+        }
+        assertThat(read(ofLines, "a", "x^2")).isEqualTo("x^2\n");
+        assertReads("a", "x^2 gr\u00f6\u00dfer\n", "x^2 gr\u00f6\u00dfer\n");
     }
 
     @Test
@@ -574,9 +581,9 @@ class InputFormatsTest extends InputFixture {
                 "\0\0\0\0"
             })
     void aLineThatOnlyStartsLikeABinaryFormatIsText(String line) throws Exception {
-        // Only a job that judges its lines is given the mark of UTF-16, or the CR of a CRLF.
-        if (!line.startsWith("\u00ff\u00fe") && !line.endsWith("\r")) {
-            String plain = line + "\nan ordinary line\n\0\1\2\n" + line + "\n";
+        // Only a job that judges its lines is given the mark of UTF-16, the CR of a CRLF, or a zero beside a LF.
+        if (!line.startsWith("\u00ff\u00fe") && !line.matches("(?s)\0.*|.*[\r\0]")) {
+            String plain = line + "\nan ordinary line\n\1\0\2\n" + line + "\n";
             assertReads("a.csv", plain, plain);
         }
         option = Plan::byteLines;

@@ -12,7 +12,6 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Text as people save it gives the clean file's lines, or fails the job with the file's name and the cause. */
 class TextInputTest extends InputFixture {
@@ -84,20 +83,21 @@ class TextInputTest extends InputFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "UTF-16 with neither a mark nor a line's end may be read as bytes",
-            withExceptions = AssertionError.class)
     void utf16IsRefusedEvenWithoutAMarkOrALinesEnd() throws Exception {
-        assertRefused("a", encode("id,名前,上海", "UTF-16LE"), "UTF-16");
+        assertLinesRefused(encode("id,名前,上海", "UTF-16LE"));
     }
 
     /** Windows PowerShell's {@code >>} appends so. */
-    @Test
-    @ExpectedToFail(
-            value = "UTF-16 after a file's first 64 KiB is read as bytes",
-            withExceptions = AssertionError.class)
-    void andIfItWasAppendedToALongText() throws Exception {
-        assertRefused("a", RECORD.repeat(1_000) + encode(RECORD.repeat(1_000), "UTF-16LE"), "UTF-16");
+    @ParameterizedTest
+    @ValueSource(strings = {"UTF-16LE", "UTF-16BE", "UTF-32LE", "UTF-32BE"})
+    void andIfItWasAppendedToALongText(String encoding) throws Exception {
+        String text = RECORD.repeat(1_000);
+        assertLinesRefused(text + encode(text, encoding));
+        assertLinesRefused(text + encode("名前,番号", encoding));
+        for (String words : SCRIPTS) {
+            assertLinesRefused(text + encode(words + "\n", encoding));
+            assertLinesRefused(pack("gzip", text + encode(words + "\r\n", encoding) + text));
+        }
     }
 
     @ParameterizedTest
@@ -120,9 +120,13 @@ class TextInputTest extends InputFixture {
     }
 
     @Test
-    void aStrayZeroBesideALineFeedMakesNoUtf16() throws Exception {
+    void aStrayZeroBesideALineFeedIsDataOnlyToAJobThatTakesBytes() throws Exception {
         for (String stray : List.of("\0\n", "a\0\n", "\n\0", "a\n\0", "\0".repeat(4096))) {
             String text = RECORD.repeat(9) + stray + RECORD.repeat(99);
+            option = UnaryOperator.identity();
+            assertLinesRefused(text);
+            assertThat(read(ofSplits, "a", text)).isEqualTo(text);
+            option = Plan::byteLines;
             assertReads("a", text, text);
         }
     }
@@ -138,6 +142,12 @@ class TextInputTest extends InputFixture {
             option = Plan::byteLines;
             assertReads("a", binary + RECORD, binary + RECORD);
         }
+    }
+
+    private void assertLinesRefused(String stored) {
+        assertThatThrownBy(() -> read(ofLines, "a", stored))
+                .isInstanceOf(JobFailure.class)
+                .hasMessageContainingAll("the input file a", "UTF-16");
     }
 
     private static String encode(String text, String encoding) throws IOException {

@@ -1,6 +1,7 @@
 package io.quorate.kernel.input;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -32,7 +33,7 @@ enum CompressionFormat {
     XZ("xz", "xz|txz", "\\xfd7zXZ\\x00\\x00[\\x00\\x01\\x04\\x0a]"),
     LZ4("LZ4", "lz4", "\\x04\"M\\x18[\\x40-\\x7f][\\x40\\x50\\x60\\x70]"),
     ZIP("zip", "zip", "PK(\\x03\\x04.{5}\\x00|\\x05\\x06\\x00{4})"),
-    /** Its header is two bytes, with which a row of Hive's starts too. So without its suffix, it must inflate. */
+    /** Its header is two bytes, with which a row of Hive's starts too. See {@link #isDeflate}. */
     DEFLATE("deflate", "deflate|zlib|zz", "(?!)");
 
     /** No header is longer. */
@@ -62,7 +63,7 @@ enum CompressionFormat {
             return Optional.of(ZSTD);
         }
         return startingAt(head, 0, head.length)
-                .or(() -> inflates(head) ? Optional.of(DEFLATE) : Optional.empty())
+                .or(() -> isDeflate(head) ? Optional.of(DEFLATE) : Optional.empty())
                 .or(() -> Arrays.stream(values())
                         .filter(format -> format.isCutShort(head)
                                 || (format.suffix.matcher(name).find() && !TextCheck.startsAsText(head)))
@@ -111,11 +112,21 @@ enum CompressionFormat {
         return !text.contains("\n") && !matcher.lookingAt() && matcher.hitEnd();
     }
 
-    /** Whether the head gives half a chunk of content, or less with the right checksum. */
-    private static boolean inflates(byte[] head) {
-        if (head.length == 0 || head[0] != 'x') {
+    /**
+     * Whether the head inflates, or has zlib's header and is not text either. Damage in a file of a whole chunk is left to
+     * {@link TextCheck}, which then has enough bytes to tell.
+     */
+    private static boolean isDeflate(byte[] head) {
+        if (head.length < 2 || head[0] != 'x' || "\1^\u009c\u00da".indexOf(head[1] & 0xFF) < 0) {
             return false;
         }
+        boolean isUtf8 = new String(head, UTF_8).indexOf('\ufffd') < 0;
+        boolean isWholeLines = head[1] > 0 && head[head.length - 1] == '\n' && !TextCheck.has(head, '\0');
+        return inflates(head) || (head.length < StoredFile.CHUNK_BYTES && !isUtf8 && !isWholeLines);
+    }
+
+    /** Whether the head gives half a chunk of content, or less with the right checksum. */
+    private static boolean inflates(byte[] head) {
         try (InputStream content = new ZlibStream(new ByteArrayInputStream(head))) {
             content.readNBytes(StoredFile.CHUNK_BYTES / 2);
             return true;

@@ -25,7 +25,7 @@ public final class LineReader implements AutoCloseable {
     private final ReadingTask task;
     private final int longestLineBytes;
     private final boolean raw;
-    private final boolean dropsCarriageReturns;
+    private final boolean readsText;
     private final Bytes line = new Bytes();
     private final LineFeeds lineFeeds = new LineFeeds();
 
@@ -46,7 +46,7 @@ public final class LineReader implements AutoCloseable {
 
     public LineReader(Plan plan, byte[] buffer, ReadingTask task) {
         this.raw = plan.raw();
-        this.dropsCarriageReturns = !raw && !plan.hasByteLines();
+        this.readsText = !raw && !plan.hasByteLines();
         this.longestLineBytes = plan.longestLineBytes();
         this.buffer = buffer;
         this.task = task;
@@ -58,7 +58,7 @@ public final class LineReader implements AutoCloseable {
      * @param decodedBytes how much of a compressed file's content its first split reads; the others read nothing
      */
     public void open(StoredFile newFile, long offsetBytes, long lengthBytes, long decodedBytes) throws IOException {
-        TextCheck check = dropsCarriageReturns ? TextCheck.LINES : TextCheck.BYTE_LINES;
+        TextCheck check = readsText ? TextCheck.LINES : TextCheck.BYTE_LINES;
         if (raw) {
             openStored(newFile, offsetBytes, lengthBytes);
         } else if (!newFile.isCompressed()) {
@@ -139,6 +139,9 @@ public final class LineReader implements AutoCloseable {
             }
             end = findLineFeed(searched);
         }
+        if (readsText) {
+            refuseWideLine(position, end);
+        }
         tooLong = view(position, end).length() > longestLineBytes;
         position = Math.min(end + 1, limit);
         return true;
@@ -162,6 +165,9 @@ public final class LineReader implements AutoCloseable {
         }
         for (int index = 0; index < count && !raw; index++) {
             refuseAppendedStream(starts[index]);
+        }
+        for (int index = 0; index < count && readsText; index++) {
+            refuseWideLine(starts[index], starts[index + 1] - 1);
         }
         lineFeeds.pass(count);
         position = starts[count];
@@ -187,7 +193,7 @@ public final class LineReader implements AutoCloseable {
     }
 
     private Bytes view(int start, int end) {
-        boolean hasCarriageReturn = dropsCarriageReturns && end > start && buffer[end - 1] == '\r';
+        boolean hasCarriageReturn = readsText && end > start && buffer[end - 1] == '\r';
         return line.view(buffer, start, end - start - (hasCarriageReturn ? 1 : 0));
     }
 
@@ -203,6 +209,19 @@ public final class LineReader implements AutoCloseable {
     private void refuseAppendedStream(int start) {
         if (AppendedStreams.startsAt(buffer, start, limit)) {
             throw AppendedStreams.foundIn(file.path());
+        }
+    }
+
+    /**
+     * Every line's end in UTF-16 or UTF-32 puts a zero beside a LF, whatever the script. A last line has no end to show
+     * that, so it may have no zero at all.
+     */
+    private void refuseWideLine(int start, int end) {
+        int step = end == limit ? 1 : Math.max(1, end - 1 - start);
+        for (int index = start; index < end; index += step) {
+            if (buffer[index] == 0) {
+                throw new UnreadableInputException(file.path(), TextCheck.ZERO_AT_LINE_END);
+            }
         }
     }
 

@@ -27,6 +27,10 @@ enum TextCheck {
             "has CRs and no LF, so all of it would be one line. Convert its"
                     + " line ends to LF or CRLF and make a new dataset, or declare Plan.byteLines() if CR is data";
 
+    static final String ZERO_AT_LINE_END = "has a zero byte where a line starts or ends, so some of it is UTF-16,"
+            + " UTF-32 or damaged. Convert it to UTF-8 and make a new dataset. If zeros are data, declare Plan.byteLines(),"
+            + " or give sort and wordcount -D byte.lines=true";
+
     private static final String BINARY = "is not text: it is binary, encrypted, or UTF-16 without a byte order mark."
             + " Convert it to UTF-8 and make a new dataset, or use a job that declares Plan.rawInput()";
 
