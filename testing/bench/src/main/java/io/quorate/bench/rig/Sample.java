@@ -1,6 +1,8 @@
 package io.quorate.bench.rig;
 
 import io.quorate.client.JobStatus;
+import java.util.Collections;
+import java.util.Map;
 import java.util.SortedMap;
 
 /**
@@ -19,6 +21,11 @@ public record Sample(
         String trace) {
     public double linkPercent() {
         return 100.0 * linkBytes / status.intermediateBytes();
+    }
+
+    public String busiestSite() {
+        return Collections.max(coreSecondsBySite.entrySet(), Map.Entry.comparingByValue())
+                .getKey();
     }
 
     /** How many times each task ran, on average, over all sites. */

@@ -129,6 +129,10 @@ public final class Setting {
         return Units.bytes(size);
     }
 
+    public int workers() {
+        return workers;
+    }
+
     public int runs() {
         return runs;
     }

@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -49,6 +50,9 @@ public final class Sites implements AutoCloseable {
     private final Path home;
     private final Client client;
     private final AtomicInteger jobs = new AtomicInteger();
+    /** For each input that was prepared, its latest dataset. */
+    private final Map<Workload, String> prepared = new HashMap<>();
+
     private volatile int lastRound;
     private volatile int stripes;
     private volatile CountDownLatch bound = new CountDownLatch(1);
@@ -135,15 +139,15 @@ public final class Sites implements AutoCloseable {
         JobCode code = new JobCode(
                 checkout.resolve("jobs/target/quorate-jobs.jar"),
                 JobCode.builtIn(workload.job()).className());
-        return JobRequest.of("job-" + jobs.incrementAndGet(), datasetOf(workload), code);
+        return JobRequest.of(
+                "job-" + jobs.incrementAndGet(), prepared.getOrDefault(workload, datasetOf(workload)), code);
     }
 
     /** Fixes the order of the sites, so that a fault can be aimed. All four may share the job's stripes. */
     public Sample run(Workload workload, UnaryOperator<JobRequest> options, Mishap mishap)
             throws IOException, InterruptedException, ExecutionException {
         LabStatus before = status();
-        List<String> order = before.sites().stream().map(LabStatus.Site::name).toList();
-        JobRequest request = options.apply(request(workload).prefer(order));
+        JobRequest request = options.apply(request(workload).prefer(namesIn(before)));
         Map<String, Cpu> cpuBefore = Map.copyOf(Maps.transformValues(pidsBySite(before), Cpu::of));
         Trace trace = new Trace();
         if (traces) {
@@ -267,15 +271,33 @@ public final class Sites implements AutoCloseable {
     /** What it costs to make a dataset of files that no site has seen under that path. The CPU is that of all sites. */
     public Cost adoptAfresh(Workload workload) throws IOException, InterruptedException {
         String name = datasetOf(workload) + "-again-" + jobs.incrementAndGet();
+        Cost cost = adopt(workload, name, () -> {});
+        remove(name);
+        return cost;
+    }
+
+    /** The same with a prepare first. Later jobs on this input read that dataset. */
+    public Cost prepareAfresh(Workload workload) throws IOException, InterruptedException {
+        JobRequest request =
+                request(workload).prefer(namesIn(status())).expectedBytes((long) (workload.gigabytes() * 1e9));
+        String name = datasetOf(workload) + "-prepared-" + jobs.get();
+        prepared.put(workload, name);
+        return adopt(
+                workload,
+                name,
+                () -> client.prepare(name, request, PATIENCE).warnings().forEach(System.err::println));
+    }
+
+    private Cost adopt(Workload workload, String name, Runnable first) throws IOException, InterruptedException {
         link(workload, name);
         Cpu before = cpu(status());
         long startNanos = System.nanoTime();
+        first.run();
         client.adopt(name, name, PATIENCE);
         double seconds = (System.nanoTime() - startNanos) / 1e9;
         // The client does not wait for the slowest site.
         awaitQuiet();
         double cpuSeconds = cpu(status()).secondsSince(before);
-        remove(name);
         return new Cost(seconds, cpuSeconds / workload.gigabytes());
     }
 
@@ -315,6 +337,10 @@ public final class Sites implements AutoCloseable {
 
     private LabStatus status() throws IOException {
         return LabStatus.of(Home.labAt(home));
+    }
+
+    private static List<String> namesIn(LabStatus status) {
+        return status.sites().stream().map(LabStatus.Site::name).toList();
     }
 
     private static Cpu cpu(LabStatus status) {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -70,17 +71,22 @@ public final class Workbench {
     }
 
     public Sites sites(String options) throws IOException, InterruptedException {
+        Sites sites = emptySites(options);
+        if (holders.add(sites)) {
+            sites.deliver(workload);
+        }
+        return sites;
+    }
+
+    /** A lab to which the caller delivers the input. */
+    public Sites emptySites(String options) throws IOException, InterruptedException {
         if (!labs.containsKey(options)) {
             Path home = folder.resolve("lab-" + ++serial);
             labs.put(
                     options,
                     new Sites(setting, home, (setting.labOptions() + NewerApi.LAB_OPTIONS + " " + options).strip()));
         }
-        Sites sites = labs.get(options);
-        if (holders.add(sites)) {
-            sites.deliver(workload);
-        }
-        return sites;
+        return labs.get(options);
     }
 
     /** A new lab of that checkout, holding the current input. The caller discards it. */
@@ -109,6 +115,12 @@ public final class Workbench {
         warmed = null;
         sites.close();
         WorkFolder.delete(sites.home());
+    }
+
+    public void discardLabs() throws IOException {
+        for (Sites sites : List.copyOf(labs.values())) {
+            discard(sites);
+        }
     }
 
     public PeerProcess peer(String name) throws IOException {

@@ -131,11 +131,7 @@ final class Contests {
         Cost hashing = sites.adoptAfresh(workload);
         Sample job = sites.run(workload, bench.setting()::shape, Sites.Mishap.NONE);
         bench.noteInFull(series, job);
-        bench.note(
-                series + "-from-files",
-                new Cost(
-                        hashing.seconds() + job.seconds(),
-                        hashing.coreSecondsPerGigabyte() + job.coreSecondsPerGigabyte()));
+        bench.note(series + "-from-files", hashing.plus(job));
     }
 
     /**

@@ -27,6 +27,8 @@ public enum Scenario {
     GARBAGE(bench -> new Faults(bench).garbage()),
     /** The main number for each input, assignment of stripes, victim and moment, and what liars cost. */
     SWEEP(Sweep::run),
+    /** A night from files that no site has read, and a prepared night with a site lost. */
+    PREPARED(PreparedNights::run),
     /** A standby, warm or new, a deadline and a third replica, in time and in cost. */
     STANDBY(bench -> new Faults(bench).standbys()),
     /** What dynamic allocation costs an active site and a standby. It needs workers. */

@@ -7,9 +7,7 @@ import io.quorate.bench.rig.Sample;
 import io.quorate.bench.rig.Sites;
 import io.quorate.bench.rig.Sites.Mishap;
 import io.quorate.bench.rig.Workbench;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 
 /**
@@ -76,10 +74,7 @@ final class Sweep {
                     sites.run(workload, request -> assignment.applyTo(request).replicas(4), Mishap.NONE));
         }
         for (String label : bench.setting().victims()) {
-            String name = label.equals(BUSIEST)
-                    ? Collections.max(faultFree.coreSecondsBySite().entrySet(), Map.Entry.comparingByValue())
-                            .getKey()
-                    : label;
+            String name = label.equals(BUSIEST) ? faultFree.busiestSite() : label;
             if (faultFree.status().attempts().getOrDefault(name, 0L) > 0) {
                 Victim victim = new Victim(sites, name, faultFree);
                 Sweep sweep = new Sweep(new Strikes(bench, workload), victim, assignment, prefix + "/%s/" + label);
