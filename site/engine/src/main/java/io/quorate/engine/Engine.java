@@ -83,6 +83,7 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
         planner.tick();
         spark.keepOnly(planner.keptShuffles());
         planner.takeStaleShuffles().forEach(spark::delete);
+        planner.takeStrandedStages().forEach(spark::submitAgain);
         if (planner.awaitsExecutor()) {
             spark.requestExecutor(planner.cores());
         }

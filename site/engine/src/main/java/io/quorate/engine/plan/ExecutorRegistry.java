@@ -57,6 +57,10 @@ final class ExecutorRegistry {
         return Optional.ofNullable(alive.get(executor));
     }
 
+    boolean isAlive(MachineInfo machine) {
+        return alive.containsKey(machine.executor());
+    }
+
     void quarantine(Collection<String> names) {
         quarantined = Set.copyOf(names);
     }
@@ -83,6 +87,14 @@ final class ExecutorRegistry {
         return alive.values().stream()
                 .filter(machine -> names.contains(machine.name()) && !barred.contains(machine.executor()))
                 .toList();
+    }
+
+    /** Whether the executor is among the {@linkplain #acceptable acceptable}. The usual answer looks at no other. */
+    boolean isAcceptable(MachineInfo machine, Set<String> failing, Set<String> avoided) {
+        String name = machine.name();
+        return quarantined.contains(name) || failing.contains(name) || avoided.contains(name)
+                ? acceptable(failing, avoided).contains(machine)
+                : isAlive(machine) && !barred.contains(machine.executor());
     }
 
     /** The same list, but empty if that is all of them, so that an executor that joins later is used too. */

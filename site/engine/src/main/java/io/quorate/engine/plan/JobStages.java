@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 
 /**
@@ -227,9 +228,13 @@ public final class JobStages {
         return stage.batches().stream().collect(Collectors.toMap(batch -> batch.get(0), batching::hostsOf));
     }
 
-    /** The only machines that may run the stage now, which may be long after its end; empty if any may. */
-    public List<MachineInfo> machinesFor(Stage stage) {
-        return placement.restriction(stage.request());
+    /** By Spark task, the only machines that may run it now, which may be long after the stage's end; empty if any may. */
+    public IntFunction<List<MachineInfo>> machinesFor(Stage stage) {
+        return stages.machinesFor(stage);
+    }
+
+    List<Stage> takeStrandedStages() {
+        return stages.takeStranded(runs.values());
     }
 
     /**
@@ -245,12 +250,11 @@ public final class JobStages {
             return Optional.empty();
         }
         Stage stage = stages.all().get(stageNumber);
-        BatchQueue queue = stages.started(stage);
+        BatchQueue queue = stages.started(stage, sparkTask);
         int batch = queue.batchOf(sparkTask, machine.get().host());
         Optional<Long> earlier = Optional.ofNullable(latestRuns.put(batchId, runId));
         earlier.ifPresent(id -> replaceRun(id, stage));
-        boolean fits = stages.inputIsCurrent(stage)
-                && placement.acceptable(stage.request()).contains(machine.get());
+        boolean fits = stages.inputIsCurrent(stage) && placement.accepts(stage.request(), machine.get());
         if (!fits && !stages.assignedTasks(stage, batch).isEmpty()) {
             withdraw(stage);
         }

@@ -64,6 +64,10 @@ final class Placement {
         return executors.acceptable(failing.keySet(), request.avoided());
     }
 
+    boolean accepts(Stage.Request request, MachineInfo machine) {
+        return executors.isAcceptable(machine, failing.keySet(), request.avoided());
+    }
+
     /** Whether such a task must wait, because only a released machine is fit for it. */
     boolean needsReleasedMachine(Stage.Request request) {
         return executors.needsReleasedMachine(failing.keySet(), request.avoided());

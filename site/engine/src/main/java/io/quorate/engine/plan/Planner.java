@@ -146,6 +146,13 @@ public final class Planner {
                 .toList();
     }
 
+    /** To be called after {@link #tick}. Spark must be given these stages again: see {@link Destinations}. */
+    public List<Stage> takeStrandedStages() {
+        return jobs.values().stream()
+                .flatMap(job -> job.takeStrandedStages().stream())
+                .toList();
+    }
+
     private void announceKept(boolean mayHaveFreedShuffles) {
         if (kept.takeChange() || mayHaveFreedShuffles) {
             keptShuffles = kept.shuffles();

@@ -42,6 +42,10 @@ public record Stage(
         }
     }
 
+    public int sparkTasks() {
+        return batches.size() - pairs;
+    }
+
     boolean isPaired(int batch) {
         return batch < pairs || batch >= batches.size() - pairs;
     }

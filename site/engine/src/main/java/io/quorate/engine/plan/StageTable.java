@@ -14,7 +14,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
 
 /**
  * Makes stages of one job's waiting tasks, and knows which of them Spark has not finished.
@@ -50,6 +52,9 @@ final class StageTable {
 
     /** The unfinished stages that name their machines, until they are withdrawn. */
     private final Set<Integer> restrictedStages = new TreeSet<>();
+
+    /** Of the unfinished stages whose tasks name different executors. */
+    private final Map<Integer, Destinations> destinations = new TreeMap<>();
 
     /** A stage of the first round that Spark has not started. The next stripe's waits, so that stripes end in turn. */
     private OptionalInt stageInFront = OptionalInt.empty();
@@ -87,12 +92,31 @@ final class StageTable {
     }
 
     /** Spark has started a task of this stage. Returns the queue from which that takes its batch. */
-    BatchQueue started(Stage stage) {
+    BatchQueue started(Stage stage, int sparkTask) {
+        Optional.ofNullable(destinations.get(stage.number())).ifPresent(named -> named.started(sparkTask));
         leaveFront(stage.number());
         return batchQueues.get(stage.number());
     }
 
+    /** By Spark task, the only machines that may run it now; empty if any may. */
+    IntFunction<List<MachineInfo>> machinesFor(Stage stage) {
+        List<MachineInfo> all = placement.restriction(stage.request());
+        return Optional.ofNullable(destinations.get(stage.number()))
+                .flatMap(Destinations::atFirst)
+                .orElse(task -> all);
+    }
+
+    /** The stages that Spark would never finish, each only once. None has a run that a new submission would end. */
+    List<Stage> takeStranded(Collection<RunState> runs) {
+        Set<Integer> idle = new TreeSet<>(destinations.keySet());
+        runs.stream().filter(run -> executors.isAlive(run.machine)).forEach(run -> idle.remove(run.stage.number()));
+        idle.removeIf(number -> !destinations.get(number).onlyStrandedAreLeft(executors));
+        destinations.keySet().removeAll(idle);
+        return idle.stream().map(stages::get).toList();
+    }
+
     void ended(Stage stage) {
+        destinations.remove(stage.number());
         leaveFront(stage.number());
         unfinishedStages.remove(stage.number());
         restrictedStages.remove(stage.number());
@@ -185,6 +209,7 @@ final class StageTable {
             }
             batchQueues.add(new BatchQueue(stage.batches(), batching::hostsOf));
             unfinishedStages.add(stage.number());
+            Destinations.sampledFrom(stage).ifPresent(named -> destinations.put(stage.number(), named));
             if (!machines.isEmpty()) {
                 restrictedStages.add(stage.number());
             }

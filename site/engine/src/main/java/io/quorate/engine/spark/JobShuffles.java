@@ -59,7 +59,7 @@ final class JobShuffles {
         int number = stage.number();
         int slices = slicesOfJob.get();
         OutputSnapshot wanted = stage.input().wanted();
-        int sparkTasks = stage.batches().size() - stage.pairs();
+        int sparkTasks = stage.sparkTasks();
         RDD<Tuple2<Integer, ShuffleBlock>> tasks =
                 new PlacedRdd<>(inputOf(stage), locationsByBatch, (batch, context, shuffled) -> {
                     long run = PairedRdd.runsOf(context.taskAttemptId()).get(batch < sparkTasks ? 0 : 1);

@@ -3,6 +3,8 @@ package io.quorate.engine.spark;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.quorate.engine.EngineProperties;
 import io.quorate.engine.model.Assignment;
@@ -89,6 +91,9 @@ public final class SparkDriver {
     private final AtomicInteger submissions = new AtomicInteger();
     private final JavaSparkContext spark;
     private final ExecutorFolders folders = new ExecutorFolders();
+    /** By job, how often one of its stages has been cancelled to be submitted again. */
+    private final Multiset<Integer> resubmissions = ConcurrentHashMultiset.create();
+
     private final RunningJobs running = new RunningJobs();
     private final Map<Integer, JobShuffles> jobs = new ConcurrentHashMap<>();
 
@@ -181,7 +186,7 @@ public final class SparkDriver {
                     spark.setCallSite(job.id() + ": end of stage");
                 }
                 running.awaitInputOf(stage);
-                action.run();
+                runUntilItEnds(stage, action);
             } catch (Exception | Error e) {
                 error = Optional.of(firstLineOf(e));
                 if (jobs.containsKey(job.serial())) {
@@ -192,6 +197,36 @@ public final class SparkDriver {
             Optional<String> failure = error;
             tellJob(job.serial(), stages -> stages.stageEnded(stage.number(), failure));
         });
+    }
+
+    private void runUntilItEnds(Stage stage, Runnable action) {
+        int job = stage.job().serial();
+        // Spark goes on with a cancelled stage for as long as another needs its output.
+        stage.input().shuffles().forEach(input -> spark.sc().addJobTag(tagOf(input)));
+        spark.sc().addJobTag(tagOf(new ShuffleId(job, stage.number())));
+        while (true) {
+            int before = resubmissions.count(job);
+            try {
+                action.run();
+                return;
+            } catch (Exception e) {
+                if (resubmissions.count(job) <= before) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    /** Spark keeps the outputs that it has, and asks anew where the stage's other tasks may run. Returns at once. */
+    public void submitAgain(Stage stage) {
+        LOG.info("The stage '{}' is submitted again, since it waits for executors that are gone", nameOf(stage));
+        submissions.incrementAndGet();
+        resubmissions.add(stage.job().serial());
+        spark.sc().cancelJobsWithTag(tagOf(new ShuffleId(stage.job().serial(), stage.number())));
+    }
+
+    private static String tagOf(ShuffleId stage) {
+        return "quorate-" + stage.job() + "-" + stage.stage();
     }
 
     private int slicesOf(JobHandle job) {
@@ -258,15 +293,15 @@ public final class SparkDriver {
     /** By batch. Spark asks again when it makes lost outputs anew, and other machines may be fit for them by then. */
     private IntFunction<List<String>> locationsOf(Stage stage, Map<Integer, List<String>> hostsByTask) {
         // A new stage may follow a failure at once, and must not get the answer that led to it.
-        LoadingCache<Integer, List<String>> bySubmissions = CacheBuilder.newBuilder()
+        LoadingCache<Integer, IntFunction<List<MachineInfo>>> bySubmissions = CacheBuilder.newBuilder()
                 .expireAfterWrite(Duration.ofMillis(PLACEMENT_MILLIS))
-                .build(CacheLoader.from(() -> locationsOf(
-                        owner.decide(planner -> planner.find(stage.job().serial())
-                                        .map(job -> job.machinesFor(stage))
-                                        .orElse(List.of()))
-                                .orElse(List.of()))));
+                .build(CacheLoader.from(() -> owner.decide(
+                                planner -> planner.find(stage.job().serial()).map(job -> job.machinesFor(stage)))
+                        .flatMap(machines -> machines)
+                        .orElse(batch -> List.of())));
         return batch -> {
-            List<String> executors = bySubmissions.getUnchecked(submissions.get());
+            List<String> executors =
+                    locationsOf(bySubmissions.getUnchecked(submissions.get()).apply(batch));
             return executors.isEmpty()
                     ? hostsByTask.getOrDefault(stage.batches().get(batch).get(0), List.of())
                     : executors;
@@ -298,6 +333,7 @@ public final class SparkDriver {
     /** Stops the job's tasks, and deletes those of its shuffles that are not to be kept. */
     public void close(JobHandle job, Set<ShuffleId> kept) {
         JobShuffles shuffles = jobs.remove(job.serial());
+        resubmissions.setCount(job.serial(), 0);
         if (shuffles != null) {
             shuffles.keep(kept);
             spark.sc().cancelJobsWithTag(tagOf(job));

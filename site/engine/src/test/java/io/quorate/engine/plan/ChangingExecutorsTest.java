@@ -144,7 +144,9 @@ class ChangingExecutorsTest {
                 .filteredOn(EngineEvent::hasMended)
                 .extracting(event -> event.getMended().getTask())
                 .containsExactly(mapOfSecondStripe);
-        assertThat(job.machinesFor(stages.get(0))).extracting(MachineInfo::name).containsExactly("a2");
+        assertThat(job.machinesFor(stages.get(0)).apply(0))
+                .extracting(MachineInfo::name)
+                .containsExactly("a2");
     }
 
     @Test

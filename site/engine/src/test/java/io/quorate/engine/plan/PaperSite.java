@@ -1,0 +1,240 @@
+package io.quorate.engine.plan;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
+import io.quorate.engine.model.Assignment;
+import io.quorate.engine.model.MachineInfo;
+import io.quorate.engine.model.ProbeResult;
+import io.quorate.protocol.model.Stripes;
+import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.EngineEvent;
+import io.quorate.protocol.wire.OpenJob;
+import io.quorate.protocol.wire.RunTasks;
+import io.quorate.protocol.wire.Specification;
+import io.quorate.protocol.wire.TaskResult;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/**
+ * The real planner with one striped job, and a Spark that only counts. Every map takes the same time and fills every
+ * partition. Unlike {@link FakeSpark} it knows one order of events, and so is quick enough for the target's shape.
+ */
+final class PaperSite {
+    static final String JOB = "job";
+
+    /** A Spark task that has asked the driver for its batch. */
+    static final class SparkTask {
+        final Stage stage;
+        final Assignment assignment;
+        int ended;
+
+        SparkTask(Stage stage, Assignment assignment) {
+            this.stage = stage;
+            this.assignment = assignment;
+        }
+
+        int task() {
+            return assignment.taskBatch().tasks().get(ended);
+        }
+    }
+
+    /** A stage's Spark tasks that have not started, listed under each executor that they name, as Spark lists them. */
+    private final class Pending {
+        final Stage stage;
+        final BitSet unstarted = new BitSet();
+        final Map<MachineInfo, Queue<Integer>> byMachine = new HashMap<>();
+        int unfinished;
+
+        Pending(Stage stage) {
+            this.stage = stage;
+            this.unfinished = stage.sparkTasks();
+            unstarted.set(0, unfinished);
+            place();
+        }
+
+        void place() {
+            byMachine.clear();
+            IntFunction<List<MachineInfo>> named = job.machinesFor(stage);
+            unstarted.stream()
+                    .forEach(task -> named.apply(task).forEach(machine -> {
+                        byMachine
+                                .computeIfAbsent(machine, key -> new ArrayDeque<>())
+                                .add(task);
+                        namedExecutors++;
+                    }));
+        }
+
+        /** Negative if it has none for the machine. */
+        int take(MachineInfo machine) {
+            Queue<Integer> own = byMachine.getOrDefault(machine, new ArrayDeque<>());
+            while (!own.isEmpty() && !unstarted.get(own.element())) {
+                own.remove();
+            }
+            return byMachine.isEmpty() ? unstarted.nextSetBit(0) : own.isEmpty() ? -1 : own.remove();
+        }
+    }
+
+    final Planner planner = new Planner();
+    final List<MachineInfo> machines = new ArrayList<>();
+    final List<Stage> stages = new ArrayList<>();
+    final List<Assignment> runs = new ArrayList<>();
+    final Deque<SparkTask> running = new ArrayDeque<>();
+
+    /** By the coordinator's number, the machine that reported the task last. */
+    final Map<Integer, String> reported = new HashMap<>();
+
+    final JobStages job;
+
+    /** Spark keeps an object for each. */
+    long namedExecutors;
+
+    private final Stripes stripes;
+    private final Map<Integer, Pending> pending = new TreeMap<>();
+    private final Multiset<MachineInfo> freeCores = LinkedHashMultiset.create();
+
+    PaperSite(int machineCount, int cores, Specification.Builder specification) {
+        ProbeResult passed = new ProbeResult(ProbeResult.Finding.PASSED, "");
+        for (int index = 0; index < machineCount; index++) {
+            MachineInfo machine = new MachineInfo("e" + index, "m" + index, "m" + index, cores);
+            machines.add(machine);
+            freeCores.add(machine, cores);
+            planner.heartbeat(new Heartbeat(machine, true, false, List.of(passed)));
+        }
+        planner.open(
+                OpenJob.newBuilder()
+                        .setJobId(JOB)
+                        .setSpecification(specification)
+                        .build(),
+                List.of());
+        job = planner.find(JOB).orElseThrow();
+        stripes = job.job().stripes();
+    }
+
+    List<Integer> mapsOf(int... wanted) {
+        return IntStream.of(wanted)
+                .flatMap(stripe -> IntStream.range(0, stripes.layout().maps()).map(map -> stripes.jobTask(stripe, map)))
+                .boxed()
+                .toList();
+    }
+
+    void ask(List<Integer> tasks) {
+        ask(RunTasks.newBuilder().addAllTasks(tasks));
+    }
+
+    void ask(RunTasks.Builder request) {
+        planner.run(request.setJobId(JOB).build());
+        step();
+    }
+
+    void tick() {
+        job.tick();
+        planner.takeStrandedStages()
+                .forEach(stage -> pending.get(stage.number()).place());
+        step();
+        offerAll();
+    }
+
+    /** The machine must be idle. */
+    void lose(MachineInfo machine) {
+        freeCores.setCount(machine, 0);
+        planner.executorRemoved(machine.executor());
+    }
+
+    /** Spark offers none of the machine's cores, as if other jobs had them. */
+    void occupy(MachineInfo machine) {
+        freeCores.setCount(machine, 0);
+    }
+
+    void finishAll() {
+        while (!running.isEmpty()) {
+            finishNext();
+        }
+    }
+
+    /** Ends the map that has run longest. */
+    void finishNext() {
+        SparkTask run = running.element();
+        Attempt attempt = Attempt.newBuilder()
+                .setJobId(JOB)
+                .setTask(run.task())
+                .setMachine(run.assignment.machine().name())
+                .setResult(TaskResult.getDefaultInstance())
+                .build();
+        endNext(new TaskReport.Computed(
+                Collections.nCopies(run.stage.stripes().size(), attempt),
+                new SegmentSums(job.job().layout(), 0)));
+    }
+
+    void endNext(TaskReport report) {
+        SparkTask run = running.remove();
+        run.ended++;
+        if (job.taskEnded(run.assignment.id(), report) == JobStages.Next.RUN_NEXT_TASK) {
+            running.add(run);
+        } else {
+            end(run);
+        }
+        step();
+    }
+
+    private void end(SparkTask run) {
+        job.runEnded(run.assignment.id(), true);
+        if (--pending.get(run.stage.number()).unfinished == 0) {
+            pending.remove(run.stage.number());
+            job.stageEnded(run.stage.number(), Optional.empty());
+        }
+        freeCores.add(run.assignment.machine());
+        offer(run.assignment.machine());
+    }
+
+    private void step() {
+        PlannerEffects effects = planner.step();
+        effects.events().stream()
+                .filter(EngineEvent::hasAttempt)
+                .map(EngineEvent::getAttempt)
+                .forEach(attempt -> reported.put(attempt.getTask(), attempt.getMachine()));
+        stages.addAll(effects.stages());
+        effects.stages().forEach(stage -> pending.put(stage.number(), new Pending(stage)));
+        if (!effects.stages().isEmpty()) {
+            offerAll();
+        }
+    }
+
+    /** One core of each machine in turn. */
+    private void offerAll() {
+        for (int before = -1; before != runs.size(); ) {
+            before = runs.size();
+            List.copyOf(freeCores.elementSet()).forEach(this::offer);
+        }
+    }
+
+    private void offer(MachineInfo machine) {
+        for (Pending tasks : pending.values()) {
+            int task = tasks.take(machine);
+            if (task >= 0) {
+                tasks.unstarted.clear(task);
+                freeCores.remove(machine);
+                runs.add(job.start(tasks.stage.number(), task, runs.size(), machine.executor())
+                        .orElseThrow());
+                SparkTask run = new SparkTask(tasks.stage, Iterables.getLast(runs));
+                if (run.assignment.taskBatch().tasks().isEmpty()) {
+                    end(run);
+                } else {
+                    running.add(run);
+                }
+                return;
+            }
+        }
+    }
+}

@@ -1,0 +1,58 @@
+package io.quorate.engine.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.engine.model.MachineInfo;
+import io.quorate.protocol.wire.Specification;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** What the real planner makes of the target's night at one site, which has one of its 250 machines in quarantine. */
+class TargetShapeTest {
+    private static final int MAPS = 90_000;
+
+    private static PaperSite site(int maps) {
+        PaperSite site = new PaperSite(
+                250,
+                16,
+                Specification.newBuilder()
+                        .setMaps(maps)
+                        .setSplitBytes(60_000_000_000_000L / MAPS)
+                        .setStripes(6)
+                        .addPartitions(667));
+        site.planner.quarantine(List.of("m7"));
+        return site;
+    }
+
+    @Test
+    void theNightStaysWithinItsCounts() {
+        PaperSite site = site(MAPS);
+        site.ask(site.mapsOf(0, 1, 2));
+        assertThat(site.running).as("the first wave").hasSize(249 * 16);
+        site.finishAll();
+
+        assertThat(site.reported.size()).isEqualTo(3 * MAPS);
+        assertThat(Set.copyOf(site.reported.values())).hasSize(249).doesNotContain("m7");
+        assertThat(site.stages.size()).isEqualTo(1);
+        assertThat(site.runs.size()).isLessThan(45_000);
+        assertThat(site.namedExecutors).as("objects of 150 bytes in the driver").isLessThan(400_000);
+    }
+
+    @Test
+    void aTaskThatHasLostAllOfItsExecutorsRunsOnOthers() {
+        PaperSite site = site(9_000);
+        List<MachineInfo> lost = site.machines.subList(100, 250);
+        lost.forEach(site::occupy);
+        site.ask(site.mapsOf(0, 1, 2));
+        site.finishAll();
+        site.tick();
+        assertThat(site.running).as("while their executors are only busy").isEmpty();
+        assertThat(site.reported.size()).isLessThan(3 * 9_000);
+
+        lost.forEach(site::lose);
+        site.tick();
+        site.finishAll();
+        assertThat(site.reported.size()).isEqualTo(3 * 9_000);
+    }
+}
