@@ -1,6 +1,7 @@
 package io.quorate.cli;
 
-import io.quorate.client.Incident;
+import com.google.gson.JsonObject;
+import io.quorate.client.JobLog;
 import io.quorate.client.JobStatus;
 import io.quorate.transport.Units;
 import java.util.ArrayList;
@@ -9,20 +10,28 @@ import picocli.CommandLine.Command;
 
 @Command(
         name = "explain",
-        description = "Tells in plain words what went wrong in a job, where, and what was run again.",
+        description = "Tells in plain words where a job's time went, what went wrong, and what was run again.",
         footer = {"%nExamples:", "  quorate explain settle-0104"})
 final class ExplainCommand extends LogsCommand {
 
     @Override
-    List<String> lines(JobStatus status, List<Incident> incidents) {
+    JsonObject document(JobStatus status, JobLog log) {
+        JsonObject document = super.document(status, log);
+        document.add("times", TimesReport.document(log.times()));
+        return document;
+    }
+
+    @Override
+    List<String> lines(JobStatus status, JobLog log) {
         List<String> lines = new ArrayList<>(List.of(verdict(status), work(status)));
         if (status.stripes().size() > 1) {
             lines.add("It is cut into " + status.stripes().size() + " stripes, each run and certified on its own:");
             StatusReport.stripeLines(status).forEach(line -> lines.add("  stripe " + line));
         }
-        if (!incidents.isEmpty()) {
+        lines.addAll(TimesReport.lines(log.times()));
+        if (!log.incidents().isEmpty()) {
             lines.add("What happened, in the words of the sites in brackets:");
-            timeline(incidents).forEach(line -> lines.add("  " + line));
+            timeline(log.incidents()).forEach(line -> lines.add("  " + line));
         } else if (status.disputes() == 0 && status.reason().isEmpty()) {
             lines.add("No site that answered saw anything go wrong.");
         }

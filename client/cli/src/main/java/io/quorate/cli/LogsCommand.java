@@ -3,6 +3,7 @@ package io.quorate.cli;
 import com.google.gson.JsonObject;
 import io.quorate.client.Client;
 import io.quorate.client.Incident;
+import io.quorate.client.JobLog;
 import io.quorate.client.JobStatus;
 import io.quorate.transport.Units;
 import java.util.ArrayList;
@@ -21,20 +22,24 @@ class LogsCommand extends Subcommand {
     @Override
     final int run(Client client, Terminal terminal) {
         JobStatus status = client.status(id);
-        List<Incident> incidents = client.incidents(id);
-        JsonObject document = StatusReport.document(status);
-        document.add(
-                "incidents",
-                Json.of(incidents.stream()
-                        .map(each -> Json.object(
-                                "afterMillis", each.after().toMillis(), "sites", each.sites(), "text", each.text()))
-                        .toList()));
-        terminal.result(document, lines(status, incidents));
+        JobLog log = client.log(id);
+        terminal.result(document(status, log), lines(status, log));
         return DONE;
     }
 
-    List<String> lines(JobStatus status, List<Incident> incidents) {
-        List<String> lines = new ArrayList<>(timeline(incidents));
+    JsonObject document(JobStatus status, JobLog log) {
+        JsonObject document = StatusReport.document(status);
+        document.add(
+                "incidents",
+                Json.of(log.incidents().stream()
+                        .map(each -> Json.object(
+                                "afterMillis", each.after().toMillis(), "sites", each.sites(), "text", each.text()))
+                        .toList()));
+        return document;
+    }
+
+    List<String> lines(JobStatus status, JobLog log) {
+        List<String> lines = new ArrayList<>(timeline(log.incidents()));
         lines.add("job " + id + ": " + status.state()
                 + status.reason().map(reason -> ": " + reason).orElse(""));
         lines.addAll(StatusReport.failureLines(status));

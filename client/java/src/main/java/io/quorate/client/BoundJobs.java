@@ -161,14 +161,14 @@ final class BoundJobs {
         }
     }
 
-    List<Incident> incidents(String id) {
+    JobLog log(String id) {
         find(id, Patience.after(sites.patience().answer()));
         Replies<JobView> views = views(id, true, sites.patience().answer());
         if (views.answers().isEmpty()) {
             throw QuorateException.noAnswer("no site sent its log of job " + id + " ("
                     + Claims.attributed(views.missing()) + "). Repeat this once a site answers");
         }
-        return Incident.merge(views.answers());
+        return JobLog.of(views.answers());
     }
 
     List<JobSummary> list(Deadline deadline) {

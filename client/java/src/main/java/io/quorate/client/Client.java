@@ -272,7 +272,12 @@ public final class Client implements AutoCloseable {
 
     /** What went wrong during the job, and what was done about it, oldest first. */
     public List<Incident> incidents(String id) {
-        return jobs.incidents(jobId(id));
+        return log(id).incidents();
+    }
+
+    /** The job's incidents, and where its time went at each site. */
+    public JobLog log(String id) {
+        return jobs.log(jobId(id));
     }
 
     /** In order of ID. */

@@ -58,7 +58,9 @@ class JobsIT {
         assertThat(lab.result("count").lines())
                 .containsExactlyInAnyOrder("to\t2", "be\t2", "or\t1", "not\t1", "poison\t1");
         assertThat(lab.run("jobs").expect(0).out()).containsPattern("count +committed +words");
-        assertThat(lab.run("explain count").expect(0).out()).contains("is committed");
+        assertThat(lab.run("explain count").expect(0).out())
+                .contains("is committed")
+                .containsPattern("\\d\\.\\.[\\d.]+/\\d");
         lab.run("cancel count").expect(3);
     }
 

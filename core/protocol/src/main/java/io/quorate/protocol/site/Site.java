@@ -60,6 +60,7 @@ public final class Site implements SiteCore {
     private final Admission admission;
     private final DecisionQueue decisions;
     private final Corrections corrections = new Corrections();
+    private final RegisterTimes times = new RegisterTimes();
     private Optional<String> engineAbsence = Optional.of("it is starting");
     private boolean started;
 
@@ -166,6 +167,7 @@ public final class Site implements SiteCore {
         // A lone site decides an outcome as soon as it offers one.
         followDecisions();
         mirror.advance(clock.millis());
+        times.advance(mirror::isSaved, jobs, clock.millis());
         custody.tick(clock.millis());
         heartbeats.advance(clock.millis(), this::impediment, jobs);
         return context.outbox().take();
@@ -205,8 +207,10 @@ public final class Site implements SiteCore {
             corrections.add(Requests.submitOf(valueOf(name).getJob()));
         }
         if (name.startsWith(Names.OUTCOME) && !jobs.hasEnded(id)) {
-            jobs.end(basisOf(name).getJob(), valueOf(name));
+            jobs.end(basisOf(name).getJob(), valueOf(name), clock.millis());
+            times.ended(name, clock.millis());
         } else if (name.startsWith(Names.JOB) && !register.isDecided(Names.OUTCOME + id)) {
+            times.bound(name, clock.millis());
             jobs.begin(valueOf(name).getJob(), Requests.datasetOf(basisOf(name).getDataset()), clock.millis());
         }
     }
@@ -254,6 +258,7 @@ public final class Site implements SiteCore {
     @Override
     public Answer offer(Proposal proposal, long nowMillis) {
         setTime(nowMillis);
+        times.offered(proposal.getName(), clock.millis());
         return started
                 ? admission.offer(proposal, clock.millis())
                 : new NotYet("site " + context.self() + " is catching up");
@@ -297,8 +302,11 @@ public final class Site implements SiteCore {
         Optional<String> doubt =
                 describeDoubt(Names.OUTCOME + jobId).map(words -> "site " + context.self() + " " + words);
         return jobs.view(jobId, withIncidents)
-                .map(view -> view.toBuilder()
-                        .addAllWarnings(removal.or(() -> doubt).stream().toList())
+                .map(view -> withIncidents
+                        ? view.toBuilder().setTimes(times.withBinding(view.getTimes(), jobId))
+                        : view.toBuilder().clearTimes())
+                .map(view -> view.addAllWarnings(
+                                removal.or(() -> doubt).stream().toList())
                         .addAllRelatedJobs(Sets.difference(corrections.relatedTo(jobId), Set.of(jobId)))
                         .build());
     }
@@ -356,6 +364,7 @@ public final class Site implements SiteCore {
     private final class Wiring implements Register.Host, Custody.Host, Jobs.Host {
         @Override
         public Verdict judge(Proposal proposal) {
+            times.offered(proposal.getName(), clock.millis());
             return admission.judge(proposal, clock.millis());
         }
 

@@ -17,6 +17,7 @@ import io.quorate.protocol.wire.JobBinding;
 import io.quorate.protocol.wire.JobChart;
 import io.quorate.protocol.wire.JobProgress;
 import io.quorate.protocol.wire.JobRecord;
+import io.quorate.protocol.wire.JobTimes;
 import io.quorate.protocol.wire.JobView;
 import io.quorate.protocol.wire.KeepOutputs;
 import io.quorate.protocol.wire.Mended;
@@ -429,12 +430,24 @@ final class Job {
         return JobViews.joinCharts(stripes.stream().map(Stripe::chart).toList());
     }
 
+    JobTimes.Builder times() {
+        JobTimes.Builder times = JobTimes.newBuilder();
+        stripes.forEach(stripe -> times.addStripes(stripe.standby().milestones().times()));
+        return times;
+    }
+
+    long elapsedMillis(long nowMillis) {
+        clock.advanceTo(nowMillis);
+        return clock.millis();
+    }
+
     List<JobView> stripeViews() {
         return stripes.stream().map(Stripe::view).toList();
     }
 
     JobView view() {
-        JobView.Builder view = JobViews.join(stripeViews()).setSentBytes(sentBytes());
+        JobView.Builder view =
+                JobViews.join(stripeViews()).setSentBytes(sentBytes()).setTimes(times());
         unfinished().stream()
                 .flatMap(stripe -> stripe.stallReason().stream())
                 .findFirst()

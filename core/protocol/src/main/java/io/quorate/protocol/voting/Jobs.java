@@ -1,5 +1,6 @@
 package io.quorate.protocol.voting;
 
+import java.util.function.UnaryOperator;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
@@ -18,6 +19,7 @@ import io.quorate.protocol.wire.JobBinding;
 import io.quorate.protocol.wire.JobChart;
 import io.quorate.protocol.wire.JobIds;
 import io.quorate.protocol.wire.JobProgress;
+import io.quorate.protocol.wire.JobTimes;
 import io.quorate.protocol.wire.JobView;
 import io.quorate.protocol.wire.Mended;
 import io.quorate.protocol.wire.OpenJob;
@@ -204,7 +206,7 @@ public final class Jobs {
     }
 
     /** Once for each job, also for one that ended while this site was away. */
-    public void end(JobBinding binding, Proposal outcome) {
+    public void end(JobBinding binding, Proposal outcome, long nowMillis) {
         List<BoundJob> stripes = BoundJob.stripesOf(binding, context.federation());
         BoundJob bound = stripes.get(0);
         Optional<Job> job = Optional.ofNullable(open.remove(bound.id()));
@@ -217,6 +219,8 @@ public final class Jobs {
         }
         history.ended(JobViews.join(views)
                 .setSentBytes(job.map(Job::sentBytes).orElse(0L))
+                .setTimes(job.map(ended -> ended.times().setDecidedMillis(ended.elapsedMillis(nowMillis)))
+                        .orElseGet(JobTimes::newBuilder))
                 .setEnded(true)
                 .build());
         job.ifPresent(ended -> history.keepChart(bound.id(), ended.chart()));
@@ -434,6 +438,13 @@ public final class Jobs {
                         .setSentBytes(view.getSentBytes() + site.host().bulkBytesSent(jobId))
                         .addAllIncidents(withIncidents ? history.incidentsOf(jobId) : List.of())
                         .build());
+    }
+
+    /** Does nothing unless the job was open here when it ended. */
+    public void amendTimes(String jobId, UnaryOperator<JobTimes> amendment) {
+        history.lastView(jobId)
+                .filter(view -> view.getTimes().hasDecidedMillis())
+                .ifPresent(view -> history.ended(view.toBuilder().setTimes(amendment.apply(view.getTimes())).build()));
     }
 
     /** Of a job that has ended. */

@@ -41,6 +41,7 @@ final class Standby {
     private final StatementBook statements;
     private final Findings findings;
     private final Forecast forecast;
+    private final Milestones milestones;
     private final HeadStart headStart;
     private final BitSet disputedMaps = new BitSet();
     private final BitSet openTies = new BitSet();
@@ -65,6 +66,7 @@ final class Standby {
         this.recovery = recovery;
         this.findings = findings;
         forecast = new Forecast(job, clock);
+        milestones = new Milestones(job, clock);
         headStart = new HeadStart(clock, job.layout().maps(), context.timing().heartbeatMillis());
         state = job.active().contains(self) ? State.ACTIVE : wasRunning ? State.TAKEN_OVER : State.WAITING;
     }
@@ -138,6 +140,7 @@ final class Standby {
                 self,
                 suspicion.suspects());
         transitionTo(State.TAKEN_OVER);
+        milestones.takenOver(suspicion.sign());
         findings.takeover(self, suspicion, lineup.describeAbsences(suspicion.suspects()));
         if (mayBlame) {
             suspicion.suspects().forEach(suspect -> findings.demerit(suspect, "had to be replaced"));
@@ -205,6 +208,10 @@ final class Standby {
 
     Progress progress() {
         return progress;
+    }
+
+    Milestones milestones() {
+        return milestones;
     }
 
     Forecast forecast() {

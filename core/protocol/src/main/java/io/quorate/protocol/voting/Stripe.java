@@ -53,6 +53,7 @@ final class Stripe {
     private final Disputes disputes;
     private final Claims claims;
     private final Chart chart;
+    private final Milestones milestones;
     /** The tasks whose parts this site has signed for and lost. */
     private final BitSet owed = new BitSet();
 
@@ -83,6 +84,7 @@ final class Stripe {
         lineup = new Lineup(job, site.presence());
         standby = new Standby(context, job, record.getRunning(), clock, tally, lineup, recovery, statements, findings);
         progress = standby.progress();
+        milestones = standby.milestones();
         diagnosis = new Diagnosis(context, job, clock, tally, site.presence(), lineup, progress, findings, site.host());
         disputes = new Disputes(context, job, clock, tally, lineup, voter, recovery, standby, findings);
         claims = new Claims(site, record, clock, announcer, recovery, standby, shared.claims());
@@ -146,6 +148,7 @@ final class Stripe {
                 && (state.latest().isPresent() || tally.ballot(task).resultsOf(self) > 0);
         if (!counted) {
             claims.count(attempt);
+            milestones.attemptEnded(task);
         }
         if (!attempt.getRepeated() && state.latest().isPresent()) {
             chart.ranAgainHere(task);
@@ -333,6 +336,7 @@ final class Stripe {
     }
 
     private void onRoundAgreed(int round) {
+        milestones.agreed(round);
         announcer.hurry();
         if (round < layout.lastRound()) {
             for (int task = layout.first(round + 1); task < layout.end(round + 1); task++) {
@@ -394,7 +398,11 @@ final class Stripe {
             results.partLost(task);
             recovery.review(task);
         });
-        checkCounters().ifPresent(counters -> statementsChanged |= voter.stateResult(answer, counters));
+        Optional<CounterTotals.Checked> counters = checkCounters();
+        if (counters.isPresent() && voter.stateResult(answer, counters.get())) {
+            statementsChanged = true;
+            milestones.signed();
+        }
     }
 
     private Optional<CounterTotals.Checked> checkCounters() {
@@ -422,6 +430,7 @@ final class Stripe {
     }
 
     private void onCertified() {
+        milestones.certified();
         statements.toHandOn().ifPresent(certificate -> {
             log.addCertificate(job.stripe(), certificate);
             announcer.certified(job.stripe());

@@ -1,0 +1,21 @@
+package io.quorate.client;
+
+import com.google.common.collect.Maps;
+import io.quorate.protocol.wire.JobView;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * What the sites noted of a job. It proves nothing.
+ *
+ * @param incidents oldest first
+ * @param times by site, of those that answered
+ */
+public record JobLog(List<Incident> incidents, SortedMap<String, SiteTimes> times) {
+    static JobLog of(SortedMap<String, JobView> views) {
+        return new JobLog(
+                Incident.merge(views),
+                new TreeMap<>(Maps.transformValues(views, view -> SiteTimes.of(view.getTimes()))));
+    }
+}
