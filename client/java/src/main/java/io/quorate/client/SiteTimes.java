@@ -19,6 +19,8 @@ import java.util.Optional;
 public record SiteTimes(
         Optional<Duration> binding, List<OfStripe> stripes, Optional<Duration> decided, Optional<Duration> saved) {
     /**
+     * The steps of one stripe.
+     *
      * @param rounds the maps come first
      * @param takeoverReason absence, dispute, lag or deadline
      */

@@ -1,7 +1,7 @@
 package io.quorate.protocol.site;
 
-import io.quorate.protocol.voting.Jobs;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.voting.Jobs;
 import io.quorate.protocol.wire.JobTimes;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -38,7 +38,11 @@ final class RegisterTimes {
     void advance(Predicate<String> isSaved, Jobs jobs, long nowMillis) {
         savingMillis.forEach((name, millis) -> {
             String id = Names.subjectOf(name);
-            jobs.amendTimes(id, times -> withBinding(times, id).setSavedMillis(times.getDecidedMillis() + millis).build());
+            jobs.amendTimes(
+                    id,
+                    times -> withBinding(times, id)
+                            .setSavedMillis(times.getDecidedMillis() + millis)
+                            .build());
             bindingMillis.remove(Names.JOB + id);
         });
         savingMillis.clear();

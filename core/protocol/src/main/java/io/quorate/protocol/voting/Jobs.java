@@ -1,6 +1,5 @@
 package io.quorate.protocol.voting;
 
-import java.util.function.UnaryOperator;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
@@ -41,6 +40,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** A site's jobs, from their binding to their outcome, and what it remembers of them afterwards. */
 public final class Jobs {
@@ -444,7 +444,9 @@ public final class Jobs {
     public void amendTimes(String jobId, UnaryOperator<JobTimes> amendment) {
         history.lastView(jobId)
                 .filter(view -> view.getTimes().hasDecidedMillis())
-                .ifPresent(view -> history.ended(view.toBuilder().setTimes(amendment.apply(view.getTimes())).build()));
+                .ifPresent(view -> history.ended(view.toBuilder()
+                        .setTimes(amendment.apply(view.getTimes()))
+                        .build()));
     }
 
     /** Of a job that has ended. */
