@@ -740,26 +740,16 @@ class HadoopIT {
         assertThat(run.expect(2).err()).contains("\"../owed\" absolute");
     }
 
-    @Test
+    /** An @ stands for the working directory. The last word is the default file system that the driver sets. */
+    @ParameterizedTest
     @Execution(CONCURRENT)
-    void aCachedListOfTheDriversQualifiedPathsIsRefused() {
-        assertThat(listedDebits("debits").expect(2).err()).contains("the scheme file: in the cached file");
-    }
-
-    @Test
-    @Execution(CONCURRENT)
-    @ExpectedToFail(
-            value = "a driver's paths have another scheme than its tasks'",
-            withExceptions = AssertionError.class)
-    void aMapperFindsItsSplitInAListThatSubmitCannotRead() {
-        Finished run = listedDebits("debits.gz");
-        assertThat(run.exitCode() == 0 ? run.out() : run.err()).containsAnyOf("-600", "the scheme file:");
-    }
-
-    private static Finished listedDebits(String list) {
-        Path here = lab.write("listed-" + list, Map.of("owed/a", "600\n"));
-        return lab.startIn(here, "try --hadoop %s %s %s", JAR, ListedDebits.class.getName(), list)
-                .await();
+    @CsvSource({"relative, owed/a", "absolute, @/owed/a", "uri, file://@/owed/a", "local, owed/a file:///"})
+    void aMapperFindsItsSplitInAListThatSubmitCannotRead(String id, String words) {
+        Path here = lab.write("listed-" + id, Map.of("owed/a", "600\n"));
+        String line = "try --hadoop %s %s " + words.replace("@", here.toString());
+        Finished run =
+                lab.startIn(here, line, JAR, ListedDebits.class.getName()).await();
+        assertThat(run.expect(0).out()).isEqualTo("-600\n");
     }
 
     @Test
@@ -804,23 +794,17 @@ class HadoopIT {
 
     @Test
     @Execution(CONCURRENT)
-    void anInputsPathWithHadoopsSchemeIsRefusedInASetting() {
-        assertThat(balance("try --hadoop", "by-scheme", "setting due,owed file:@/owed")
-                        .expect(2)
-                        .err())
-                .contains("the setting debits", "toUri().getPath()");
-    }
-
-    @Test
-    @Execution(CONCURRENT)
-    void anInputsPathIsAlsoRefusedThereIfADatasetWasTakenForAFolder() {
-        lab.run("dataset put books %s", lab.write("books", Map.of("due/a", "700\n", "owed/a", "600\n")))
+    void aMapperFindsItsSplitOfADatasetInSuchAListByEitherName() {
+        lab.run("dataset put books %s", lab.write("books", Map.of("owed/a", "600\n")))
                 .expect(0);
-        String command = "hadoop --timeout 4m by-dataset";
-        assertThat(balance(command, "by-dataset", "absolute books/due,books/owed books/owed")
-                        .expect(2)
-                        .err())
-                .contains("the setting debits", "quorate:/books");
+        Map.of("books-bare", "books/owed/a", "books-whole", "quorate:/books/owed/a")
+                .forEach((id, input) -> {
+                    Path here = lab.write(id, Map.of("notes", ""));
+                    String line = "hadoop --timeout 4m %s %s %s %s";
+                    Finished run = lab.startIn(here, line, id, JAR, ListedDebits.class.getName(), input)
+                            .await();
+                    assertThat(run.expect(0).out()).isEqualTo("-600\n");
+                });
     }
 
     @Test

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.io.BytesWritable;
@@ -32,6 +33,8 @@ final class FormatListing {
 
     /** @param bytes the split as it writes itself, without its files' paths */
     record Cut(List<Found> files, long offsetBytes, long lengthBytes, String type, BytesWritable bytes) {}
+
+    private static final Pattern QUALIFIED = Pattern.compile("(file|quorate):/");
 
     final List<Found> files = new ArrayList<>();
     final List<Cut> splits = new ArrayList<>();
@@ -108,7 +111,9 @@ final class FormatListing {
                 SplitPaths.replace(split, Collections.nCopies(paths.size(), new Path("/")));
                 byte[] bytes = WritableUtils.toByteArray((Writable) split);
                 SplitPaths.replace(split, paths);
-                if (new String(bytes, StandardCharsets.ISO_8859_1).contains("file:/")) {
+                if (QUALIFIED
+                        .matcher(new String(bytes, StandardCharsets.ISO_8859_1))
+                        .find()) {
                     throw new Unsupported("the input format " + formatName + ", whose splits name further files,");
                 }
                 long offsetBytes =

@@ -25,6 +25,7 @@ public final class Session {
     private static volatile Session current;
 
     final Program program;
+    final Namespace namespace = new Namespace(name -> filesOf(name).isPresent());
     private final Backend backend;
     private final Map<String, NavigableMap<String, Long>> datasets = new ConcurrentHashMap<>();
     private final Map<Path, Integer> stepsByOutput = new HashMap<>();

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -38,7 +37,7 @@ final class SubmitCheck {
 
     private static final String SPLITS = ".*\\.getInputSplit|.*/FileSplit\\.getPath";
 
-    static final String READS_PATHS = SPLITS + "|(mapreduce\\.)?map\\.input\\.file";
+    private static final String READS_PATHS = SPLITS + "|(mapreduce\\.)?map\\.input\\.file";
 
     /** Every site has these, and libraries look at them. */
     private static final Pattern SYSTEM = Pattern.compile("/(usr|s?bin|lib\\w*|dev|proc|sys)/.*|/etc/[^/]*release");
@@ -91,11 +90,8 @@ final class SubmitCheck {
         });
     }
 
-    void run() throws IOException, Unsupported {
+    void run() throws IOException {
         if (!Boolean.parseBoolean(settings.get(StreamingJob.ALLOW_UNSHIPPED))) {
-            if (code.mentions(READS_PATHS)) {
-                ShownPaths.refuseQualified(shipped.inputs().stream(), "cached file", startsOfCachedFiles());
-            }
             refuseAbsoluteInput();
             refuseUnshippedFiles();
         }
@@ -193,24 +189,19 @@ final class SubmitCheck {
     }
 
     private List<String> wordsOfCachedFiles() throws IOException {
-        return startsOfCachedFiles().values().stream()
-                .flatMap(BETWEEN_WORDS::splitAsStream)
-                .toList();
-    }
-
-    private Map<String, String> startsOfCachedFiles() throws IOException {
-        Map<String, String> starts = new TreeMap<>();
+        List<String> words = new ArrayList<>();
         for (Path file : new TreeSet<>(shipped.cached().values())) {
             try (InputStream content = Files.newInputStream(file)) {
-                starts.put(file.toString(), new String(content.readNBytes(CACHED_BYTES), StandardCharsets.UTF_8));
+                String start = new String(content.readNBytes(CACHED_BYTES), StandardCharsets.UTF_8);
+                BETWEEN_WORDS.splitAsStream(start).forEach(words::add);
             }
         }
-        return starts;
+        return words;
     }
 
     private static Stream<Path> asPath(String word) {
         try {
-            return Stream.of(Path.of(word.replace(TaskCode.GAP, "").replaceFirst("^file:/+", "/")));
+            return Stream.of(Path.of(word.replace(TaskCode.GAP, "").replaceFirst("^(file|quorate):/+", "/")));
         } catch (InvalidPathException namesNoFile) {
             return Stream.empty();
         }

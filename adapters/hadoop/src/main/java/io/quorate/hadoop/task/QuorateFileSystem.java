@@ -23,7 +23,7 @@ public abstract class QuorateFileSystem extends FileSystem {
     }
 
     @Override
-    public final URI getUri() {
+    public URI getUri() {
         return URI.create(SCHEME + ":///");
     }
 }

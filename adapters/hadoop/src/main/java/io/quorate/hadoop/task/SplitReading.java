@@ -51,8 +51,8 @@ final class SplitReading {
     Optional<RawSplit> open(HadoopTask task) {
         Configuration configuration = task.configuration;
         jobsCodecs = configuration.get(CommonConfigurationKeys.IO_COMPRESSION_CODECS_KEY, "");
-        CompressionCodec codec =
-                new CompressionCodecFactory(configuration).getCodec(HadoopTask.shown(task.places.of(source.shown())));
+        CompressionCodec codec = new CompressionCodecFactory(configuration)
+                .getCodec(HadoopTask.shown(source.scheme(), task.places.of(source.shown())));
         String suffix = codec == null ? "" : codec.getDefaultExtension();
         isNamedAsBlocks = SUFFIXES_OF_BLOCKS.contains(suffix);
         raw = (codec != null && isDecodedByJob(codec))

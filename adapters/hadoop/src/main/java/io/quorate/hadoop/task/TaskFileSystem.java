@@ -18,7 +18,7 @@ import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.util.Progressable;
 
 /**
- * A task's default file system, in the place of a cluster's HDFS. It has the input's scheme and the driver's working
+ * A task's default file system, in the place of a cluster's HDFS. It has the driver's scheme and working
  * directory, so a path that a task qualifies equals its split's. It also stands for every remote scheme, to refuse it.
  */
 public final class TaskFileSystem extends QuorateFileSystem {
@@ -44,6 +44,12 @@ public final class TaskFileSystem extends QuorateFileSystem {
             throw HadoopTask.current().refuseUse(uri);
         }
         return uri;
+    }
+
+    /** A driver may have made {@code file:} its default. */
+    @Override
+    public URI getUri() {
+        return URI.create(HadoopTask.current().setup.description.defaultScheme() + ":///");
     }
 
     @Override

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 
 class MapNumbersTest {
     private static final Description.Source FILE = new Description.Source(
-            "a", new Description.Shown(Description.WORKING_FOLDER, "a"), "format", "mapper", false);
+            "a", "quorate", new Description.Shown(Description.WORKING_FOLDER, "a"), "format", "mapper", false);
 
     @Test
     void eachSplitOfAFormatsOwnRunsOnceWhereverItStartsAndHoweverTheKernelCutsTheFile() {
@@ -27,7 +27,7 @@ class MapNumbersTest {
                     .toList();
             for (long splitBytes = 1; splitBytes <= 13; splitBytes++) {
                 MapNumbers numbers = new MapNumbers(
-                        new Description(new TreeMap<>(), List.of(), own, List.of(), 0),
+                        new Description(new TreeMap<>(), "quorate", List.of(), own, List.of(), 0),
                         new Places(Map.of(Description.WORKING_FOLDER, "/")),
                         List.of(new AdapterContext.InputFile("a", fileBytes)),
                         Set.of(),

@@ -22,8 +22,8 @@ import org.apache.hadoop.mapreduce.lib.input.FileSplit;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
 
 /**
- * {@code ListedDebits LIST}: caches a list with the qualified path of {@code owed/a}, and prints that file's lines with a
- * minus sign if the mapper finds its split's path in the list. A list whose name ends in {@code .gz} is compressed.
+ * {@code ListedDebits FILE [DEFAULT_FS]}: caches a compressed list with the file's qualified path. It prints the file's
+ * lines with a minus sign if the mapper's split has that path, and the mapper qualifies the file's name alike.
  */
 @SuppressWarnings("SameNameButDifferent") // Hadoop calls both a mapper's and a reducer's context Context.
 public final class ListedDebits extends Mapper<LongWritable, Text, NullWritable, Text> {
@@ -31,22 +31,30 @@ public final class ListedDebits extends Mapper<LongWritable, Text, NullWritable,
     protected void map(LongWritable offset, Text line, Context context) throws IOException, InterruptedException {
         String list = new Path(context.getCacheFiles()[0]).getName();
         try (InputStream stored = Files.newInputStream(Paths.get(list));
-                InputStream content = list.endsWith(".gz") ? new GZIPInputStream(stored) : stored) {
+                InputStream content = new GZIPInputStream(stored)) {
             String own = ((FileSplit) context.getInputSplit()).getPath().toString();
-            String sign = new String(content.readAllBytes(), UTF_8).equals(own) ? "-" : "";
+            Path typed = new Path(context.getConfiguration().get("typed"));
+            String qualified = FileSystem.get(context.getConfiguration())
+                    .makeQualified(typed)
+                    .toString();
+            String sign = new String(content.readAllBytes(), UTF_8).equals(own) && qualified.equals(own) ? "-" : "";
             context.write(NullWritable.get(), new Text(sign + line));
         }
     }
 
     public static void main(String[] arguments) throws Exception {
         Job job = Job.getInstance();
+        job.getConfiguration().set("typed", arguments[0]);
+        if (arguments.length > 1) {
+            FileSystem.setDefaultUri(job.getConfiguration(), arguments[1]);
+        }
         FileSystem files = FileSystem.get(job.getConfiguration());
-        Path debits = files.makeQualified(new Path("owed/a"));
-        try (OutputStream stored = files.create(new Path(arguments[0]));
-                OutputStream content = arguments[0].endsWith(".gz") ? new GZIPOutputStream(stored) : stored) {
+        Path debits = files.makeQualified(new Path(arguments[0]));
+        try (OutputStream stored = files.create(new Path("debits.gz"));
+                OutputStream content = new GZIPOutputStream(stored)) {
             content.write(debits.toString().getBytes(UTF_8));
         }
-        job.addCacheFile(URI.create(arguments[0]));
+        job.addCacheFile(URI.create("debits.gz"));
         job.setMapperClass(ListedDebits.class);
         job.setNumReduceTasks(0);
         FileInputFormat.addInputPath(job, debits);

@@ -27,7 +27,8 @@ import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
  * <ul>
  *   <li>{@code inputs}, and an {@code optional} one that is read if a {@code look} finds it;
  *   <li>{@code stage}: a folder that a first job copies the inputs to;
- *   <li>what makes a file negative: a {@code rule} of {@link PathRule}, a {@code plug-in}, or a text to {@code sign} by.
+ *   <li>what makes a file negative: a {@code rule} of {@link PathRule}, a {@code plug-in}, a text to {@code sign} by,
+ *       or a folder of {@code debits}, which the driver qualifies.
  * </ul>
  */
 public final class Ledger {
@@ -59,6 +60,9 @@ public final class Ledger {
         } else if (options.containsKey("sign")) {
             settings.set(MRJobConfig.INPUT_FORMAT_CLASS_ATTR, PACKAGE + "SigningInputFormat");
             settings.set("sign", options.get("sign"));
+        } else if (options.containsKey("debits")) {
+            settings.set(MRJobConfig.INPUT_FORMAT_CLASS_ATTR, PACKAGE + "SigningInputFormat");
+            settings.set("sign", FileSystem.get(settings).makeQualified(new Path(options.get("debits"))) + "/");
         }
         System.out.println(
                 run(settings, inputs, "sum").stream().mapToLong(Long::parseLong).sum());

@@ -89,6 +89,9 @@ public final class ReferenceCases {
         String absolute = "Ledger inputs=$PWD/due,$PWD/owed ";
         return Stream.of(
                 DRIVER.of("path-qualified", both + "rule=QUALIFIED", 100),
+                DRIVER.of("path-of-driver", both + "debits=owed", 100),
+                DRIVER.of("path-of-driver-dataset", "Ledger inputs=books/due,books/owed debits=books/owed", 100),
+                DRIVER.of("path-of-driver-disk", both + "sign=file:$PWD/owed/", 1300),
                 DRIVER.of("path-glob", "Ledger 'inputs={due,owed}/*.csv' rule=GLOB", 100),
                 DRIVER.of("path-working-directory", both + "rule=WORKING_DIRECTORY", 100),
                 DRIVER.of("path-working-text", both + "rule=WORKING_DIRECTORY_AS_TEXT", 100)

@@ -1,0 +1,209 @@
+package io.quorate.hadoop.driver;
+
+import io.quorate.hadoop.task.QuorateFileSystem;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.DelegateToFileSystem;
+import org.apache.hadoop.fs.FSDataInputStream;
+import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.util.Progressable;
+
+/**
+ * A driver's default file system, in the place of a cluster's HDFS: the submitter's disk, with the datasets at its root.
+ * It has the scheme of the tasks' default file system, so a path that the driver qualifies equals a split's.
+ */
+public final class DriverDefaultFileSystem extends QuorateFileSystem {
+    private final FileSystem disk = new DriverFileSystem();
+    private final FileSystem datasets = new DatasetFileSystem();
+
+    /** The same for {@code FileContext}. */
+    public static final class ForContext extends DelegateToFileSystem {
+        public ForContext(URI uri, Configuration configuration) throws IOException, URISyntaxException {
+            super(uri, new DriverDefaultFileSystem(), configuration, SCHEME, false);
+        }
+
+        @Override
+        public boolean isValidName(String name) {
+            return true;
+        }
+    }
+
+    @Override
+    public void initialize(URI uri, Configuration configuration) throws IOException {
+        super.initialize(uri, configuration);
+        setConf(configuration);
+        disk.setConf(configuration);
+        disk.initialize(URI.create("file:///"), configuration);
+    }
+
+    /** Drivers that were written for the local runner give the default file system {@code file:} paths too. */
+    @Override
+    protected void checkPath(Path path) {
+        if (!"file".equals(path.toUri().getScheme())) {
+            super.checkPath(path);
+        }
+    }
+
+    @Override
+    public Path makeQualified(Path path) {
+        Path qualified = super.makeQualified(path);
+        if (path.toUri().getScheme() == null) {
+            Session.current().namespace.addLocal(qualified);
+        }
+        return qualified;
+    }
+
+    @Override
+    public Path getWorkingDirectory() {
+        return withScheme(SCHEME, disk.getWorkingDirectory());
+    }
+
+    @Override
+    protected Path getInitialWorkingDirectory() {
+        return getWorkingDirectory();
+    }
+
+    @Override
+    public void setWorkingDirectory(Path directory) {
+        disk.setWorkingDirectory(withScheme("file", makeQualified(directory)));
+    }
+
+    @Override
+    public Path getHomeDirectory() {
+        return withScheme(SCHEME, disk.getHomeDirectory());
+    }
+
+    @Override
+    public FileStatus getFileStatus(Path path) throws IOException {
+        return shown(at(path, FileSystem::getFileStatus), path);
+    }
+
+    @Override
+    public FileStatus[] listStatus(Path path) throws IOException {
+        FileStatus[] files = at(path, FileSystem::listStatus);
+        return Stream.of(files).map(file -> shown(file, path)).toArray(FileStatus[]::new);
+    }
+
+    @Override
+    public FSDataInputStream open(Path path, int bufferSize) throws IOException {
+        return at(path, (files, file) -> files.open(file, bufferSize));
+    }
+
+    @Override
+    public FSDataOutputStream create(
+            Path path,
+            FsPermission permission,
+            boolean overwrite,
+            int bufferSize,
+            short replication,
+            long blockSize,
+            Progressable progress)
+            throws IOException {
+        return at(
+                path,
+                (files, file) ->
+                        files.create(file, permission, overwrite, bufferSize, replication, blockSize, progress));
+    }
+
+    @Override
+    public FSDataOutputStream append(Path path, int bufferSize, Progressable progress) throws IOException {
+        return at(path, (files, file) -> files.append(file, bufferSize, progress));
+    }
+
+    @Override
+    public boolean mkdirs(Path path) throws IOException {
+        return at(path, (files, folder) -> files.mkdirs(folder));
+    }
+
+    @Override
+    public boolean mkdirs(Path path, FsPermission permission) throws IOException {
+        return at(path, (files, folder) -> files.mkdirs(folder, permission));
+    }
+
+    @Override
+    public boolean rename(Path source, Path target) throws IOException {
+        if (Namespace.mayNameADataset(source) || Namespace.mayNameADataset(target) || isInDataset(target)) {
+            return datasets.rename(source, target);
+        }
+        return at(source, (files, from) -> files.rename(from, withScheme("file", makeQualified(target))));
+    }
+
+    /** A driver that clears the place of its output {@code quorate:/data} must not lose the folder {@code /data}. */
+    @Override
+    public boolean delete(Path path, boolean recursive) throws IOException {
+        return !Namespace.mayNameADataset(path) && at(path, (files, file) -> files.delete(file, recursive));
+    }
+
+    @Override
+    public void setPermission(Path path, FsPermission permission) throws IOException {
+        at(path, (files, file) -> {
+            files.setPermission(file, permission);
+            return file;
+        });
+    }
+
+    @Override
+    public void setOwner(Path path, String user, String group) throws IOException {
+        at(path, (files, file) -> {
+            files.setOwner(file, user, group);
+            return file;
+        });
+    }
+
+    @Override
+    public void setTimes(Path path, long modifiedMillis, long accessedMillis) throws IOException {
+        at(path, (files, file) -> {
+            files.setTimes(file, modifiedMillis, accessedMillis);
+            return file;
+        });
+    }
+
+    private interface FileOperation<T> {
+        T apply(FileSystem files, Path path) throws IOException;
+    }
+
+    private <T> T at(Path path, FileOperation<T> operation) throws IOException {
+        return isInDataset(path)
+                ? operation.apply(datasets, makeQualified(path))
+                : operation.apply(disk, withScheme("file", makeQualified(path)));
+    }
+
+    private boolean isInDataset(Path path) {
+        return Session.current().namespace.isInDataset(makeQualified(path));
+    }
+
+    /** Hadoop starts a process to learn a local file's owner and mode, so those are asked for only on demand. */
+    private FileStatus shown(FileStatus file, Path asked) {
+        Path path = withScheme(makeQualified(asked).toUri().getScheme(), file.getPath());
+        return new FileStatus(
+                file.getLen(), file.isDirectory(), 1, file.getBlockSize(), file.getModificationTime(), path) {
+            private static final long serialVersionUID = 1;
+
+            @Override
+            public FsPermission getPermission() {
+                return file.getPermission();
+            }
+
+            @Override
+            public String getOwner() {
+                return file.getOwner();
+            }
+
+            @Override
+            public String getGroup() {
+                return file.getGroup();
+            }
+        };
+    }
+
+    private static Path withScheme(String scheme, Path path) {
+        return new Path(scheme, null, path.toUri().getPath());
+    }
+}
