@@ -23,7 +23,8 @@ final class Settings {
     /** Places, accounts and clusters; what the description says in another way; and the name, which often holds a time. */
     private static final Pattern INCIDENTAL = Pattern.compile(String.join(
             "|",
-            "fs\\.(defaultFS|(file|quorate)\\.impl)|hadoop\\.tmp\\.dir|tmpfiles|tmpjars|mapred\\.queue\\..*\\.acl-.*",
+            "fs\\.(defaultFS|(AbstractFileSystem\\.)?(file|quorate)\\.impl)",
+            "hadoop\\.tmp\\.dir|tmpfiles|tmpjars|mapred\\.queue\\..*\\.acl-.*",
             "mapreduce\\.input\\.multipleinputs\\.dir\\.(formats|mappers)",
             "mapreduce\\.job\\.(jar|name|id|dir|maps|working\\.dir|user\\.name|submithost(name|address))",
             "mapreduce\\.input\\.fileinputformat\\.inputdir|mapreduce\\.output\\.fileoutputformat\\.outputdir"));
