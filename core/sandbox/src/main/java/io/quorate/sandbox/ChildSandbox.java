@@ -29,8 +29,9 @@ public enum ChildSandbox {
     SHARED_PROCESSES,
     NONE;
 
-    public static final String NEEDS = "bubblewrap 0.11 or newer, unshare, mount and ip, and Linux 5.11 or newer with"
-            + " user, mount and network namespaces allowed";
+    public static final String NEEDS =
+            "bubblewrap 0.11 or newer, unshare, nsenter, mount, ip and perl, and Linux 5.11 or newer with"
+                    + " user, mount and network namespaces allowed";
 
     /** Only what the child is told. Its rights to the host's files are those of the user who starts it. */
     private static final String NOBODY = "65534";
@@ -63,7 +64,8 @@ public enum ChildSandbox {
 
     private Optional<String> trouble() {
         try {
-            List<String> command = namespaces(ScratchMemory.MOUNT + new PrivateNetwork(List.of(1)).script());
+            List<String> command =
+                    namespaces(Keeper.trialScript() + ScratchMemory.MOUNT + new PrivateNetwork(List.of(1)).script());
             command.addAll(List.of("--ro-bind", "/", "/", "--overlay-src", System.getProperty("java.home")));
             command.addAll(List.of("--tmp-overlay", "/tmp"));
             command.addAll(kernelFolders());
@@ -127,7 +129,7 @@ public enum ChildSandbox {
             return new ConfinedProcess(
                     startLasting(builder.command(command)),
                     this,
-                    Optional.of(new ConfinedProcess.Services(network, sockets)));
+                    Optional.of(new ConfinedProcess.Services(network, sockets, overlays.tops(), shared)));
         } catch (IOException | RuntimeException e) {
             sockets.close();
             throw e;

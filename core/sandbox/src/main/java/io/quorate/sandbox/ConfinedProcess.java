@@ -22,6 +22,14 @@ public final class ConfinedProcess implements Closeable {
             + " looked up a host's name. Tasks have no network, and what one computes after that error does not count."
             + " Ship what it needs with the job.";
 
+    private static final String SEARCHED_PROCESSES =
+            "The task searched the machine's processes, as ps, pgrep and pkill do."
+                    + " It cannot see a service of the site's, so what it computes after that does not count."
+                    + " Let it know its own processes by their numbers.";
+
+    /** Whoever searches processes by name reads one of these. The first process is bubblewrap's, and no task's. */
+    private static final List<String> NAMES_OF_FIRST_PROCESS = List.of("/proc/1/cmdline", "/proc/1/comm");
+
     /** At the speed of memory, a task passes its size by under 100 MB in this time. */
     private static final long LOOK_MILLIS = 10;
 
@@ -32,7 +40,7 @@ public final class ConfinedProcess implements Closeable {
                     .build());
 
     /** What stands in for the machine's own. */
-    record Services(PrivateNetwork network, SiteSockets sockets) {}
+    record Services(PrivateNetwork network, SiteSockets sockets, List<Path> overlaid, List<Path> shared) {}
 
     private final Process process;
     private final ChildSandbox sandbox;
@@ -40,6 +48,8 @@ public final class ConfinedProcess implements Closeable {
     private final ScratchMemory memory;
     private Optional<RefusedConnections> connections = Optional.empty();
     private Optional<Future<?>> watch = Optional.empty();
+    private volatile Optional<Keeper> keeper = Optional.empty();
+    private Optional<SiteMirror> mirror = Optional.empty();
     private List<String> firstChanges = List.of();
     private long firstUsedBytes;
     private long kills;
@@ -83,10 +93,32 @@ public final class ConfinedProcess implements Closeable {
         }
         sizeBytes = scratchBytes;
         connections = Optional.of(new RefusedConnections(Path.of("/proc/" + process.pid() + "/net")));
+        startKeeper(services.get());
         firstChanges = memory.listChanges();
         firstUsedBytes = memory.usedBytes();
         kills = ScratchMemory.kills();
         watch = Optional.of(WATCHER.scheduleWithFixedDelay(this::look, 0, LOOK_MILLIS, TimeUnit.MILLISECONDS));
+    }
+
+    private void startKeeper(Services shown) throws IOException {
+        Keeper started = new Keeper(process.pid(), command().pid());
+        keeper = Optional.of(started);
+        for (Path top : shown.overlaid()) {
+            started.request("overlay", top);
+        }
+        if (sandbox == ChildSandbox.WHOLE) {
+            for (String file : NAMES_OF_FIRST_PROCESS) {
+                started.request("watch", file);
+            }
+        }
+        mirror = Optional.of(new SiteMirror(started, shown.overlaid(), shown.shared()));
+    }
+
+    /** To be called before each task, so that it finds the site's files as they are now. An overlay remembers names. */
+    public void refreshView() throws IOException {
+        if (keeper.isPresent()) {
+            keeper.get().request("refresh");
+        }
     }
 
     private void look() {
@@ -115,8 +147,11 @@ public final class ConfinedProcess implements Closeable {
         if (connections.isEmpty()) {
             return Optional.empty();
         }
-        if (services.orElseThrow().sockets().wasCalled()) {
+        if (services.orElseThrow().sockets().wasCalled() || keeper.orElseThrow().isTripped(Keeper.Tripwire.SOCKET)) {
             return Optional.of(TRIED_THE_NETWORK);
+        }
+        if (keeper.orElseThrow().isTripped(Keeper.Tripwire.FILE)) {
+            return Optional.of(SEARCHED_PROCESSES);
         }
         if (connections.get().foundSinceLastAsked()) {
             if (connections.get().foundAtStart()) {
@@ -153,6 +188,7 @@ public final class ConfinedProcess implements Closeable {
     public void kill() {
         process.descendants().filter(each -> !isGuard(each)).forEach(ProcessHandle::destroyForcibly);
         process.destroyForcibly();
+        keeper.ifPresent(Keeper::close);
     }
 
     /** A streaming command's guard ends the command's whole session, and then itself, once its JVM is gone. */
@@ -163,6 +199,7 @@ public final class ConfinedProcess implements Closeable {
     @Override
     public void close() {
         watch.ifPresent(looks -> looks.cancel(false));
+        mirror.ifPresent(SiteMirror::close);
         kill();
         process.onExit().join();
         connections.ifPresent(RefusedConnections::close);

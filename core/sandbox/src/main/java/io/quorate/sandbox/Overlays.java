@@ -50,6 +50,8 @@ final class Overlays {
     private final Set<Path> readOnlyFolders = new TreeSet<>();
     private final Set<Path> copies = new TreeSet<>();
 
+    private final List<Path> tops = new ArrayList<>();
+
     private long copiedBytes;
 
     Overlays(Mounts mounts, WritablePlaces writable) {
@@ -98,6 +100,11 @@ final class Overlays {
         }
     }
 
+    /** The folders on which an overlay has been planned. */
+    List<Path> tops() {
+        return List.copyOf(tops);
+    }
+
     List<String> ofScratch(Path folder) {
         return inMemory(newFolder(), folder);
     }
@@ -138,6 +145,7 @@ final class Overlays {
     }
 
     private void overlay(Path top, List<String> options) {
+        tops.add(top);
         addUpperFolder(top);
         for (Place place : writable.within(top)) {
             Path path = place.path();

@@ -1,5 +1,6 @@
 package io.quorate.sandbox;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.Closeable;
@@ -12,10 +13,13 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * The Unix sockets of the machine's services, which an overlay would cut off unseen. They are put back, since a JVM may need one
@@ -23,6 +27,9 @@ import java.util.UUID;
  * Thread-safe.
  */
 final class SiteSockets implements Closeable {
+    /** A line of {@code /proc/net/unix}, with the socket's type, its name, and the zeros that pad the name. */
+    private static final Pattern ABSTRACT = Pattern.compile("(?md)^(?:\\S+ ){4}(\\d{4}) \\S+ +\\d+ @(.*?)(@*)$");
+
     private final Path decoyFile;
     private final ServerSocketChannel decoy = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
     private boolean called;
@@ -68,6 +75,20 @@ final class SiteSockets implements Closeable {
             }
         }
         sockets.removeIf(socket -> !Overlays.mayEnter(socket.getParent()));
+        return sockets;
+    }
+
+    /** These belong to the machine's network. Linux prints a zero byte as an at sign, so a name may have two readings. */
+    static Set<StandIn> abstractOnes() throws IOException {
+        Set<StandIn> sockets = new HashSet<>();
+        Matcher line = ABSTRACT.matcher(Files.readString(Path.of("/proc/net/unix"), ISO_8859_1));
+        while (line.find()) {
+            for (String name : List.of(line.group(2), line.group(2).replace('@', '\0'))) {
+                sockets.add(new StandIn.AbstractSocket(
+                        Integer.parseInt(line.group(1)),
+                        '\0' + name + line.group(3).replace('@', '\0')));
+            }
+        }
         return sockets;
     }
 

@@ -14,9 +14,12 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
@@ -198,7 +201,6 @@ class SandboxRefusalsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a file in an overlay has locks of its own", withExceptions = AssertionError.class)
     void aTaskSeesALockThatTheSiteHolds() throws Exception {
         Path lock = rig.folder.resolve("lock");
         Process holder = new ProcessBuilder("flock", lock.toString(), "sh", "-c", "echo held; cat").start();
@@ -213,13 +215,77 @@ class SandboxRefusalsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a task has a PID namespace of its own", withExceptions = AssertionError.class)
-    void aTaskSeesTheSitesProcesses() throws Exception {
-        assertHolds("grep -qs 'engine[.]properties' /proc/[0-9]*/cmdline");
+    void andOneThatAJvmHolds() throws Exception {
+        Path lock = Files.createFile(rig.folder.resolve("record-lock"));
+        String take =
+                "perl -MFcntl -e 'open F, q(>>), shift; exit !fcntl F, F_SETLK, $l = pack q(s x30), F_WRLCK' " + lock;
+        try (FileChannel file = FileChannel.open(lock, StandardOpenOption.WRITE);
+                FileLock unused = file.lock()) {
+            assertHolds("! " + take);
+        }
+        assertHolds(take);
+    }
+
+    /** Runs a command of the site's once a task has run its first, and has the task wait for the condition. */
+    private static void assertNotices(String before, String first, String change, String condition) throws Exception {
+        String sign = "sign-" + UUID.randomUUID();
+        String await = "until grep -qs '^" + sign + "' /proc/[0-9]*/cmdline; do sleep 0.1; done";
+        Process site =
+                new ProcessBuilder("bash", "-c", String.join("; ", before, "echo", await, change, "read")).start();
+        try {
+            site.inputReader().readLine();
+
+            assertHolds("%s && { (exec -a %s sleep 99) >&- 2>&- & timeout 50 sh -c 'until %s; do sleep 0.1; done'; }"
+                    .formatted(first, sign, condition));
+        } finally {
+            site.destroyForcibly().waitFor();
+        }
     }
 
     @Test
-    @ExpectedToFail(value = "an overlay remembers that a name was missing", withExceptions = AssertionError.class)
+    void aTaskThatWaitsForAFileSeesItCome() throws Exception {
+        Path gate = rig.folder.resolve("gate");
+
+        assertNotices(":", "! test -e " + gate, "touch " + gate, "test -e " + gate);
+    }
+
+    @Test
+    void aTaskSeesThatTheSiteHasReplacedAFile() throws Exception {
+        Path rate = Files.writeString(rig.folder.resolve("rate"), "1");
+
+        assertNotices(":", "grep -q 1 " + rate, "sed -i s/1/7/ " + rate, "grep -q 7 " + rate);
+    }
+
+    @Test
+    void aTaskGetsALockOnceTheSiteHasReleasedIt() throws Exception {
+        Path lock = rig.folder.resolve("passing-lock");
+        String take = "flock -n " + lock + " true";
+
+        assertNotices("exec 9> " + lock + "; flock 9", "! " + take, "flock -u 9", take);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"cmdline", "comm"})
+    void aTaskThatSearchesForTheSitesProcessesFails(String file) throws Exception {
+        String command = "grep -qs 'engine[.]properties' /proc/[0-9]*/" + file + " && echo 7 || echo 1";
+
+        assertFailed(run(rig, Neighbours.RunsItsLine.class, command).get(0), "searched the machine's processes");
+        assertHolds("grep -q bash /proc/$$/" + file);
+    }
+
+    @Test
+    @ExpectedToFail(value = "it reads what a search for the site's reads", withExceptions = AssertionError.class)
+    void aTaskMaySearchForItsOwnProcesses() throws Exception {
+        assertHolds("grep -qs bash /proc/[0-9]*/comm");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a task has a PID namespace of its own", withExceptions = AssertionError.class)
+    void aTaskFindsAProcessOfTheSitesByItsNumber() throws Exception {
+        assertHolds("test -e /proc/" + rig.process().pid());
+    }
+
+    @Test
     void aTaskSeesAFileThatTheSiteMadeAfterAnEarlierLook() throws Exception {
         Path late = rig.folder.resolve("late");
         String look = "[ -e " + late + " ] && echo 7 || echo 1";
@@ -246,7 +312,6 @@ class SandboxRefusalsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Linux counts no call to an abstract socket", withExceptions = AssertionError.class)
     void aTaskDoesNotGoOnWithoutAnAbstractSocket() throws Exception {
         String socket =
                 "$| = 1; socket S, AF_UNIX, SOCK_STREAM, 0; $at = pack_sockaddr_un qq(\\0q" + UUID.randomUUID() + ");";

@@ -31,12 +31,8 @@ class AgainstYarnIT {
     private static final int FAILED = 1;
     private static final int REFUSED = 2;
 
-    /** In docs/known-issues.md. Each depends on something that lives at the site, and that Linux hides without a trace. */
-    private static final Set<String> KNOWN_WRONG = Set.of(
-            "service-abstract-streaming",
-            "service-process-streaming",
-            "lock-in-tmp-streaming",
-            "rename-folder-in-tmp-streaming");
+    /** In docs/known-issues.md. Linux refuses it without a trace. */
+    private static final Set<String> KNOWN_WRONG = Set.of("rename-folder-in-tmp-streaming");
 
     private static Comparison comparison;
 
@@ -63,24 +59,6 @@ class AgainstYarnIT {
 
     static Stream<ReferenceCase> soundCases() {
         return cases().stream().filter(each -> !KNOWN_WRONG.contains(each.name()));
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void aTaskDoesNotGoOnWithoutAServiceOnAnAbstractSocket() {
-        compare("service-abstract-streaming");
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void aTaskDoesNotMissAProcessOfTheSites() {
-        compare("service-process-streaming");
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void aTaskDoesNotGetALockThatTheSiteHolds() {
-        compare("lock-in-tmp-streaming");
     }
 
     @Test
