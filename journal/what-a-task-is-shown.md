@@ -20,7 +20,7 @@ The rule is now: a task gives the answer that it gives on that cluster, or the j
 | One overlay on `/` | Linux refuses an unprivileged overlay on a folder that has a mount below it |
 | Overlays on `/tmp` and on folders that the operator declares | The prototype. An ignored write to any other folder was certified: 1, where the cluster gives 7 |
 | One overlay on each top folder | Copying up a folder of root's fails with `EOVERFLOW`, so an ordinary user could not write to `/srv/site` |
-| **Find what the user may write, overlay the top folders above that, and put the foreign folders on the way into the upper layer** | Chosen. It needs no setting. All else is refused on the machine too |
+| **Find what the user may write, overlay the top folders above that, and put the foreign folders on the way into a layer of their own** | Chosen. It needs no setting. All else is refused on the machine too |
 
 A folder with a mount below it is rebuilt in memory, entry by entry. `OrdinaryUserTest` makes 22 writes inside and outside the sandbox, and expects the same outcomes.
 
@@ -63,19 +63,36 @@ An overlay cuts Unix sockets off without a trace. Those of services are mounted 
 It runs all of a trial in one child JVM in the same sandbox, and empties the working folder after each task. Hiding the user's own folders was considered, and dropped:
 they often hold the interpreter. So the user's machine is the site, and an absolute path finds the user's file. The check before a job is bound covers that.
 
+## The site's live state
+
+Of 73 commands in `AgainstYarnIT`, four were certified with another answer than the cluster's: they used an abstract socket, a process, a lock and `rename`.
+And an overlay remembers that a name was missing, so a task that waited for a file hung. The first guess was that only a tracer could mend the four. That was wrong for three.
+
+Each sandbox now has a *keeper*: a process in the outer layer, with the task's root, that makes the calls which a JVM cannot. Java decides; the keeper is 70 lines of Perl.
+A library such as JNA would not do, since a process with threads cannot enter a user namespace. A program in C would need a build for each processor.
+
+| Case | Chosen | Not chosen (by reasoning, unless it says tried) |
+|---|---|---|
+| A late or replaced file | Reconfigure each overlay before each task, and every 50 ms. Linux then drops its unused names. Copies and rebuilt folders cannot be refreshed, so if one has changed, the next task gets a new JVM | inotify needs a watch on every folder. A new JVM for each task does not help one that waits |
+| An abstract socket | A decoy for each name in `/proc/net/unix`. A call fails the task | Passing calls on would open X11 and session buses |
+| A lock | The keeper holds the like of each lock in `/proc/locks`, and follows the site each second | Binding the real file refuses writes, and lets a task block the site. Failing on `open` stops tasks that only read |
+| A search of processes | inotify on the first process's `cmdline` and `comm`. Tried: `pgrep`, `pidof`, `ps -e` and `ps aux` read one, and `ps -p` does not. So does `pgrep -P $$`, a correct use that now fails | The host's `/proc` gives `/proc/$$` to a stranger, and shows other jobs' commands. So would a dummy for each process |
+| A write to what is another owner's | Linux copies the folders on the way before it refuses. The prepared folders moved to a middle layer, so the upper one records where writes were tried. A task fails if such a folder holds something writable that was not prepared | A higher limit on copies only moves the case. Failing only for a folder that stayed empty lets a second write hide the first |
+
 ## What remains
 
-Of 73 commands in `AgainstYarnIT`, four were certified with another answer than the cluster's: the abstract socket, the process, the lock and the `rename` below.
-The kernel records none of the following, so a task that hides the error is certified:
+A task that hides the error is still certified in these cases.
 
-- A call to an abstract Unix socket, or a datagram to a socket in a temporary folder. Java 17 cannot bind a decoy for either.
-- A look for one of the site's processes. They are hidden so that a task can signal none.
-- A lock that the site holds on a file in an overlay is not seen, and `rename` of a folder of the site's gives `EXDEV`. `mv` copies instead.
-- A write that the user may make is refused if the search did not prepare it: to a file of another owner or group of over 4 MiB, or beyond 32 MiB of such files; to anything of another
-  owner inside the user's own folder; beyond the 1,000 shallowest places; in a folder that became writable since the search; deeper than three levels on NFS; or on a file system that takes no overlay, such as FUSE.
+- **`rename` of a site's folder** gives `EXDEV`; `mv` copies instead. Tried: `redirect_dir=on` is refused without root, and conflicts with `userxattr`, as `metacopy=on` does.
+  The refusal comes before any copy, so the upper layer stays as it was. Only a copy of every writable tree could be renamed, and that has no bound.
+- **A refused write that leaves no folder in an upper layer**: on a file system that takes no overlay, such as FUSE; in a top folder where the search found nothing writable; or to something unprepared
+  that lies directly in an overlay's top, or in a folder with a mount below it. Linux counts no `EROFS`, and inotify reports only calls that succeed. A writable bind would let a job change the site,
+  and refusing such machines would stop every job on one that has a FUSE mount. `quorate try` sees no refused write at all, since its layers are gone when it looks.
+- **A process that is sought by its number**, or only in `stat` or `status`, as Java and `killall` do. A missing number leaves no record, and the child JVM reads `stat` itself.
+- **Some locks**: those of other users or namespaces, whose paths Linux does not tell; those on part of a file, where a stand-in would make SQLite trust a copied index; and `fcntl`'s exclusive lock against a task's shared one.
+- **A datagram to a socket in a temporary folder**, whose decoy takes only streams.
+- **A change during the task** to a copied file, to a name that the task holds open, or among the entries of a rebuilt folder. A lock or an abstract socket is missed in its first second.
 
-Each of these is a look at the machine's live state, which the sandbox must hide so that a job cannot signal or reach the site's processes. Decoys could make some of them
-loud, one by one, but not `kill -0` on a number from a file, nor the `EXDEV`. Closing the whole kind takes either a tracer of system calls, which is the detector that was just deleted
-and fails correct jobs, or no isolation, which once let a job delete the store. Neither was built.
+The first three can be seen only at the system call. A seccomp filter that hands `rename`, `kill` and opens for writing to the keeper could see them. That is a tracer again, and was not built.
 
 Everything was run on Linux 7.3 and bubblewrap 0.12. That 5.11 and 0.11 suffice was not tried. Before Linux 6.6 a tmpfs has no user attributes, so making a site's folder anew after deleting it may fail.

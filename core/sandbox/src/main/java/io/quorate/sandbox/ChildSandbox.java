@@ -129,7 +129,7 @@ public enum ChildSandbox {
             return new ConfinedProcess(
                     startLasting(builder.command(command)),
                     this,
-                    Optional.of(new ConfinedProcess.Services(network, sockets, overlays.tops(), shared)));
+                    Optional.of(new ConfinedProcess.Services(network, sockets, overlays, shared)));
         } catch (IOException | RuntimeException e) {
             sockets.close();
             throw e;

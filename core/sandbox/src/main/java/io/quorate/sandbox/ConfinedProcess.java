@@ -40,7 +40,7 @@ public final class ConfinedProcess implements Closeable {
                     .build());
 
     /** What stands in for the machine's own. */
-    record Services(PrivateNetwork network, SiteSockets sockets, List<Path> overlaid, List<Path> shared) {}
+    record Services(PrivateNetwork network, SiteSockets sockets, Overlays overlays, List<Path> shared) {}
 
     private final Process process;
     private final ChildSandbox sandbox;
@@ -103,7 +103,7 @@ public final class ConfinedProcess implements Closeable {
     private void startKeeper(Services shown) throws IOException {
         Keeper started = new Keeper(process.pid(), command().pid());
         keeper = Optional.of(started);
-        for (Path top : shown.overlaid()) {
+        for (Path top : shown.overlays().tops()) {
             started.request("overlay", top);
         }
         if (sandbox == ChildSandbox.WHOLE) {
@@ -111,7 +111,7 @@ public final class ConfinedProcess implements Closeable {
                 started.request("watch", file);
             }
         }
-        mirror = Optional.of(new SiteMirror(started, shown.overlaid(), shown.shared()));
+        mirror = Optional.of(new SiteMirror(started, shown.overlays().tops(), shown.shared()));
     }
 
     /** To be called before each task, so that it finds the site's files as they are now. An overlay remembers names. */
@@ -119,6 +119,12 @@ public final class ConfinedProcess implements Closeable {
         if (keeper.isPresent()) {
             keeper.get().request("refresh");
         }
+    }
+
+    /** Whether the next task needs a new sandbox, since {@link #refreshView} could not bring this one up to date. */
+    public boolean isStale() {
+        return keeper.isPresent()
+                && (!keeper.get().isAlive() || services.orElseThrow().overlays().isStale());
     }
 
     private void look() {
@@ -172,7 +178,11 @@ public final class ConfinedProcess implements Closeable {
         if (kills != killsBefore) {
             throw new IOException("the machine has killed a process for lack of memory, perhaps one of the task's");
         }
-        return Optional.empty();
+        return new RefusedWrites(services.orElseThrow().overlays(), memory)
+                .find()
+                .map(place -> "The task wrote to or beside " + place
+                        + ", which belongs to another user or group, and which its sandbox"
+                        + " cannot write. What a task computes after such an error does not count. Write to $TMPDIR.");
     }
 
     /** Whether another task would find something of the last one's outside the scratch folders. Nothing can undo that. */

@@ -86,6 +86,10 @@ final class Keeper implements Closeable {
         return Splitter.on(' ').splitToList(answer);
     }
 
+    boolean isAlive() {
+        return process.isAlive();
+    }
+
     /** Every later request fails. */
     @Override
     public void close() {

@@ -13,7 +13,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -23,7 +25,7 @@ import java.util.TreeSet;
  * <ul>
  *   <li>It cannot lie on a folder that has a mount below it. Such a folder is rebuilt in memory, entry by entry.
  *   <li>It cannot copy up what belongs to another user or group, be that only a folder on the way. So those are put into
- *       the upper layer beforehand.
+ *       a middle layer beforehand. The upper one starts empty, for {@link RefusedWrites}.
  * </ul>
  */
 final class Overlays {
@@ -41,16 +43,19 @@ final class Overlays {
 
     private static final long ALL_COPIES_BYTES = 32 << 20;
 
-    /** All upper layers and rebuilt folders, each at its own path below this one. */
-    private static final Path UPPER = ScratchMemory.CHANGES.resolve("root");
+    /** All middle layers and rebuilt folders, each at its own path below this one. */
+    private static final Path PREPARED = ScratchMemory.CHANGES.resolve("root");
 
     private final Mounts mounts;
     private final WritablePlaces writable;
-    private final Set<Path> folders = new TreeSet<>(Set.of(UPPER));
+    private final Set<Path> folders = new TreeSet<>(Set.of(PREPARED));
     private final Set<Path> readOnlyFolders = new TreeSet<>();
     private final Set<Path> copies = new TreeSet<>();
 
-    private final List<Path> tops = new ArrayList<>();
+    private final Map<Path, Path> upperLayers = new TreeMap<>();
+
+    /** When each copied file and rebuilt folder had last changed. A child misses any later change. */
+    private final Map<Path, Optional<Object>> changeTimes = new TreeMap<>();
 
     private long copiedBytes;
 
@@ -102,7 +107,27 @@ final class Overlays {
 
     /** The folders on which an overlay has been planned. */
     List<Path> tops() {
-        return List.copyOf(tops);
+        return List.copyOf(upperLayers.keySet());
+    }
+
+    Path upperLayerOf(Path top) {
+        return upperLayers.get(top);
+    }
+
+    boolean isPrepared(Path path) {
+        return copies.contains(path) || folders.contains(prepared(path));
+    }
+
+    boolean isStale() {
+        return changeTimes.entrySet().stream().anyMatch(seen -> !seen.getValue().equals(changeTime(seen.getKey())));
+    }
+
+    private static Optional<Object> changeTime(Path path) {
+        try {
+            return Optional.of(Files.getAttribute(path, "unix:ctime", NOFOLLOW_LINKS));
+        } catch (IOException gone) {
+            return Optional.empty();
+        }
     }
 
     List<String> ofScratch(Path folder) {
@@ -118,7 +143,10 @@ final class Overlays {
             showFile(path, mayWrite, visible, options);
         } else if (open && mounts.hasAnyBelow(path)) {
             boolean rebuilt = mayWrite && Files.isReadable(path);
-            options.addAll(rebuilt ? inMemory(upper(path), path) : visible ? List.of() : readOnly(path));
+            if (rebuilt) {
+                changeTimes.put(path, changeTime(path));
+            }
+            options.addAll(rebuilt ? inMemory(prepared(path), path) : visible ? List.of() : readOnly(path));
             for (Path entry : entriesOf(path)) {
                 show(entry, !rebuilt, options);
             }
@@ -137,7 +165,7 @@ final class Overlays {
             }
         } else if (mayWrite && copy(file)) {
             if (visible) {
-                options.addAll(List.of("--bind-try", upper(file).toString(), file.toString()));
+                options.addAll(List.of("--bind-try", prepared(file).toString(), file.toString()));
             }
         } else if (!visible && Files.isRegularFile(file)) {
             options.addAll(readOnly(file));
@@ -145,26 +173,32 @@ final class Overlays {
     }
 
     private void overlay(Path top, List<String> options) {
-        tops.add(top);
-        addUpperFolder(top);
+        Path layer = ScratchMemory.CHANGES.resolve(Integer.toString(upperLayers.size()));
+        upperLayers.put(top, layer);
+        folders.add(layer);
+        if (!Files.isWritable(top)) {
+            readOnlyFolders.add(layer);
+        }
+        prepareFolder(top);
         for (Place place : writable.within(top)) {
             Path path = place.path();
             for (Path above = path.getParent(); above != null && above.startsWith(top); above = above.getParent()) {
-                addUpperFolder(above);
+                prepareFolder(above);
             }
             if (!place.own() && Files.isDirectory(path)) {
-                addUpperFolder(path);
+                prepareFolder(path);
             } else if (!place.own()) {
                 copy(path);
             }
         }
-        options.addAll(List.of("--overlay-src", top.toString(), "--overlay"));
-        options.addAll(List.of(upper(top).toString(), newFolder().toString(), top.toString()));
+        options.addAll(List.of(
+                "--overlay-src", top.toString(), "--overlay-src", prepared(top).toString(), "--overlay"));
+        options.addAll(List.of(layer.toString(), newFolder().toString(), top.toString()));
     }
 
-    private void addUpperFolder(Path folder) {
-        if (folders.add(upper(folder)) && !Files.isWritable(folder)) {
-            readOnlyFolders.add(upper(folder));
+    private void prepareFolder(Path folder) {
+        if (folders.add(prepared(folder)) && !Files.isWritable(folder)) {
+            readOnlyFolders.add(prepared(folder));
         }
     }
 
@@ -177,11 +211,12 @@ final class Overlays {
             return false;
         }
         copiedBytes += bytes;
+        changeTimes.put(file, changeTime(file));
         copies.add(file);
         return true;
     }
 
-    private static List<Path> entriesOf(Path folder) throws IOException {
+    static List<Path> entriesOf(Path folder) throws IOException {
         try {
             return MoreFiles.listFiles(folder).stream()
                     .filter(entry -> Mounts.pathOf(entry.toString())
@@ -208,16 +243,16 @@ final class Overlays {
         return folder;
     }
 
-    private static Path upper(Path path) {
-        return UPPER.resolve(path.getRoot().relativize(path));
+    private static Path prepared(Path path) {
+        return PREPARED.resolve(path.getRoot().relativize(path));
     }
 
     /** For the outer layer. A file may have been deleted since it was listed, which is no error. */
     String script() {
         Set<Path> parents = new TreeSet<>();
-        copies.forEach(file -> parents.add(upper(file.getParent())));
+        copies.forEach(file -> parents.add(prepared(file.getParent())));
         return Words.line("mkdir -p", Sets.union(folders, parents), "")
-                + Words.line("cp -P --parents --preserve=timestamps -t " + UPPER, copies, " || :")
+                + Words.line("cp -P --parents --preserve=timestamps -t " + PREPARED, copies, " || :")
                 + Words.line("chmod a-w", readOnlyFolders, "");
     }
 }

@@ -103,9 +103,13 @@ public final class ScratchMemory {
         return Long.parseLong(line.group(1));
     }
 
+    Path fromOutside(Path inOuterLayer) {
+        return Path.of(outerRoot + inOuterLayer.toString());
+    }
+
     /** 0 once the child has ended. */
     long usedBytes() {
-        File top = new File(outerRoot + TOP.toString());
+        File top = fromOutside(TOP).toFile();
         long totalBytes = top.getTotalSpace();
         long freeBytes = top.getFreeSpace();
         return freeBytes == 0 ? 0 : totalBytes - freeBytes;
@@ -114,7 +118,7 @@ public final class ScratchMemory {
     /** Differs from an earlier list if anything has been changed or left outside the scratch folders. */
     List<String> listChanges() throws IOException {
         List<String> entries = new ArrayList<>();
-        try (Stream<Path> all = Files.walk(Path.of(outerRoot + CHANGES.toString()))) {
+        try (Stream<Path> all = Files.walk(fromOutside(CHANGES))) {
             for (Path path : all.toList()) {
                 String names = Files.isDirectory(path, NOFOLLOW_LINKS) ? "unix:mode" : "unix:mode,size,ctime";
                 entries.add(path + " " + new TreeMap<>(Files.readAttributes(path, names, NOFOLLOW_LINKS)));

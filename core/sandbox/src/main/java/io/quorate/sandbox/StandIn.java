@@ -9,7 +9,7 @@ import java.nio.file.Path;
 sealed interface StandIn {
     void placeWith(Keeper keeper) throws IOException;
 
-    /** @param name a character for each byte of the address */
+    /** The name has a character for each byte of the address. */
     record AbstractSocket(int type, String name) implements StandIn {
         @Override
         public void placeWith(Keeper keeper) throws IOException {

@@ -46,6 +46,8 @@ class OrdinaryUserTest {
             $user "$2" -XX:-UsePerfData -cp classes:guava.jar "$6" > confined
             grep -rl new plain above > changed || :
             $user sh writes > unconfined
+            mkdir -p plain/mine/sub/roots/open; chmod 777 plain/mine/sub/roots/open; cp -p plain/large-log plain/locked
+            $user "$2" -XX:-UsePerfData -cp classes:guava.jar "$7" > verdicts
             """;
 
     private static Path top;
@@ -60,6 +62,35 @@ class OrdinaryUserTest {
             try (ConfinedProcess child =
                     ChildSandbox.WHOLE.start(writes, here.resolve("control"), List.of(), List.of())) {
                 child.process().onExit().join();
+            }
+        }
+    }
+
+    /** Has a task write each file and hide any error, and then writes it as the site. */
+    static final class JudgesWrites {
+        private JudgesWrites() {}
+
+        public static void main(String[] arguments) throws IOException {
+            Path here = Path.of("").toAbsolutePath();
+            for (String file : List.of(
+                    "plain/locked/large-log",
+                    "plain/mine/sub/roots/open/new",
+                    "plain/locked/new",
+                    "plain/open/late",
+                    "plain/open-log",
+                    "above/mine/late")) {
+                String task = "echo; read go; (echo >> " + file + ") 2> /dev/null; echo; read end";
+                ProcessBuilder builder = new ProcessBuilder("sh", "-c", task).directory(here.toFile());
+                try (ConfinedProcess child = ChildSandbox.WHOLE.start(
+                        builder, Files.createTempDirectory(here.resolve("control"), ""), List.of(), List.of())) {
+                    child.process().inputReader().readLine();
+                    child.watch(Long.MAX_VALUE);
+                    child.process().outputWriter().append('\n').flush();
+                    child.process().inputReader().readLine();
+                    String verdict = child.refusal().orElse("counts");
+                    new ProcessBuilder("touch", file).start().onExit().join();
+                    System.out.println(file + "=" + verdict + (child.isStale() ? ", stale" : ""));
+                }
             }
         }
     }
@@ -84,6 +115,7 @@ class OrdinaryUserTest {
                             .toString());
         }
         stage.command().add(Confines.class.getName());
+        stage.command().add(JudgesWrites.class.getName());
         Process process = stage.redirectErrorStream(true).start();
         String said = new String(process.getInputStream().readAllBytes(), UTF_8);
         assertThat(process.waitFor()).as(said).isZero();
@@ -107,6 +139,23 @@ class OrdinaryUserTest {
                 .containsEntry("above/mine/link", "old new")
                 .containsEntry("plain/locked/new", "refused");
         assertThat(top.resolve("changed")).isEmptyFile();
+    }
+
+    @Test
+    void aTaskThatHidesAWriteWhichOnlyItsSandboxRefusesFails() throws IOException {
+        assertThat(outcomes("verdicts", true).get("plain/locked/large-log"))
+                .contains("locked/large-log, which belongs");
+        Map<String, String> verdicts = outcomes("verdicts", false);
+        assertThat(verdicts.get("plain/mine/sub/roots/open/new")).contains("sub/roots, which belongs");
+        assertThat(verdicts.get("plain/locked/new")).startsWith("counts");
+        assertThat(verdicts.get("plain/open/late")).startsWith("counts");
+    }
+
+    @Test
+    void aSandboxIsStaleOnceTheSiteChangesWhatWasCopiedIntoIt() throws IOException {
+        assertThat(outcomes("verdicts", false))
+                .containsEntry("plain/open-log", "counts, stale")
+                .containsEntry("above/mine/late", "counts, stale");
     }
 
     @Test

@@ -195,7 +195,10 @@ class IsolationTest {
             open("large-" + job, Neighbours.CatchesErrors.class, "a").run(0, false);
         }
 
-        assertThat(rig.process().children()).hasSizeLessThanOrEqualTo(3);
+        // Each sandbox has its keeper beside it.
+        assertThat(rig.process().children())
+                .filteredOn(child -> !child.info().command().orElse("").endsWith("/perl"))
+                .hasSizeLessThanOrEqualTo(3);
     }
 
     @Test

@@ -105,6 +105,8 @@ final class ChildPool {
             waiting.remove(progress);
             notifyAll();
         }
+        idle.stream().filter(each -> each.serial() == serial && each.isStale()).forEach(evicted::add);
+        idle.removeAll(evicted);
         Optional<ChildTaskExecutor> reused = idle.stream()
                 .filter(each -> !fresh && each.serial() == serial && each.heapBytes() == heapBytes && each.isAlive())
                 .reduce((older, newer) -> newer);
