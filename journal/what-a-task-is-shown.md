@@ -66,7 +66,7 @@ they often hold the interpreter. So the user's machine is the site, and an absol
 ## The site's live state
 
 Of 73 commands in `AgainstYarnIT`, four were certified with another answer than the cluster's: they used an abstract socket, a process, a lock and `rename`.
-And an overlay remembers that a name was missing, so a task that waited for a file hung. The first guess was that only a tracer could mend the four. That was wrong for three.
+And an overlay remembers that a name was missing, so a task that waited for a file hung. The first guess was that only a tracer could mend the four. Two are mended, and locks in part.
 
 Each sandbox now has a *keeper*: a process in the outer layer, with the task's root, that makes the calls which a JVM cannot. Java decides; the keeper is 70 lines of Perl.
 A library such as JNA would not do, since a process with threads cannot enter a user namespace. A program in C would need a build for each processor.
@@ -79,6 +79,9 @@ A library such as JNA would not do, since a process with threads cannot enter a 
 | A search of processes | inotify on the first process's `cmdline` and `comm`. Tried: `pgrep`, `pidof`, `ps -e` and `ps aux` read one, and `ps -p` does not. So does `pgrep -P $$`, a correct use that now fails | The host's `/proc` gives `/proc/$$` to a stranger, and shows other jobs' commands. So would a dummy for each process |
 | A write to what is another owner's | Linux copies the folders on the way before it refuses. The prepared folders moved to a middle layer, so the upper one records where writes were tried. A task fails if such a folder holds something writable that was not prepared | A higher limit on copies only moves the case. Failing only for a folder that stayed empty lets a second write hide the first |
 
+The first search for locks read every process's open files once for each lock without a live taker. With 214 such locks on a busy machine, four trials took 144 s in place of 6 s.
+It now makes one pass at most, and leaves out the kind that keepers take themselves.
+
 ## What remains
 
 A task that hides the error is still certified in these cases.
@@ -89,7 +92,7 @@ A task that hides the error is still certified in these cases.
   that lies directly in an overlay's top, or in a folder with a mount below it. Linux counts no `EROFS`, and inotify reports only calls that succeed. A writable bind would let a job change the site,
   and refusing such machines would stop every job on one that has a FUSE mount. `quorate try` sees no refused write at all, since its layers are gone when it looks.
 - **A process that is sought by its number**, or only in `stat` or `status`, as Java and `killall` do. A missing number leaves no record, and the child JVM reads `stat` itself.
-- **Some locks**: those of other users or namespaces, whose paths Linux does not tell; those on part of a file, where a stand-in would make SQLite trust a copied index; and `fcntl`'s exclusive lock against a task's shared one.
+- **Some locks**: those of other users or namespaces, whose paths Linux does not tell, as in `AgainstYarnIT` (to probe a file is to lock it, which could fail the site's own call); those of `F_OFD_SETLK`; those on part of a file, where a stand-in would make SQLite trust a copied index; and `fcntl`'s exclusive lock against a task's shared one.
 - **A datagram to a socket in a temporary folder**, whose decoy takes only streams.
 - **A change during the task** to a copied file, to a name that the task holds open, or among the entries of a rebuilt folder. A lock or an abstract socket is missed in its first second.
 

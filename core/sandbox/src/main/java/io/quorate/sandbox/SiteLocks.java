@@ -15,15 +15,16 @@ import java.util.Optional;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The machine's locks on whole files. A file in an overlay has locks of its own, so a task would miss these. Linux lists them
  * by inode, and tells the path only of a file that a process of this user's has open. Thread-safe.
  */
 final class SiteLocks {
-    /** As in "1: FLOCK ADVISORY WRITE 4711 fe:00:1234 0 EOF". One that is only waited for has an arrow after the colon. */
+    /** As in "1: FLOCK ADVISORY WRITE 4711 fe:00:1234 0 EOF". An OFDLCK names no process, and most are keepers' own. */
     private static final Pattern LOCK =
-            Pattern.compile(": (FLOCK|POSIX|OFDLCK) +\\w+ +(READ|WRITE) +(-?\\d+) \\S+ 0 (EOF|\\d{19})");
+            Pattern.compile(": (FLOCK|POSIX) +\\w+ +(READ|WRITE) +(\\d+) \\S+ 0 (EOF|\\d{19})");
 
     /** By their lines, so that each is searched for once. */
     private static final Map<String, Optional<HeldLock>> KNOWN = new HashMap<>();
@@ -32,16 +33,18 @@ final class SiteLocks {
 
     static synchronized List<HeldLock> read() throws IOException {
         List<MatchResult> locks = locksIn(Path.of("/proc/locks"));
-        for (MatchResult lock : locks) {
-            if (!KNOWN.containsKey(lock.group())) {
-                // The flock command ends, and leaves its lock to the shell that opened the file.
-                ProcessHandle.of(Long.parseLong(lock.group(3)))
-                        .map(List::of)
-                        .orElseGet(() -> ProcessHandle.allProcesses().toList())
-                        .forEach(SiteLocks::learnFrom);
-                KNOWN.putIfAbsent(lock.group(), Optional.empty());
-            }
-        }
+        List<Optional<ProcessHandle>> takers = locks.stream()
+                .filter(lock -> !KNOWN.containsKey(lock.group()))
+                .map(lock -> Long.parseLong(lock.group(3)))
+                .distinct()
+                .map(ProcessHandle::of)
+                .toList();
+        // The flock command ends, and leaves its lock to the shell that opened the file.
+        Stream<ProcessHandle> holders = takers.contains(Optional.empty())
+                ? ProcessHandle.allProcesses()
+                : takers.stream().flatMap(Optional::stream);
+        holders.forEach(SiteLocks::learnFrom);
+        locks.forEach(lock -> KNOWN.putIfAbsent(lock.group(), Optional.empty()));
         KNOWN.keySet().retainAll(locks.stream().map(MatchResult::group).collect(Collectors.toSet()));
         return KNOWN.values().stream().flatMap(Optional::stream).toList();
     }

@@ -31,8 +31,8 @@ class AgainstYarnIT {
     private static final int FAILED = 1;
     private static final int REFUSED = 2;
 
-    /** In docs/known-issues.md. Linux refuses it without a trace. */
-    private static final Set<String> KNOWN_WRONG = Set.of("rename-folder-in-tmp-streaming");
+    /** In docs/known-issues.md. The lock's holder is in another user namespace, and the rename leaves no trace. */
+    private static final Set<String> KNOWN_WRONG = Set.of("lock-in-tmp-streaming", "rename-folder-in-tmp-streaming");
 
     private static Comparison comparison;
 
@@ -59,6 +59,12 @@ class AgainstYarnIT {
 
     static Stream<ReferenceCase> soundCases() {
         return cases().stream().filter(each -> !KNOWN_WRONG.contains(each.name()));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aTaskDoesNotGetALockThatTheSiteHolds() {
+        compare("lock-in-tmp-streaming");
     }
 
     @Test
