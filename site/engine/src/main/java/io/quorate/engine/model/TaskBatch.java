@@ -20,5 +20,6 @@ public record TaskBatch(
         List<Integer> following,
         boolean afresh,
         boolean isolated,
-        boolean paired)
+        boolean paired,
+        SetAsideOrders setAside)
         implements Serializable {}

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.IntFunction;
 
 /**
  * Cuts one job's maps into batches. Every batch adds a block to every partition, so there should be few. But a batch runs on
@@ -122,13 +123,18 @@ public final class Batching {
 
     /** The maps are in ascending order, as are those of each batch, and the batches by their first map. */
     List<List<Integer>> cut(List<Integer> maps, int cores) {
+        return cut(maps, cores, map -> hostsOf(map).stream().findFirst().orElse(""));
+    }
+
+    /** The maps of a batch have the same home. */
+    List<List<Integer>> cut(List<Integer> maps, int cores, IntFunction<String> homeOf) {
         int most = Math.min(mostMaps, divide(maps.size(), LEAST_BATCHES_FOR_EACH_CORE * cores, CEILING));
         int least = divide(most, FIRST_TO_LAST, CEILING);
         List<List<Integer>> batches = new ArrayList<>();
         Map<String, List<Integer>> openByHost = new HashMap<>();
         int left = maps.size();
         for (int map : maps) {
-            String host = hostsOf(map).stream().findFirst().orElse("");
+            String host = homeOf.apply(map);
             List<Integer> batch = openByHost.get(host);
             if (batch == null || batch.size() >= Ints.constrainToRange(left / (2 * cores), least, most)) {
                 batch = new ArrayList<>();

@@ -49,6 +49,10 @@ final class ExecutorRegistry {
         return List.copyOf(released);
     }
 
+    int size() {
+        return alive.size();
+    }
+
     boolean isEmpty() {
         return alive.isEmpty();
     }

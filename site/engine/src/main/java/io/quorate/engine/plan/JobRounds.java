@@ -16,6 +16,9 @@ final class JobRounds {
     /** By round, then by stripe. */
     private final List<List<RoundState>> states = new ArrayList<>();
 
+    private List<RoundState> all;
+    private List<RoundState> scans;
+
     JobRounds(JobHandle job) {
         this.job = job;
         this.stripes = job.stripes();
@@ -25,6 +28,12 @@ final class JobRounds {
                 states.get(round).add(new RoundState(job, round, List.of(stripe)));
             }
         }
+        list();
+    }
+
+    private void list() {
+        all = states.stream().flatMap(List::stream).distinct().toList();
+        scans = states.get(0).stream().distinct().toList();
     }
 
     RoundState of(int round, int stripe) {
@@ -38,7 +47,11 @@ final class JobRounds {
 
     /** Round by round, and each scan once. */
     List<RoundState> all() {
-        return states.stream().flatMap(List::stream).distinct().toList();
+        return all;
+    }
+
+    List<RoundState> scans() {
+        return scans;
     }
 
     /**
@@ -63,6 +76,7 @@ final class JobRounds {
     RoundState newScan(List<Integer> sharing) {
         RoundState scan = new RoundState(job, 0, sharing);
         sharing.forEach(stripe -> scan.succeed(states.get(0).set(stripe, scan)));
+        list();
         return scan;
     }
 }

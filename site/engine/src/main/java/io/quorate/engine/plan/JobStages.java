@@ -8,6 +8,7 @@ import io.quorate.engine.model.AttemptOutcome;
 import io.quorate.engine.model.JobHandle;
 import io.quorate.engine.model.MachineInfo;
 import io.quorate.engine.model.OutputSnapshot;
+import io.quorate.engine.model.SetAsideOrders;
 import io.quorate.engine.model.ShuffleId;
 import io.quorate.engine.model.TaskBatch;
 import io.quorate.engine.plan.RunState.BatchId;
@@ -22,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -58,6 +60,8 @@ public final class JobStages {
     private final IsolatedRetries isolatedRetries = new IsolatedRetries();
     private final ReadFailures readFailures;
     private final Placement placement;
+    private final SetAsideTable setAside;
+    private final DeferredMaps deferred;
 
     private long ticks;
     private boolean windingDown;
@@ -78,7 +82,10 @@ public final class JobStages {
         Set<String> overtaken = new HashSet<>();
         this.readFailures = new ReadFailures(job, effects);
         this.rounds = reuse.rounds();
-        this.stages = new StageTable(rounds, executors, batching, placement, isolatedRetries, reporter, reuse);
+        this.setAside = new SetAsideTable(reuse, placement, overtaken);
+        this.deferred = new DeferredMaps(rounds, setAside, layout.maps());
+        this.stages =
+                new StageTable(executors, batching, placement, isolatedRetries, reporter, reuse, setAside, deferred);
         this.newSpeculation = round -> new Speculation(round, executors, placement, machinesPerSpeculation, overtaken);
         suspects.forEach(isolatedRetries::suspect);
     }
@@ -93,6 +100,10 @@ public final class JobStages {
 
     public Batching batching() {
         return batching;
+    }
+
+    SetAsideTable setAside() {
+        return setAside;
     }
 
     void ask(RunTasks request) {
@@ -110,6 +121,9 @@ public final class JobStages {
         for (int jobTask : request.getTasksList()) {
             if (stripes.contains(jobTask)) {
                 int task = job.ownTask(jobTask);
+                if (how.again()) {
+                    reuse.discardRecords(task);
+                }
                 rounds.of(layout.roundOf(task), stripes.stripeOf(jobTask)).ask(task, how);
             } else {
                 reporter.send(trouble(job.id(), jobTask, "", "job " + job.id() + " has no task " + jobTask));
@@ -120,6 +134,7 @@ public final class JobStages {
     /** Ends a scan that another has replaced. */
     private void retire(RoundState scan) {
         scan.clear();
+        deferred.resumeAll();
         runs.values().stream()
                 .filter(run -> stages.roundOf(run.stage).equals(scan))
                 .forEach(RunState::stop);
@@ -137,6 +152,7 @@ public final class JobStages {
             speculationOf(run.stage).tick(run);
         }
         placement.tick();
+        deferred.tick(batching.slowTicks(OptionalLong.empty()));
         for (Stage stage : stages.restricted()) {
             if (placement.widen(stage)) {
                 withdraw(stage);
@@ -195,6 +211,8 @@ public final class JobStages {
     }
 
     void step() {
+        deferred.step(
+                () -> rounds.all().stream().mapToInt(RoundState::assignedCount).sum() < executors.cores());
         dropWaitingIfWindingDown();
         stages.step();
     }
@@ -254,7 +272,9 @@ public final class JobStages {
         int batch = queue.batchOf(sparkTask, machine.get().host());
         Optional<Long> earlier = Optional.ofNullable(latestRuns.put(batchId, runId));
         earlier.ifPresent(id -> replaceRun(id, stage));
-        boolean fits = stages.inputIsCurrent(stage) && placement.accepts(stage.request(), machine.get());
+        boolean fits = stages.inputIsCurrent(stage)
+                && placement.accepts(stage.request(), machine.get())
+                && !(stage.readsSetAside() && setAside.isSlow(machine.get()));
         if (!fits && !stages.assignedTasks(stage, batch).isEmpty()) {
             withdraw(stage);
         }
@@ -262,7 +282,10 @@ public final class JobStages {
         boolean isolated = tasks.stream().anyMatch(isolatedRetries::covers);
         long fingerprint = stages.inputFingerprint(
                 stages.roundOf(stage), stage.batches().get(batch).get(0));
-        runs.put(runId, new RunState(runId, stage, batch, machine.get(), isolated, fingerprint, tasks));
+        RunState run = new RunState(runId, stage, batch, machine.get(), isolated, fingerprint, tasks);
+        runs.put(runId, run);
+        SetAsideOrders orders = setAside.ordersFor(stages.roundOf(stage), run);
+        run.setsAside = !orders.stripes().isEmpty();
         boolean doubted =
                 !tasks.isEmpty() && doubtedMachines.remove(machine.get().name());
         boolean afresh = doubted || stage.request().again() || earlier.isPresent();
@@ -272,7 +295,7 @@ public final class JobStages {
                 .map(stage.batches()::get)
                 .orElse(List.of());
         TaskBatch taskBatch = new TaskBatch(
-                job, stage.round(), stage.stripes(), tasks, following, afresh, isolated, stage.isPaired(batch));
+                job, stage.round(), stage.stripes(), tasks, following, afresh, isolated, stage.isPaired(batch), orders);
         return Optional.of(new Assignment(runId, machine.get(), taskBatch));
     }
 
@@ -304,6 +327,7 @@ public final class JobStages {
             return run != null && run.stopped ? Next.FINISH : Next.FAIL;
         }
         int task = run.tasks.remove();
+        setAside.taskEnded(stages.roundOf(run.stage), task);
         run.endedTasks++;
         speculationOf(run.stage).taskEnded(run, task, report, runs.values());
         RoundState state = stages.roundOf(run.stage);
@@ -323,7 +347,14 @@ public final class JobStages {
     }
 
     private void endedWithoutOutput(RunState run, int task, AttemptOutcome outcome) {
-        if (outcome instanceof AttemptOutcome.Failed failure) {
+        if (outcome instanceof AttemptOutcome.Failed failure
+                && failure.attempt().hasResult()
+                && run.setsAside
+                && reportsFailures(run.stage)) {
+            // It may be the failure of a stripe that was only set aside.
+            setAside.stop();
+            stages.roundOf(run.stage).putBack(task);
+        } else if (outcome instanceof AttemptOutcome.Failed failure) {
             if (failure.lacksSandbox()) {
                 // The machine refuses a task at once, and so would draw most of this job's.
                 placement.avoid(run.machine.name());
@@ -369,9 +400,13 @@ public final class JobStages {
         }
     }
 
+    private boolean reportsFailures(Stage stage) {
+        return stage.stripes().size() == 1 || job.preparing();
+    }
+
     private void failed(Stage stage, Attempt attempt) {
         isolatedRetries.failed(attempt.getTask(), attempt.getResult().getFailure());
-        if (!attempt.hasResult() || stage.stripes().size() == 1 || job.preparing()) {
+        if (!attempt.hasResult() || reportsFailures(stage)) {
             answer(stage, Collections.nCopies(stage.stripes().size(), attempt));
             return;
         }
@@ -385,6 +420,7 @@ public final class JobStages {
     private void answer(Stage stage, List<Attempt> attempts) {
         stages.roundOf(stage).release(attempts.get(0).getTask());
         readFailures.forget(attempts.get(0).getTask());
+        deferred.mapEnded(attempts.get(0).getTask());
         reporter.report(stages.roundOf(stage), attempts, stage.input(), false);
     }
 

@@ -25,8 +25,10 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -62,8 +64,24 @@ public final class KeptMaps {
     /**
      * @param attempts one for each of the stripes
      * @param shuffleBytes of its whole shuffle, which stays on the disks as long as any of its outputs is kept
+     * @param records what the same attempt has set aside, unless the map has been in doubt since
+     * @param setAsideBytes of all that its job has set aside, which stays on the disks likewise
      */
-    record Output(List<Integer> stripes, List<KeptAttempt> attempts, RoundState.Place place, long shuffleBytes) {
+    record Output(
+            List<Integer> stripes,
+            List<KeptAttempt> attempts,
+            RoundState.Place place,
+            long shuffleBytes,
+            Optional<SetAsideRecords> records,
+            long setAsideBytes) {
+        Output(List<Integer> stripes, List<KeptAttempt> attempts, RoundState.Place place, long shuffleBytes) {
+            this(stripes, attempts, place, shuffleBytes, Optional.empty(), 0);
+        }
+
+        Output withoutRecords() {
+            return new Output(stripes, attempts, place, shuffleBytes);
+        }
+
         /** Whether it is the same under every limit on rejected lines. */
         boolean ignoresLimit() {
             return attempts.get(0).withoutCounters().getIgnoresLimit();
@@ -78,6 +96,9 @@ public final class KeptMaps {
 
     /** Those that were added to last come last. */
     private final Map<Key, Group> groups = new LinkedHashMap<>();
+
+    /** By serial, the bytes of the closed jobs whose set-aside records are still on the disks. */
+    private final NavigableMap<Integer, Long> setAsideBytes = new TreeMap<>();
 
     private Set<String> quarantined = Set.of();
     private long nowEpochMillis;
@@ -141,10 +162,37 @@ public final class KeptMaps {
 
     /** An output of the map that has all of these stripes. */
     Optional<Output> find(Predicate<Key> usable, ByteString map, List<Integer> stripes) {
+        return find(usable, map, output -> output.stripes().containsAll(stripes));
+    }
+
+    Optional<Output> find(Predicate<Key> usable, ByteString map, Predicate<Output> fits) {
         return groups(usable)
                 .flatMap(group -> group.outputs().get(map).stream())
-                .filter(output -> output.stripes().containsAll(stripes))
+                .filter(fits)
                 .findFirst();
+    }
+
+    Optional<SetAsideRecords> recordsOf(Output output) {
+        return output.records().filter(records -> setAsideBytes.containsKey(records.job()));
+    }
+
+    /** Their serials. */
+    Set<Integer> jobsWithRecords() {
+        return Set.copyOf(setAsideBytes.keySet());
+    }
+
+    /** Records go with their outputs. They get the room that outputs leave, and the oldest give way. */
+    private void trimRecords() {
+        setAsideBytes
+                .keySet()
+                .retainAll(outputs(any -> true)
+                        .flatMap(output -> output.records().stream())
+                        .map(SetAsideRecords::job)
+                        .collect(Collectors.toSet()));
+        long roomBytes = Math.max(0, limitBytes() - bytesOf(outputs(any -> true)));
+        while (setAsideBytes.values().stream().mapToLong(Long::longValue).sum() > roomBytes) {
+            setAsideBytes.pollFirstEntry();
+        }
     }
 
     /** Adds outputs. Those of the key's maps that are no longer among the current ones are dropped. */
@@ -163,6 +211,7 @@ public final class KeptMaps {
             if (isSound(output.place().holder())) {
                 group.outputs().get(map).removeIf(old -> output.stripes().containsAll(old.stripes()));
                 group.outputs().put(map, output);
+                output.records().ifPresent(records -> setAsideBytes.put(records.job(), output.setAsideBytes()));
             }
         });
         groups.put(key, group);
@@ -175,11 +224,15 @@ public final class KeptMaps {
         changed = true;
     }
 
-    /** The map's result is in doubt for these stripes, so no job gets a kept output of it again. */
+    /** The map's result is in doubt for these stripes, so no job gets a kept output of it again, or any of its records. */
     void drop(ByteString layout, ByteString map, List<Integer> stripes) {
         groups(key -> key.layout().equals(layout))
-                .forEach(group -> changed |=
-                        group.outputs().get(map).removeIf(output -> !Collections.disjoint(output.stripes(), stripes)));
+                .map(group -> group.outputs().get(map))
+                .forEach(outputs -> {
+                    changed |= !outputs.isEmpty();
+                    outputs.removeIf(output -> !Collections.disjoint(output.stripes(), stripes));
+                    outputs.replaceAll(Output::withoutRecords);
+                });
     }
 
     void quarantine(List<String> machines) {
@@ -220,6 +273,9 @@ public final class KeptMaps {
     boolean takeChange() {
         boolean was = changed;
         changed = false;
+        if (was) {
+            trimRecords();
+        }
         return was;
     }
 

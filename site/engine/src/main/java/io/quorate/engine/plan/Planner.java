@@ -382,6 +382,6 @@ public final class Planner {
     private DriverStatus driverStatus() {
         Set<Integer> open =
                 jobs.values().stream().map(each -> each.job().serial()).collect(Collectors.toUnmodifiableSet());
-        return new DriverStatus(lastSerial, open);
+        return new DriverStatus(lastSerial, open, kept.jobsWithRecords());
     }
 }

@@ -93,6 +93,9 @@ public final class Preparation {
     /** The maps to ask for. */
     public RunTasks start() {
         RunTasks.Builder tasks = RunTasks.newBuilder().setJobId(job().id());
+        if (request.getKeepNothing()) {
+            job.setAside().stop();
+        }
         if (!stripes.isEmpty() && mayGoOn()) {
             job.reuse().rounds().newScan(stripes);
             Stripes numbers = job().stripes();

@@ -9,6 +9,7 @@ import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import io.quorate.engine.model.JobHandle;
 import io.quorate.engine.model.MapBasis;
+import io.quorate.engine.model.SetAsideRange;
 import io.quorate.engine.model.ShuffleId;
 import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.model.Manifests;
@@ -54,6 +55,11 @@ public final class Reuse {
     private final Interner<Optional<List<ByteString>>> starts = Interners.newStrongInterner();
     private final CounterNames counterNames = new CounterNames();
     private final List<Mapped> mapped = new ArrayList<>();
+
+    /** By map, what this job's own scans have set aside. */
+    private final Map<Integer, SetAsideRecords> records = new HashMap<>();
+
+    private long setAsideBytes;
 
     /** By map, the digest of its splits. Empty until the manifest is known. */
     private List<ByteString> maps = List.of();
@@ -102,19 +108,39 @@ public final class Reuse {
         }
     }
 
-    /** Whether a map that the coordinator names has a kept output. */
+    /** Whether a map that the coordinator names has a kept output or set-aside records. */
     public boolean isKept(int jobTask) {
-        return !maps.isEmpty()
-                && find(job.ownTask(jobTask), List.of(job.stripes().stripeOf(jobTask)))
-                        .isPresent();
+        List<Integer> stripe = List.of(job.stripes().stripeOf(jobTask));
+        return find(job.ownTask(jobTask), stripe).isPresent()
+                || recordsOf(job.ownTask(jobTask), stripe).isPresent();
+    }
+
+    /** What this job, or else an earlier one, has set aside of the map for all of these stripes. */
+    Optional<SetAsideRecords> recordsOf(int map, List<Integer> stripes) {
+        return Optional.ofNullable(records.get(map))
+                .filter(own -> own.covers(stripes))
+                .or(() -> find(
+                                map,
+                                output -> kept.recordsOf(output)
+                                        .filter(old -> old.covers(stripes))
+                                        .isPresent())
+                        .flatMap(kept::recordsOf));
+    }
+
+    void discardRecords(int map) {
+        drop(map, List.of());
     }
 
     private Optional<KeptMaps.Output> find(int map, List<Integer> stripes) {
+        return find(map, output -> output.stripes().containsAll(stripes));
+    }
+
+    private Optional<KeptMaps.Output> find(int map, Predicate<KeptMaps.Output> fits) {
         if (map >= maps.size()) {
             return Optional.empty();
         }
-        return kept.find(usable.and(key -> key.layout().equals(layout)), maps.get(map), stripes)
-                .or(() -> kept.find(usable, maps.get(map), stripes).filter(KeptMaps.Output::ignoresLimit));
+        return kept.find(usable.and(key -> key.layout().equals(layout)), maps.get(map), fits)
+                .or(() -> kept.find(usable, maps.get(map), fits).filter(KeptMaps.Output::ignoresLimit));
     }
 
     /**
@@ -161,6 +187,7 @@ public final class Reuse {
     }
 
     private void drop(int map, List<Integer> stripes) {
+        records.remove(map);
         if (map < maps.size()) {
             kept.drop(layout, maps.get(map), stripes);
             kept.drop(layoutWithoutLimit, maps.get(map), stripes);
@@ -173,6 +200,12 @@ public final class Reuse {
         computed.attempts()
                 .forEach(each -> writtenBytes.merge(shuffle, each.getResult().getOutputBytes(), Long::sum));
         MapBasis basis = computed.basis();
+        if (!basis.setAside().isEmpty()) {
+            records.put(task, new SetAsideRecords(run.machine, basis.setAside()));
+            setAsideBytes += basis.setAside().stream()
+                    .mapToLong(SetAsideRange::lengthBytes)
+                    .sum();
+        }
         if (job.preparing()) {
             mapped.add(new Mapped(task, run.id, basis));
         }
@@ -196,12 +229,15 @@ public final class Reuse {
         return writtenBytes.values().stream().mapToLong(Long::longValue).sum();
     }
 
+    /** Only records of the same read go with the output, since another may have seen other bytes or stripes. */
     KeptMaps.Output toKeep(RoundState scan, RoundState.Output output) {
         return new KeptMaps.Output(
                 scan.stripes(),
                 output.attempts(),
                 output.place(),
-                writtenBytes.get(output.place().shuffle()));
+                writtenBytes.get(output.place().shuffle()),
+                Optional.ofNullable(records.get(output.place().task())).filter(same -> same.run() == output.run()),
+                setAsideBytes);
     }
 
     /** The job has ended. This takes effect when it is closed. */

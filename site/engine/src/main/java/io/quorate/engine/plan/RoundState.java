@@ -26,7 +26,7 @@ import java.util.function.Function;
 
 /**
  * The tasks of one round of one stripe, or the maps of the stripes that share a scan: which are pending, and the output that is wanted of each. A pending task is either
- * <em>waiting</em> for a stage or <em>assigned</em> to one. A task can be pending and have an output too, which then
+ * <em>waiting</em> for a stage, <em>assigned</em> to one, or {@linkplain DeferredMaps deferred}. A task can be pending and have an output too, which then
  * stays until a new one replaces it.
  */
 final class RoundState {
@@ -68,10 +68,13 @@ final class RoundState {
     private final Map<Integer, Stage> assigned = new HashMap<>();
     private final SortedMap<Integer, Output> outputs = new TreeMap<>();
     private final SortedSetMultimap<Long, Integer> tasksByRun = TreeMultimap.create();
+    private final Set<Integer> deferred = new HashSet<>();
     private final BitSet lost = new BitSet();
     private final SegmentSums fingerprints;
 
     private final Map<Integer, RoundInput> asInputByStripe = new HashMap<>();
+    private final BitSet asked = new BitSet();
+    private int askedCount;
     private int version;
 
     RoundState(JobHandle job, int round, List<Integer> stripes) {
@@ -91,7 +94,12 @@ final class RoundState {
 
     /** Those that are pending or have an output. */
     Set<Integer> wanted() {
-        return Sets.union(outputs.keySet(), Sets.union(waiting.keySet(), assigned.keySet()));
+        return Sets.union(outputs.keySet(), Sets.union(Sets.union(waiting.keySet(), deferred), assigned.keySet()));
+    }
+
+    /** Whether over half of the tasks have been asked for, and not just a few to break ties. */
+    boolean isMostlyWanted() {
+        return 2 * askedCount > size;
     }
 
     /** Asks for all that is wanted of another scan, whose place this one takes. */
@@ -104,13 +112,30 @@ final class RoundState {
     void clear() {
         waiting.clear();
         assigned.clear();
+        deferred.clear();
         List.copyOf(outputs.keySet()).forEach(this::discard);
     }
 
     /** Asking for a task that is assigned adds nothing, nor does asking plainly for one that waits. */
     void ask(int task, Stage.Request request) {
-        if (!assigned.containsKey(task)) {
+        askedCount += asked.get(task % size) ? 0 : 1;
+        asked.set(task % size);
+        if (!request.equals(Stage.Request.PLAIN)) {
+            deferred.remove(task);
+        }
+        if (!assigned.containsKey(task) && !deferred.contains(task)) {
             waiting.merge(task, request, (earlier, later) -> later.again() ? later : earlier);
+        }
+    }
+
+    /** The task, which was taken from the waiting ones, stays pending until it is resumed. */
+    void defer(int task) {
+        deferred.add(task);
+    }
+
+    void resume(int task, Stage.Request request) {
+        if (deferred.remove(task)) {
+            ask(task, request);
         }
     }
 
@@ -133,11 +158,16 @@ final class RoundState {
 
     void assign(int task, Stage stage) {
         waiting.remove(task);
+        deferred.remove(task);
         assigned.put(task, stage);
     }
 
     boolean isPending(int task) {
-        return waiting.containsKey(task) || assigned.containsKey(task);
+        return waiting.containsKey(task) || assigned.containsKey(task) || deferred.contains(task);
+    }
+
+    boolean isAssigned(int task) {
+        return assigned.containsKey(task);
     }
 
     int assignedCount() {
@@ -230,7 +260,7 @@ final class RoundState {
 
     /** Whether the next round may start. */
     boolean isComplete() {
-        return outputs.size() == size && waiting.isEmpty() && assigned.isEmpty();
+        return outputs.size() == size && waiting.isEmpty() && assigned.isEmpty() && deferred.isEmpty();
     }
 
     /** Whether a reduce that starts now may read this input. */

@@ -29,6 +29,8 @@ final class RunState {
 
     boolean stopped;
 
+    boolean setsAside;
+
     RunState(
             long id,
             Stage stage,

@@ -14,6 +14,7 @@ import java.util.Set;
  * @param batches the tasks of each Spark task, in ascending order. A reduce is always alone in its batch
  * @param machines the only ones that may run it; empty if any may
  * @param pairs so many of its first batches each share a Spark task with one of its last: see {@link Placement#pairs}
+ * @param readsSetAside whether each batch is meant for the machine that has its records
  */
 public record Stage(
         JobHandle job,
@@ -25,7 +26,8 @@ public record Stage(
         RoundInput input,
         Request request,
         List<MachineInfo> machines,
-        int pairs) {
+        int pairs,
+        boolean readsSetAside) {
 
     /**
      * How a task was asked for. Only tasks that were asked for alike share a stage.

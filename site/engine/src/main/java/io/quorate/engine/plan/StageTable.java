@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
@@ -38,6 +39,8 @@ final class StageTable {
     private final IsolatedRetries isolatedRetries;
     private final AttemptReporter reporter;
     private final Reuse reuse;
+    private final SetAsideTable setAside;
+    private final DeferredMaps deferred;
 
     private final List<Stage> stages = new ArrayList<>();
 
@@ -60,16 +63,19 @@ final class StageTable {
     private OptionalInt stageInFront = OptionalInt.empty();
 
     StageTable(
-            JobRounds rounds,
             ExecutorRegistry executors,
             Batching batching,
             Placement placement,
             IsolatedRetries isolatedRetries,
             AttemptReporter reporter,
-            Reuse reuse) {
+            Reuse reuse,
+            SetAsideTable setAside,
+            DeferredMaps deferred) {
+        this.setAside = setAside;
+        this.deferred = deferred;
         this.reuse = reuse;
         this.job = reporter.job();
-        this.rounds = rounds;
+        this.rounds = reuse.rounds();
         this.executors = executors;
         this.batching = batching;
         this.placement = placement;
@@ -171,6 +177,7 @@ final class StageTable {
         int stripe = state.stripes().get(0);
         RoundInput input = round == 0 ? RoundInput.NONE : rounds.before(state).asInput(stripe);
         Map<Stage.Request, List<Integer>> alike = new LinkedHashMap<>();
+        Map<Stage.Request, SortedMap<Integer, MachineInfo>> holders = new LinkedHashMap<>();
         Set<Stage.Request> placeable = state.waitingRequests();
         placeable.removeIf(placement::needsReleasedMachine);
         if (placeable.isEmpty()) {
@@ -182,40 +189,75 @@ final class StageTable {
                     .filter(RoundState.Output::canBeReported);
             if (good.isPresent()) {
                 reporter.report(state, good.get().toReport(), input, true);
+                deferred.mapEnded(task);
             } else if (round == 0 && reuse.takeKept(state, task, request.again())) {
                 reporter.report(state, state.output(task).orElseThrow().toReport(), input, false);
+                deferred.mapEnded(task);
             } else {
-                alike.computeIfAbsent(request, key -> new ArrayList<>()).add(task);
+                Optional<SetAsideRecords> records = setAside.find(state, task, request);
+                if (records.isPresent()) {
+                    holders.computeIfAbsent(request, key -> new TreeMap<>())
+                            .put(task, records.get().holder());
+                } else if (!deferred.maybeDefer(state, task, request)) {
+                    alike.computeIfAbsent(request, key -> new ArrayList<>()).add(task);
+                }
             }
         });
         alike.forEach((request, tasks) -> {
-            List<MachineInfo> machines = placement.restriction(request);
-            int scan = rounds.of(0, stripe).stripes().get(0);
-            Stage stage = new Stage(
-                    job,
-                    stages.size(),
-                    round,
-                    state.stripes(),
-                    scan,
-                    batches(round, tasks),
-                    input,
-                    request,
-                    machines,
-                    pairs(round, request, tasks));
-            stages.add(stage);
-            roundsOfStages.add(state);
-            if (round == 1 && rounds.before(state).stripes().size() > 1) {
-                stageInFront = OptionalInt.of(stage.number());
-            }
-            batchQueues.add(new BatchQueue(stage.batches(), batching::hostsOf));
-            unfinishedStages.add(stage.number());
+            Stage stage = add(state, batches(round, tasks), input, request, pairs(round, request, tasks), false);
             Destinations.sampledFrom(stage).ifPresent(named -> destinations.put(stage.number(), named));
-            if (!machines.isEmpty()) {
-                restrictedStages.add(stage.number());
-            }
-            tasks.forEach(task -> state.assign(task, stage));
-            reporter.effects().stages().add(stage);
         });
+        holders.forEach((request, byMap) -> addAtHolders(state, request, byMap));
+    }
+
+    private void addAtHolders(RoundState scan, Stage.Request request, SortedMap<Integer, MachineInfo> holders) {
+        List<List<Integer>> batches = batching.cut(
+                List.copyOf(holders.keySet()),
+                executors.mostCores(),
+                map -> holders.get(map).executor());
+        Stage stage = add(scan, batches, RoundInput.NONE, request, 0, true);
+        if (executors.size() > 1) {
+            List<List<MachineInfo>> named = batches.stream()
+                    .map(batch -> List.of(holders.get(batch.get(0))))
+                    .toList();
+            destinations.put(stage.number(), new Destinations(named.size(), named::get));
+        }
+    }
+
+    private Stage add(
+            RoundState state,
+            List<List<Integer>> batches,
+            RoundInput input,
+            Stage.Request request,
+            int pairs,
+            boolean readsSetAside) {
+        List<MachineInfo> machines = placement.restriction(request);
+        int scan = rounds.of(0, state.stripes().get(0)).stripes().get(0);
+        Stage stage = new Stage(
+                job,
+                stages.size(),
+                state.round(),
+                state.stripes(),
+                scan,
+                batches,
+                input,
+                request,
+                machines,
+                pairs,
+                readsSetAside);
+        stages.add(stage);
+        roundsOfStages.add(state);
+        if (state.round() == 1 && rounds.before(state).stripes().size() > 1) {
+            stageInFront = OptionalInt.of(stage.number());
+        }
+        batchQueues.add(new BatchQueue(batches, readsSetAside ? batch -> List.of() : batching::hostsOf));
+        unfinishedStages.add(stage.number());
+        if (!machines.isEmpty() && !readsSetAside) {
+            restrictedStages.add(stage.number());
+        }
+        batches.forEach(batch -> batch.forEach(task -> state.assign(task, stage)));
+        reporter.effects().stages().add(stage);
+        return stage;
     }
 
     private int pairs(int round, Stage.Request request, List<Integer> tasks) {

@@ -296,6 +296,7 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
                 fetchFailed ? Optional.empty() : services.scratch().explain(error);
         try {
             if (description.isPresent()) {
+                services.taskRunner().diskFailed(description.get());
                 services.ask(new Messages.DiskFailed(job, run, description.get()));
             }
         } catch (IOException e) {

@@ -7,6 +7,7 @@ import io.quorate.api.Job;
 import io.quorate.engine.model.AttemptOutcome;
 import io.quorate.engine.model.JobHandle;
 import io.quorate.engine.model.MachineInfo;
+import io.quorate.engine.model.SetAsideOrders;
 import io.quorate.engine.model.TaskBatch;
 import io.quorate.kernel.Piece;
 import io.quorate.protocol.wire.Manifest;
@@ -98,7 +99,15 @@ final class BuiltInJob {
                     }
                     streams.unread = upstream.get(job.layout().indexOf(task)).iterator();
                     TaskBatch taskBatch = new TaskBatch(
-                            job, round, stripesOf(job, task), List.of(task), List.of(), false, false, false);
+                            job,
+                            round,
+                            stripesOf(job, task),
+                            List.of(task),
+                            List.of(),
+                            false,
+                            false,
+                            false,
+                            SetAsideOrders.NONE);
                     Progress progress = new Progress();
                     try (DirectTaskStore taskStore =
                             new DirectTaskStore(store, jobs, MachineSettings.Compression.NONE, progress)) {

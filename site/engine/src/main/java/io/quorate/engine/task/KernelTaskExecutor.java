@@ -64,7 +64,7 @@ final class KernelTaskExecutor implements TaskExecutor {
             return new AttemptOutcome.Failed(failed(spec, failure));
         } catch (DamagedSegmentException damage) {
             return new AttemptOutcome.DamagedSegment(damage.upstreamTask(), damage.getMessage());
-        } catch (DamagedSpillException damage) {
+        } catch (DamagedSpillException | DamagedSetAsideException damage) {
             return blameMachine(spec, damage);
         } catch (DirectTaskStore.DamageException damage) {
             return new AttemptOutcome.Failed(spec.trouble(damage.trouble.toBuilder()));
@@ -182,6 +182,9 @@ final class KernelTaskExecutor implements TaskExecutor {
             if (spec.afresh()) {
                 job.forgetSample();
             }
+            if (spec.readsSetAside()) {
+                return drain(job, job.mapSetAside(spec.task(), spec.stripes(), pieces, resources), output);
+            }
             progress.waitForSite();
             LocalJobs.Input input = local.input();
             progress.returnToJob();
@@ -199,8 +202,14 @@ final class KernelTaskExecutor implements TaskExecutor {
                         basisOf(job.stripeStarts(dataset, resources), new ChunksRead()));
             }
             store.startMap(spec);
-            return drain(
-                    job, job.map(spec.task(), dataset, input.splitsOf(spec.task()), spec.stripes(), resources), output);
+            SetAside aside = new SetAside(spec.asideStripes(), piece -> output.accept(SetAsideExecutor.marked(piece)));
+            TaskOutput mapped =
+                    job.map(spec.task(), dataset, input.splitsOf(spec.task()), spec.stripes(), aside, resources);
+            AttemptOutcome outcome = drain(job, mapped, output);
+            if (!mapped.setAside().containsAll(aside.stripes())) {
+                output.accept(SetAsideExecutor.INCOMPLETE);
+            }
+            return outcome;
         }
 
         private AttemptOutcome drain(LoadedJob job, TaskOutput pieces, PieceSink output)
@@ -213,7 +222,8 @@ final class KernelTaskExecutor implements TaskExecutor {
                 }
                 outcomes = pieces.outcomes();
             }
-            ChunksRead chunksRead = spec.round() == 0 ? store.finishMap(spec) : new ChunksRead();
+            ChunksRead chunksRead =
+                    spec.round() == 0 && !spec.readsSetAside() ? store.finishMap(spec) : new ChunksRead();
             List<Attempt.Builder> attempts =
                     outcomes.stream().map(this::attemptOf).toList();
             if (spec.round() == 0 && job.judgesFiles()) {

@@ -55,6 +55,7 @@ public final class TaskRunner {
     private final DatasetHasher hasher;
     private final JitWarmUp warmUp;
     private final Prober prober;
+    private final SetAsideFolder setAside;
     private final AtomicBoolean progressed = new AtomicBoolean();
     private final ExecutorService threads = Executors.newCachedThreadPool(new TaskThreads());
     /** The serials of the open jobs that have run here, whose shuffle files Spark may hold in this executor. */
@@ -73,6 +74,8 @@ public final class TaskRunner {
         this.settings = settings;
         this.jobs = new LocalJobs(store, scratch);
         this.children = new ChildPool(jobs, scratch, settings.requiresSandbox());
+        this.setAside = new SetAsideFolder(
+                scratch.resolve("set-aside"), scratch.getParent().toFile()::getUsableSpace);
         this.hasher = new DatasetHasher(store);
         this.warmUp = new JitWarmUp(scratch.resolve("warm-up"));
         this.prober = new Prober(store, scratch.resolve("probe"));
@@ -119,6 +122,11 @@ public final class TaskRunner {
         return TaskLoop.shareBytes(machine) / 4;
     }
 
+    /** A disk has failed a task, so the set-aside records make way. */
+    public void diskFailed(String description) {
+        setAside.evictAll(description);
+    }
+
     /** Called by one thread, after each heartbeat. Never waits for a disk, lest the machine seem silent. */
     public void handle(DriverStatus latest) {
         driverStatus = latest;
@@ -131,6 +139,7 @@ public final class TaskRunner {
 
     private void deleteFilesOfClosedJobs(DriverStatus latest) {
         jobsWithOutput.removeIf(latest::isClosed);
+        setAside.sweep(latest);
         children.forget(latest::isClosed);
         try {
             jobs.forget(latest::isClosed);
@@ -161,6 +170,7 @@ public final class TaskRunner {
         private final Progress progress = new Progress();
         private final IsolatingTaskExecutor taskExecutor;
         private final DirectTaskStore taskStore = new DirectTaskStore(store, jobs, settings.compression(), progress);
+        private final SetAsideExecutor settingAside;
         private final TaskLoop tasks;
         private final AtomicReference<Thread> worker = new AtomicReference<>();
 
@@ -173,7 +183,13 @@ public final class TaskRunner {
                     jobs.of(taskBatch.job()),
                     assignment.machine().cores(),
                     taskBatch);
-            this.tasks = new TaskLoop(taskBatch, assignment.machine(), taskExecutor, progress, streams);
+            this.settingAside = new SetAsideExecutor(
+                    taskExecutor,
+                    setAside,
+                    taskBatch.setAside(),
+                    taskBatch.job().serial(),
+                    assignment.id());
+            this.tasks = new TaskLoop(taskBatch, assignment.machine(), settingAside, progress, streams);
             progress.start(taskBatch.tasks().get(0));
         }
 
@@ -197,7 +213,8 @@ public final class TaskRunner {
 
         private Optional<AttemptOutcome> work() throws IOException {
             worker.set(Thread.currentThread());
-            try (taskStore) {
+            try (taskStore;
+                    settingAside) {
                 tasks.run();
                 return Optional.empty();
             } finally {

@@ -16,6 +16,8 @@ import java.util.List;
  * One attempt to be made, and the words for the ways in which it can end.
  *
  * @param following the tasks that are likely to run next on its core, whose input may be read ahead
+ * @param asideStripes those whose records a map sets aside
+ * @param readsSetAside whether a map is given set-aside records, in place of its splits
  */
 record TaskSpec(
         JobHandle job,
@@ -25,8 +27,23 @@ record TaskSpec(
         String machine,
         boolean afresh,
         long memoryBytes,
-        int slices)
+        int slices,
+        List<Integer> asideStripes,
+        boolean readsSetAside)
         implements Serializable {
+
+    TaskSpec(
+            JobHandle job,
+            List<Integer> stripes,
+            int task,
+            List<Integer> following,
+            String machine,
+            boolean afresh,
+            long memoryBytes,
+            int slices) {
+        this(job, stripes, task, following, machine, afresh, memoryBytes, slices, List.of(), false);
+    }
+
     int round() {
         return job.layout().roundOf(task);
     }
@@ -54,7 +71,25 @@ record TaskSpec(
     }
 
     TaskSpec withMemoryAtMost(long bytes) {
-        return new TaskSpec(job, stripes, task, following, machine, afresh, Math.min(memoryBytes, bytes), slices);
+        return new TaskSpec(
+                job,
+                stripes,
+                task,
+                following,
+                machine,
+                afresh,
+                Math.min(memoryBytes, bytes),
+                slices,
+                asideStripes,
+                readsSetAside);
+    }
+
+    TaskSpec settingAside(List<Integer> others) {
+        return new TaskSpec(job, stripes, task, following, machine, afresh, memoryBytes, slices, others, false);
+    }
+
+    TaskSpec readingSetAside() {
+        return new TaskSpec(job, stripes, task, List.of(), machine, afresh, memoryBytes, slices, List.of(), true);
     }
 
     Attempt.Builder attempt() {

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.quorate.engine.model.MachineInfo;
 import io.quorate.engine.model.ProbeResult;
 import io.quorate.engine.model.ProbeResult.Finding;
+import io.quorate.engine.model.SetAsideRange;
 import io.quorate.engine.model.ShuffleId;
 import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.wire.KeptOutputs;
@@ -51,6 +52,35 @@ class KeptMapsTest {
     private static List<Integer> shuffles(Planner planner) {
         planner.tick();
         return planner.keptShuffles().stream().map(ShuffleId::job).sorted().toList();
+    }
+
+    @Test
+    void setAsideRecordsGiveWayBeforeAnyOutputAndGoWithTheirs() {
+        Planner planner = planner(false);
+        for (int job = 1; job <= 3; job++) {
+            var records = new SetAsideRecords(A1, List.of(new SetAsideRange(job, 0, 1, 0, 0, 900)));
+            var place = new RoundState.Place(new ShuffleId(job, 0), 0, 0, A1);
+            ListMultimap<ByteString, KeptMaps.Output> outputs = ArrayListMultimap.create();
+            outputs.put(
+                    ByteString.copyFromUtf8("map " + job),
+                    new KeptMaps.Output(List.of(0), List.of(), place, 1, Optional.of(records), 900));
+            planner.kept()
+                    .keep(
+                            new KeptMaps.Key(ByteString.EMPTY, "root", ByteString.EMPTY),
+                            KeptOutputs.getDefaultInstance(),
+                            outputs,
+                            map -> true);
+        }
+        assertThat(shuffles(planner)).containsExactly(1, 2, 3);
+        assertThat(planner.kept().jobsWithRecords()).containsExactlyInAnyOrder(2, 3);
+
+        planner.kept().drop(ByteString.EMPTY, ByteString.copyFromUtf8("map 2"), List.of(1));
+        assertThat(shuffles(planner)).containsExactly(1, 2, 3);
+        assertThat(planner.kept().jobsWithRecords()).containsExactly(3);
+
+        planner.quarantine(List.of("a1"));
+        assertThat(shuffles(planner)).isEmpty();
+        assertThat(planner.kept().jobsWithRecords()).isEmpty();
     }
 
     @Test

@@ -5,7 +5,10 @@ import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import io.quorate.engine.model.Assignment;
 import io.quorate.engine.model.MachineInfo;
+import io.quorate.engine.model.MapBasis;
 import io.quorate.engine.model.ProbeResult;
+import io.quorate.engine.model.SetAsideOrders;
+import io.quorate.engine.model.SetAsideRange;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.EngineEvent;
@@ -95,6 +98,9 @@ final class PaperSite {
     /** By the coordinator's number, the machine that reported the task last. */
     final Map<Integer, String> reported = new HashMap<>();
 
+    /** The maps that have read their input, once for each time. */
+    final List<Integer> splitsRead = new ArrayList<>();
+
     final JobStages job;
 
     /** Spark keeps an object for each. */
@@ -172,9 +178,18 @@ final class PaperSite {
                 .setMachine(run.assignment.machine().name())
                 .setResult(TaskResult.getDefaultInstance())
                 .build();
+        SetAsideOrders orders = run.assignment.taskBatch().setAside();
+        List<SetAsideRange> setAside = new ArrayList<>();
+        if (!orders.sources().containsKey(run.task())) {
+            splitsRead.add(run.task());
+            orders.stripes()
+                    .forEach(stripe ->
+                            setAside.add(new SetAsideRange(1, run.assignment.id(), stripe, run.task(), 0, 1)));
+        }
         endNext(new TaskReport.Computed(
                 Collections.nCopies(run.stage.stripes().size(), attempt),
-                new SegmentSums(job.job().layout(), 0)));
+                new SegmentSums(job.job().layout(), 0),
+                MapBasis.NONE.with(setAside)));
     }
 
     void endNext(TaskReport report) {

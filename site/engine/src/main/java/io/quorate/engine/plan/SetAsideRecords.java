@@ -1,0 +1,25 @@
+package io.quorate.engine.plan;
+
+import io.quorate.engine.model.MachineInfo;
+import io.quorate.engine.model.SetAsideRange;
+import java.util.List;
+
+/** What one attempt at a map has set aside. Only the machine that scanned them sorts them, so it answers for both. */
+record SetAsideRecords(MachineInfo holder, List<SetAsideRange> ranges) {
+    /** The serial of the job that scanned them. */
+    int job() {
+        return ranges.get(0).job();
+    }
+
+    long run() {
+        return ranges.get(0).run();
+    }
+
+    List<SetAsideRange> of(List<Integer> stripes) {
+        return ranges.stream().filter(range -> stripes.contains(range.stripe())).toList();
+    }
+
+    boolean covers(List<Integer> stripes) {
+        return of(stripes).size() == stripes.size();
+    }
+}

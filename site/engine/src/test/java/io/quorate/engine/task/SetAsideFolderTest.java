@@ -1,0 +1,88 @@
+package io.quorate.engine.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.engine.model.AttemptOutcome;
+import io.quorate.engine.model.DriverStatus;
+import io.quorate.engine.model.JobHandle;
+import io.quorate.engine.model.MapBasis;
+import io.quorate.engine.model.SegmentTable;
+import io.quorate.engine.model.SetAsideOrders;
+import io.quorate.engine.model.SetAsideRange;
+import io.quorate.kernel.Piece;
+import io.quorate.protocol.wire.Specification;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Set-aside records give way to everything else on the disk, and never fail a map. */
+class SetAsideFolderTest {
+    private static final JobHandle JOB = new JobHandle(1, "job", Specification.getDefaultInstance(), "");
+    private static final DriverStatus OPEN = new DriverStatus(1, Set.of(1), Set.of());
+
+    private final AtomicLong freeBytes = new AtomicLong(SetAsideFolder.LEAST_FREE_BYTES);
+    private Path path;
+    private SetAsideFolder folder;
+    private long run;
+
+    @BeforeEach
+    void open(@TempDir Path scratch) {
+        path = scratch.resolve("set-aside");
+        folder = new SetAsideFolder(path, freeBytes::get);
+    }
+
+    /** Runs a map of stripe 0, and returns what it has set aside. */
+    private List<SetAsideRange> scan() throws IOException {
+        TaskExecutor map = (spec, input, output, progress) -> {
+            for (int stripe : spec.asideStripes()) {
+                output.accept(new Piece(0, stripe, SetAsideExecutor.SLICE, new byte[10], 0, 10));
+            }
+            return new AttemptOutcome.Computed(List.of(), new SegmentTable(new TreeMap<>()), MapBasis.NONE);
+        };
+        try (var executor = new SetAsideExecutor(map, folder, new SetAsideOrders(List.of(1, 2), Map.of()), 1, ++run)) {
+            TaskSpec spec = new TaskSpec(JOB, List.of(0), 0, List.of(), "m1", false, 0, 1);
+            return ((AttemptOutcome.Computed) executor.compute(spec, () -> null, piece -> {}, new Progress()))
+                    .basis()
+                    .setAside();
+        }
+    }
+
+    @Test
+    void recordsGoWhenTheDiskFillsAndTheirJobWritesNoMore() throws IOException {
+        assertThat(scan()).hasSize(2);
+        folder.sweep(OPEN);
+        assertThat(path).isNotEmptyDirectory();
+
+        freeBytes.decrementAndGet();
+        assertThat(scan()).isEmpty();
+        folder.sweep(OPEN);
+        freeBytes.incrementAndGet();
+        assertThat(scan()).isEmpty();
+        assertThat(path).isEmptyDirectory();
+    }
+
+    @Test
+    void aWriteThatFailsCostsTheRecordsAndNotTheMap() throws IOException {
+        assertThat(scan()).hasSize(2);
+        Files.createDirectory(folder.fileOf(1, run + 1, 2));
+        assertThat(scan()).isEmpty();
+        assertThat(path).isEmptyDirectory();
+    }
+
+    @Test
+    void recordsOutliveTheirJobOnlyWhileTheyAreKept() throws IOException {
+        scan();
+        folder.sweep(new DriverStatus(1, Set.of(), Set.of(1)));
+        assertThat(path).isNotEmptyDirectory();
+        folder.sweep(new DriverStatus(1, Set.of(), Set.of()));
+        assertThat(path).isEmptyDirectory();
+    }
+}
