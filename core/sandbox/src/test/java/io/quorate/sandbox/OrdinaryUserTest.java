@@ -159,6 +159,12 @@ class OrdinaryUserTest {
     }
 
     @Test
+    @ExpectedToFail(value = "a running task keeps its copies", withExceptions = AssertionError.class)
+    void aTaskThatMissedSuchAChangeDoesNotCount() throws IOException {
+        assertThat(outcomes("verdicts", false)).doesNotContainValue("counts, stale");
+    }
+
+    @Test
     @ExpectedToFail(value = "an overlay cannot copy another owner's file", withExceptions = AssertionError.class)
     void soDoesOneToALargeFileOfAnotherOwner() throws IOException {
         assertThat(outcomes("confined", true)).isEqualTo(outcomes("unconfined", true));
