@@ -22,8 +22,10 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class OrdinaryUserTest {
     /** Runs in a mount namespace of its own. The folder {@code above} has a mount below it, and {@code plain} has none. */
     private static final String STAGE = """
-            cd "$1"; chmod 755 .; umask 022
+            umask 022; mkdir -p "$1"; cd "$1"; chmod 1777 ..
             mkdir classes control; cp -r "$3"/* "$4"/* classes; cp "$5" guava.jar; chmod -R a+rX classes guava.jar
+            # With a mount below it, /tmp is rebuilt, and a start fails if another test removes its folder just then.
+            mount --bind .. /tmp; cd /tmp/stage
             for top in plain above; do
               mkdir -p $top/locked/mine $top/open $top/mine/disk $top/mine/sub
               for file in open-log my-log locked-log mine/old; do echo old > $top/$file; done
@@ -87,8 +89,8 @@ class OrdinaryUserTest {
                     child.watch(Long.MAX_VALUE);
                     child.process().outputWriter().append('\n').flush();
                     child.process().inputReader().readLine();
-                    String verdict = child.refusal().orElse("counts");
                     new ProcessBuilder("touch", file).start().onExit().join();
+                    String verdict = child.refusal().orElse("counts");
                     System.out.println(file + "=" + verdict + (child.isStale() ? ", stale" : ""));
                 }
             }
@@ -103,7 +105,7 @@ class OrdinaryUserTest {
             System.err.println("SKIPPED: the tests of an ordinary user's sandbox, which need root and a sandbox");
         }
         assumeTrue(runs);
-        top = folder;
+        top = folder.resolve("tmp/stage");
         ProcessBuilder stage = new ProcessBuilder("unshare", "--mount", "sh", "-ec", STAGE, "stage", top.toString());
         stage.command().add(System.getProperty("java.home") + "/bin/java");
         for (Class<?> type : List.of(ChildSandbox.class, Confines.class, Splitter.class)) {

@@ -79,7 +79,7 @@ class CoreLoopTest {
         core.caughtUp = false;
         CompletableFuture<?> lookup = loop.awaitDecision("teller", "job/x", 0);
         CompletableFuture<?> offer = loop.offer("teller", Proposal.getDefaultInstance());
-        var unused = loop.call(SiteCore::view).thenRun(loop::stop);
+        var unused = CompletableFuture.allOf(lookup, offer).whenComplete((none, refusal) -> loop.stop());
         loop.run(shell(false));
 
         assertThatThrownBy(() -> lookup.getNow(null)).hasMessageContaining("UNAVAILABLE: the site is catching up");

@@ -92,7 +92,7 @@ final class ExecutorRegistry {
     /** Whether the executor is among the {@linkplain #acceptable acceptable}. The usual answer looks at no other. */
     boolean isAcceptable(MachineInfo machine, Set<String> failing, Set<String> avoided) {
         String name = machine.name();
-        return quarantined.contains(name) || failing.contains(name) || avoided.contains(name)
+        return (quarantined.contains(name) || failing.contains(name) || avoided.contains(name))
                 ? acceptable(failing, avoided).contains(machine)
                 : isAlive(machine) && !barred.contains(machine.executor());
     }
