@@ -10,7 +10,7 @@ public interface AdapterContext extends Context {
     /** The parameter of any job that says how many MiB one of its tasks may hold in files. */
     String SCRATCH_MIB = "quorate.task.scratch.mib";
 
-    /** A file of the dataset, by its path there and its length as stored. */
+    /** A file of the input, by its {@linkplain RawSplit#path path} and its length as stored. */
     record InputFile(String path, long lengthBytes) {}
 
     /** The number of the partition, or of the split among all of the dataset's, those of hidden files included. From 0. */

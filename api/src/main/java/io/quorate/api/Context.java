@@ -29,6 +29,24 @@ public interface Context {
     Path pathOfFile(String name);
 
     /**
+     * While a line or a split is mapped: the name of its dataset. A map that asks is computed anew for every job, since
+     * prepared files have no dataset yet, and a correction has another name.
+     */
+    default String inputDataset() {
+        throw new UnsupportedOperationException("this context has no input");
+    }
+
+    /** While a line or a split is mapped: the path of its file inside its dataset, with slashes. */
+    default String inputPath() {
+        throw new UnsupportedOperationException("this context has no input");
+    }
+
+    /** The byte of that file at which the line or the split starts. In a compressed file, lines count decoded bytes. */
+    default long inputOffset() {
+        throw new UnsupportedOperationException("this context has no input");
+    }
+
+    /**
      * In a map: notes that the current line is bad, at most once for each line. The reason is a fixed phrase. The job
      * gets the counts in {@link Mapper#finishSplit}.
      */

@@ -9,7 +9,7 @@ import java.util.Optional;
  * <p>Unless the plan has {@link Plan#rawInput}, the split that a mapper gets is {@link #decoded} already, and is text.
  */
 public interface RawSplit {
-    /** The file's path inside the dataset, with slashes. */
+    /** The file's path inside the dataset, with slashes. In a job of several inputs it starts with the dataset's name. */
     String path();
 
     long fileLengthBytes();

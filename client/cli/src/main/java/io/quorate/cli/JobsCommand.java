@@ -6,6 +6,7 @@ import io.quorate.client.JobState;
 import io.quorate.client.JobSummary;
 import io.quorate.client.Untrusted;
 import io.quorate.protocol.model.Corrections;
+import io.quorate.protocol.model.JobInputs;
 import io.quorate.protocol.wire.Specification;
 import java.util.List;
 import java.util.Set;
@@ -37,7 +38,7 @@ final class JobsCommand extends Subcommand {
             table.row(
                     summary.job().getId(),
                     summary.state(),
-                    specification.getDataset(),
+                    JobInputs.describe(specification),
                     Untrusted.line(specification.getClassName()),
                     summary.resultDigest()
                             .map(digest -> digest.substring(0, SHOWN_DIGEST_CHARACTERS))
@@ -46,11 +47,18 @@ final class JobsCommand extends Subcommand {
             documents.add(StandingReport.with(
                     standing,
                     Json.object(
-                            "id", summary.job().getId(),
-                            "state", summary.state(),
-                            "input", specification.getDataset(),
-                            "class", specification.getClassName(),
-                            "resultDigest", summary.resultDigest())));
+                            "id",
+                            summary.job().getId(),
+                            "state",
+                            summary.state(),
+                            "input",
+                            specification.getDataset(),
+                            "inputs",
+                            JobInputs.names(specification),
+                            "class",
+                            specification.getClassName(),
+                            "resultDigest",
+                            summary.resultDigest())));
         }
         terminal.result(Json.object("jobs", documents), table.lines());
         return DONE;

@@ -212,7 +212,7 @@ public final class Client implements AutoCloseable {
     @CanIgnoreReturnValue
     public Accepted submit(JobRequest request, Duration timeout) {
         jobId(request.id);
-        datasetName(request.dataset);
+        request.datasets.forEach(Client::datasetName);
         Deadline deadline = Patience.after(timeout);
         List<String> superseded = request.options.getSupersedesList();
         superseded.forEach(id -> jobs.find(jobId(id), deadline));

@@ -21,7 +21,7 @@ import java.util.TreeSet;
 /** What to submit. Mutable, and not thread-safe; start with {@link #of}. */
 public final class JobRequest {
     final String id;
-    final String dataset;
+    final List<String> datasets;
     final JobCode code;
     final SortedMap<String, String> parameters = new TreeMap<>();
     final SortedSet<String> incidental = new TreeSet<>();
@@ -36,19 +36,27 @@ public final class JobRequest {
     OptionalLong expectedBytes = OptionalLong.empty();
     Optional<String> via = Optional.empty();
 
-    private JobRequest(String id, String dataset, JobCode code) {
+    private JobRequest(String id, List<String> datasets, JobCode code) {
         this.id = id;
-        this.dataset = dataset;
+        this.datasets = datasets;
         this.code = code;
     }
 
     public static JobRequest of(String id, String dataset, JobCode code) {
-        return new JobRequest(id, dataset, code);
+        return of(id, List.of(dataset), code);
+    }
+
+    /** A job that reads the files of all these datasets. Their order is part of its identity. */
+    public static JobRequest of(String id, List<String> datasets, JobCode code) {
+        if (datasets.isEmpty() || datasets.size() > Limits.MAX_INPUTS) {
+            throw QuorateException.refused("a job reads 1 to " + Limits.MAX_INPUTS + " datasets");
+        }
+        return new JobRequest(id, List.copyOf(datasets), code);
     }
 
     /** For {@link Client#prepare} only, which needs no ID and no dataset. */
     public static JobRequest of(JobCode code) {
-        return new JobRequest("", "", code);
+        return new JobRequest("", List.of(""), code);
     }
 
     /** For the first {@link Client#prepare}: the size that the input will reach, from which the other sizes follow. */

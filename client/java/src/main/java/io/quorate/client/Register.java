@@ -182,6 +182,7 @@ final class Register {
             Specification job = Requests.submitOf(value.getJob()).getSpecification();
             outline.getJobBuilder()
                     .setDataset(job.getDataset())
+                    .addAllMoreInputs(job.getMoreInputsList())
                     .setMaps(job.getMaps())
                     .addAllPartitions(job.getPartitionsList())
                     .setStripes(job.getStripes());

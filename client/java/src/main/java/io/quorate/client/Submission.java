@@ -9,13 +9,13 @@ import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.JobInputs;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Signer;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.wire.BindDataset;
 import io.quorate.protocol.wire.JobBinding;
-import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Request;
 import io.quorate.protocol.wire.Signed;
@@ -31,9 +31,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** One attempt to bind a job's ID. All that can be wrong with the job is found before anything is sent. */
 final class Submission {
@@ -68,28 +71,36 @@ final class Submission {
                 .minimum(Deadline.after(deadline.timeRemaining(TimeUnit.MILLISECONDS) / 2, TimeUnit.MILLISECONDS));
         // These share one round trip, which also hides the loading of the jar.
         Future<Optional<Register.Proof>> earlier = sites.meanwhile(() -> register.peek(Names.JOB + request.id, soon));
-        Future<Optional<Register.Proof>> removal =
-                sites.meanwhile(() -> register.peek(Names.REMOVAL + request.dataset, soon));
-        Future<Proposal> datasetBinding = sites.meanwhile(() -> datasets.find(request.dataset, deadline));
+        Supplier<List<Optional<String>>> removals = askForEach(
+                request.datasets,
+                name -> register.peek(Names.REMOVAL + name, soon).map(proof -> name));
+        Supplier<List<BindDataset>> bindings = askForEach(
+                request.datasets,
+                name -> Requests.datasetOf(datasets.find(name, deadline).getDataset()));
         Program program = new Program(request, sites.federation());
         try (Canvass<SiteView> views = sites.canvass(site -> site.ask().describeSite(Nothing.getDefaultInstance()));
                 Canvass<Set<ByteString>> missing = sites.canvass(program::missingAt)) {
             program.check();
             Optional<Register.Proof> bound = Sites.join(earlier);
             if (bound.isPresent()
-                    && !jobIn(bound.get()).getSpecification().getDataset().equals(request.dataset)) {
+                    && !JobInputs.names(jobIn(bound.get()).getSpecification()).equals(request.datasets)) {
                 throw conflict(jobIn(bound.get()), List.of("input"));
             }
-            BindDataset dataset = Requests.datasetOf(Sites.join(datasetBinding).getDataset());
+            List<BindDataset> inputs = bindings.get();
             if (bound.isPresent()) {
                 return repeatOf(bound.get(), program);
             }
+            JoinedInput input;
             SubmitJob job;
             try {
-                if (Sites.join(removal).isPresent()) {
-                    throw Datasets.removed(request.dataset);
-                }
-                job = plan(program, views, soon, dataset);
+                removals.get().stream().flatMap(Optional::stream).findFirst().ifPresent(name -> {
+                    throw Datasets.removed(name);
+                });
+                input = new JoinedInput(
+                        inputs,
+                        askForEach(inputs, each -> datasets.manifestOf(each, deadline))
+                                .get());
+                job = plan(program, views, soon, input);
             } catch (QuorateException obstacle) {
                 if (deadline.isExpired()) {
                     throw obstacle;
@@ -103,12 +114,20 @@ final class Submission {
             try {
                 winner = offer(job, program, through, missing);
             } catch (QuorateException failure) {
-                winner = offer(smallerThan(job, failure, program, dataset), program, through, missing);
+                winner = offer(smallerThan(job, failure, program, input), program, through, missing);
             }
             requireSame(winner, program);
             SitesReport.of(sites.federation(), views.replies()).javaWarning().ifPresent(warnings::add);
             return new Accepted(jobIn(winner), false, List.copyOf(warnings));
         }
+    }
+
+    /** Asks about all at once. The supplier waits for the answers. */
+    private <T, R> Supplier<List<R>> askForEach(List<T> subjects, Function<T, R> question) {
+        List<CompletableFuture<R>> answers = subjects.stream()
+                .map(subject -> sites.meanwhile(() -> question.apply(subject)))
+                .toList();
+        return () -> answers.stream().map(Sites::join).toList();
     }
 
     /** A repeat needs no manifest, which may be gone. */
@@ -120,17 +139,20 @@ final class Submission {
         return new Accepted(jobIn(bound), true, List.copyOf(warnings));
     }
 
-    private SubmitJob plan(Program program, Canvass<SiteView> views, Deadline soon, BindDataset dataset) {
+    private SubmitJob plan(Program program, Canvass<SiteView> views, Deadline soon, JoinedInput input) {
         if (request.code.imitatesBuiltIn()) {
             throw QuorateException.refused(
                     request.code.className() + " is the name of a built-in job, but " + request.code.jar()
                             + " is not this release's jar of them; rename your class, or use --job or --mapper");
         }
-        Manifest manifest = datasets.manifestOf(dataset, deadline);
-        describeHiddenFiles(manifest).ifPresent(warnings::add);
-        UnreadFiles.refuseIfPayments(request.code.className(), Datasets.lengthsIn(manifest));
-        SubmitJob job = reusing(program, views, soon, dataset, manifest)
-                .orElseGet(() -> describe(program.layoutFor(dataset.getTotalBytes(), manifest), dataset, manifest))
+        for (int index = 0; index < request.datasets.size(); index++) {
+            SortedMap<String, Long> lengths =
+                    Datasets.lengthsIn(input.manifests().get(index));
+            describeHiddenFiles(request.datasets.get(index), lengths).ifPresent(warnings::add);
+            UnreadFiles.refuseIfPayments(request.code.className(), lengths);
+        }
+        SubmitJob job = reusing(program, views, soon, input)
+                .orElseGet(() -> describe(program.layoutFor(input.totalBytes(), input.files()), input))
                 .build();
         RequestRules.objectionTo(job, sites.federation()).ifPresent(reason -> {
             throw QuorateException.refused(reason);
@@ -142,12 +164,11 @@ final class Submission {
      * Only the sites know how many tasks they have memory for. If they refuse a job in a kept layout, this is the job
      * that would have been offered without it. Any other failure is thrown again.
      */
-    private SubmitJob smallerThan(SubmitJob job, QuorateException failure, Program program, BindDataset dataset) {
+    private SubmitJob smallerThan(SubmitJob job, QuorateException failure, Program program, JoinedInput input) {
         if (failure.kind() != QuorateException.Kind.REFUSED) {
             throw failure;
         }
-        Manifest manifest = datasets.manifestOf(dataset, deadline);
-        SubmitJob plain = describe(program.layoutFor(dataset.getTotalBytes(), manifest), dataset, manifest)
+        SubmitJob plain = describe(program.layoutFor(input.totalBytes(), input.files()), input)
                 .build();
         if (RequestRules.objectionTo(plain, sites.federation()).isPresent()
                 || new Stripes(plain.getSpecification()).tasks() >= new Stripes(job.getSpecification()).tasks()) {
@@ -159,19 +180,22 @@ final class Submission {
 
     /** The job with the layout that map outputs are kept for, and at the sites that keep them, if the options allow it. */
     private Optional<SubmitJob.Builder> reusing(
-            Program program, Canvass<SiteView> views, Deadline soon, BindDataset dataset, Manifest manifest) {
-        if (request.options.getNoReuse()) {
+            Program program, Canvass<SiteView> views, Deadline soon, JoinedInput input) {
+        if (request.options.getNoReuse() || input.datasets().size() > 1) {
             return Optional.empty();
         }
         Optional<KeptLayouts.Layout> found = KeptLayouts.await(
-                        views, sites.federation(), KeptLayouts.isFor(dataset), soon)
+                        views,
+                        sites.federation(),
+                        KeptLayouts.isFor(input.datasets().get(0)),
+                        soon)
                 .choose(program, KeptLayouts.Layout::hasOutputs, warnings::add);
         if (found.isEmpty()) {
             return Optional.empty();
         }
         Specification layout = program.with(found.get().brief());
-        SubmitJob.Builder job = describe(layout, dataset, manifest);
-        if (program.hasOutgrown(layout, dataset.getTotalBytes())
+        SubmitJob.Builder job = describe(layout, input);
+        if (program.hasOutgrown(layout, input.totalBytes())
                 || (long) job.getSpecification().getMaps() * Math.max(1, layout.getStripes()) > MOST_REUSED_MAPS) {
             warnings.add("the kept maps are not used, because they were laid out for far less input; next time, give"
                     + " `quorate prepare` the option --expect-size");
@@ -189,27 +213,23 @@ final class Submission {
         return Optional.of(job);
     }
 
-    private SubmitJob.Builder describe(Specification layout, BindDataset dataset, Manifest manifest) {
-        long splits = Manifests.countSplits(manifest, layout.getSplitBytes());
+    private SubmitJob.Builder describe(Specification layout, JoinedInput input) {
+        long splits = Manifests.countSplits(input.files(), layout.getSplitBytes());
         long maps = LongMath.divide(splits, Math.max(1, layout.getSplitsPerMap()), RoundingMode.CEILING);
         return request.options
                 .clone()
                 .setId(request.id)
-                .setSpecification(layout.toBuilder()
-                        .setDataset(dataset.getName())
-                        .setManifestDigest(dataset.getManifestDigest())
-                        .setMaps(Ints.saturatedCast(maps)));
+                .setSpecification(input.namedIn(layout).setMaps(Ints.saturatedCast(maps)));
     }
 
     /** A job on nothing but hidden files would commit an empty result, so it is refused. */
-    private Optional<String> describeHiddenFiles(Manifest manifest) {
-        SortedMap<String, Long> lengths = Datasets.lengthsIn(manifest);
+    private Optional<String> describeHiddenFiles(String dataset, SortedMap<String, Long> lengths) {
         Optional<String> description = HiddenFiles.describe(lengths).map(Untrusted::line);
         if (description.isPresent() && lengths.keySet().stream().allMatch(HiddenFiles::isHidden)) {
-            throw QuorateException.refused("dataset " + request.dataset
+            throw QuorateException.refused("dataset " + dataset
                     + " has nothing to read; rename its files and make a new one: " + description.get());
         }
-        return description;
+        return description.map(words -> request.datasets.size() == 1 ? words : "in dataset " + dataset + ", " + words);
     }
 
     /** The uploads go on beside the offer: a site that still lacks the code would have to fetch it from a peer. */
@@ -256,7 +276,7 @@ final class Submission {
     private void requireSame(Register.Proof binding, Program program) {
         SubmitJob bound = jobIn(binding);
         List<String> differences = new ArrayList<>(program.differencesFromBound(bound.getSpecification()));
-        if (!bound.getSpecification().getDataset().equals(request.dataset)) {
+        if (!JobInputs.names(bound.getSpecification()).equals(request.datasets)) {
             differences.add(0, "input");
         }
         if (differences.equals(List.of("jar")) && request.code.isBuiltIn() && isOwn(binding)) {
@@ -292,7 +312,8 @@ final class Submission {
         return new QuorateException(
                 QuorateException.Kind.CONFLICT,
                 "job " + bound.getId() + " is bound to " + Untrusted.line(specification.getClassName())
-                        + " on dataset " + specification.getDataset() + " (splits of " + specification.getSplitBytes()
+                        + " on dataset " + JobInputs.describe(specification) + " (splits of "
+                        + specification.getSplitBytes()
                         + " bytes, partitions " + specification.getPartitionsList() + "), and yours differs in: "
                         + String.join(", ", differences) + ". " + hint(specification, differences) + "`quorate get "
                         + bound.getId()

@@ -10,6 +10,7 @@ import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,16 +19,23 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Local files as a dataset, and splits spread evenly over it. */
+/** Local files as a job's input, and splits spread evenly over each of its datasets. */
 final class Sample implements Dataset {
-    private final List<String> names;
-    private final List<Path> paths;
+    private final List<String> datasets = new ArrayList<>();
+    private final List<String> pathsInDatasets = new ArrayList<>();
+    private final List<String> names = new ArrayList<>();
+    private final List<Path> paths = new ArrayList<>();
     private final long[] lengths;
     private long splitBytes = Long.MAX_VALUE;
 
-    Sample(SortedMap<String, Path> files) throws IOException {
-        names = List.copyOf(files.keySet());
-        paths = List.copyOf(files.values());
+    /** @param inputs the files of each dataset, in the job's order */
+    Sample(Map<String, SortedMap<String, Path>> inputs) throws IOException {
+        inputs.forEach((dataset, files) -> files.forEach((path, file) -> {
+            datasets.add(dataset);
+            pathsInDatasets.add(path);
+            names.add(inputs.size() == 1 ? path : dataset + "/" + path);
+            paths.add(file);
+        }));
         lengths = new long[paths.size()];
         for (int file = 0; file < lengths.length; file++) {
             lengths[file] = Files.size(paths.get(file));
@@ -49,11 +57,20 @@ final class Sample implements Dataset {
     /** They include the start of a file of each kind that is not text, so that a trial refuses what the sites would. */
     List<Split> splits(long splitBytes, long sampleBytes) throws IOException {
         this.splitBytes = splitBytes;
+        List<Split> splits = new ArrayList<>();
+        for (String dataset : new LinkedHashSet<>(datasets)) {
+            splits.addAll(splitsOf(dataset, sampleBytes));
+        }
+        return splits;
+    }
+
+    /** Each dataset has a sample of its own, so that a small table is whole beside a large one. */
+    private List<Split> splitsOf(String dataset, long sampleBytes) throws IOException {
         List<Split> all = new ArrayList<>();
         Map<String, Split> binary = new TreeMap<>();
         long totalBytes = 0;
         for (int file = 0; file < lengths.length; file++) {
-            if (HiddenFiles.isHidden(names.get(file))) {
+            if (!datasets.get(file).equals(dataset) || HiddenFiles.isHidden(names.get(file))) {
                 continue;
             }
             StoredFile stored = file(file);
@@ -105,6 +122,16 @@ final class Sample implements Dataset {
     @Override
     public String path(int file) {
         return names.get(file);
+    }
+
+    @Override
+    public String datasetName(int file) {
+        return datasets.get(file);
+    }
+
+    @Override
+    public String pathInDataset(int file) {
+        return pathsInDatasets.get(file);
     }
 
     @Override

@@ -31,6 +31,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -70,7 +71,7 @@ public final class Trial {
     private final String className;
     private final SortedMap<String, String> parameters = new TreeMap<>();
     private final NavigableMap<String, Path> files = new TreeMap<>();
-    private final SortedMap<String, Path> input = new TreeMap<>();
+    private final Map<String, SortedMap<String, Path>> input = new LinkedHashMap<>();
     private int partitions = 2;
     private int stripes = 6;
     private long sampleBytes = DEFAULT_SAMPLE_BYTES;
@@ -109,7 +110,17 @@ public final class Trial {
 
     /** Adds files, by their paths in the dataset. */
     public Trial input(Map<String, Path> named) {
-        input.putAll(named);
+        return input("input", named);
+    }
+
+    /** Adds a file, or the files under a folder, to the dataset of this name. Each dataset is sampled by itself. */
+    public Trial input(String dataset, Path fileOrFolder) throws IOException {
+        return input(dataset, Sample.filesUnder(fileOrFolder));
+    }
+
+    /** Adds files to the dataset of this name, by their paths in it. */
+    public Trial input(String dataset, Map<String, Path> named) {
+        input.computeIfAbsent(dataset, name -> new TreeMap<>()).putAll(named);
         return this;
     }
 
@@ -196,7 +207,7 @@ public final class Trial {
             String className,
             Map<String, String> parameters,
             Map<String, File> files,
-            Map<String, File> input,
+            Map<String, Map<String, File>> input,
             int partitions,
             int stripes,
             long sampleBytes,
@@ -208,7 +219,8 @@ public final class Trial {
                     trial.className,
                     trial.parameters,
                     new TreeMap<>(Maps.transformValues(trial.files, Request::absolute)),
-                    new TreeMap<>(Maps.transformValues(trial.input, Request::absolute)),
+                    new LinkedHashMap<>(Maps.transformValues(
+                            trial.input, named -> new TreeMap<>(Maps.transformValues(named, Request::absolute)))),
                     trial.partitions,
                     trial.stripes,
                     trial.sampleBytes,
@@ -221,10 +233,10 @@ public final class Trial {
 
         Trial trial() {
             Trial trial = new Trial(classPath.stream().map(File::toPath).toList(), className)
-                    .input(Maps.transformValues(input, File::toPath))
                     .partitions(partitions)
                     .stripes(stripes)
                     .sampleBytes(sampleBytes);
+            input.forEach((dataset, named) -> trial.input(dataset, Maps.transformValues(named, File::toPath)));
             parameters.forEach(trial::parameter);
             files.forEach((name, file) -> trial.file(name, file.toPath()));
             return splitBytesOrZero == 0 ? trial : trial.splitBytes(splitBytesOrZero);
@@ -233,10 +245,10 @@ public final class Trial {
 
     /** @param afterTask is closed after each task */
     Verdict runIn(Path parent, Closeable afterTask) throws IOException, InvalidJobException {
-        if (input.keySet().stream().allMatch(HiddenFiles::isHidden)) {
-            throw new IllegalArgumentException(
-                    "the trial's input has no files" + (input.isEmpty() ? "" : " but hidden ones"));
+        if (input.isEmpty()) {
+            throw new IllegalArgumentException("the trial's input has no files");
         }
+        input.forEach(this::requireReadable);
         Path scratch = Files.createTempDirectory(parent, "quorate-trial");
         try {
             // The locale and the time zone belong to the whole JVM.
@@ -248,6 +260,17 @@ public final class Trial {
                 all.sorted(Comparator.reverseOrder())
                         .forEach(each -> each.toFile().delete());
             }
+        }
+    }
+
+    private void requireReadable(String dataset, SortedMap<String, Path> named) {
+        String subject = "the trial's input" + (input.size() == 1 ? "" : " " + dataset);
+        if (named.keySet().stream().allMatch(HiddenFiles::isHidden)) {
+            throw new IllegalArgumentException(subject + " has no files" + (named.isEmpty() ? "" : " but hidden ones"));
+        }
+        if (input.size() > 1 && HiddenFiles.isHidden(dataset)) {
+            throw new IllegalArgumentException(
+                    subject + " cannot be one of several, since its name would hide its files; rename it");
         }
     }
 

@@ -194,7 +194,7 @@ class TrialTest {
     @Test
     void aLargeInputIsSampledThroughout() throws Exception {
         Path large = Files.writeString(folder.resolve("large"), "line\n".repeat(100_000));
-        assertThat(new Sample(Sample.filesUnder(large)).splits(1_000, 4_000))
+        assertThat(new Sample(Map.of("input", Sample.filesUnder(large))).splits(1_000, 4_000))
                 .extracting(split -> split.offsetBytes())
                 .containsExactly(0L, 125_000L, 250_000L, 375_000L);
     }

@@ -67,6 +67,21 @@ final class AdapterRun implements AdapterContext {
     }
 
     @Override
+    public String inputDataset() {
+        return context.inputDataset();
+    }
+
+    @Override
+    public String inputPath() {
+        return context.inputPath();
+    }
+
+    @Override
+    public long inputOffset() {
+        return context.inputOffset();
+    }
+
+    @Override
     public int index() {
         // A map's number depends on the dataset's other files.
         task.reusableWith = Optional.empty();

@@ -14,9 +14,17 @@ public interface Dataset {
         return Long.MAX_VALUE;
     }
 
-    /** Inside the dataset. Files without names go by their numbers. */
+    /** Inside the dataset, after its name and a slash if the job has several. Files without names go by their numbers. */
     default String path(int file) {
         return Integer.toString(file);
+    }
+
+    default String datasetName(int file) {
+        return "input";
+    }
+
+    default String pathInDataset(int file) {
+        return path(file);
     }
 
     /**

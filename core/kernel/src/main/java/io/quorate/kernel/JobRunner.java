@@ -58,6 +58,10 @@ final class JobRunner {
                     number = split.file();
                     file = dataset.file(number);
                 }
+                context.task.position = new InputPosition(
+                        dataset.datasetName(number),
+                        dataset.pathInDataset(number),
+                        mapper instanceof SplitMapper ? split::offsetBytes : lines::lineOffsetBytes);
                 if (mapper instanceof SplitMapper whole) {
                     RawSplit stored = rawSplits.open(file, split.offsetBytes(), split.lengthBytes());
                     blame.run(() -> mapSplit(whole, stored, plan.raw(), adapter));
@@ -70,6 +74,7 @@ final class JobRunner {
                     throw blame.onJob(e, "");
                 }
             }
+            context.task.position = null;
         });
     }
 

@@ -29,6 +29,8 @@ final class Task implements AutoCloseable {
     volatile Optional<List<byte[]>> reusableWith = Optional.empty();
     /** In a map of lines, the tally of the split that is being read, or was read last. Otherwise null. */
     LineTally lines;
+    /** Null unless a split is being mapped. */
+    InputPosition position;
     /** Only in a reduce of a round that judges files. */
     Optional<RejectLimit> rejectLimit = Optional.empty();
 

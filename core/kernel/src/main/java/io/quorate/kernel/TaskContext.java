@@ -11,6 +11,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -68,6 +69,34 @@ abstract class TaskContext implements Context {
             throw new IllegalStateException("only a mapper that is given lines can reject one");
         }
         return task.lines;
+    }
+
+    @Override
+    public final String inputDataset() {
+        // The same file may be part of a dataset with another name. The field is volatile, and this is asked for each
+        // line.
+        if (task.reusableWith.isPresent()) {
+            task.reusableWith = Optional.empty();
+        }
+        return position().dataset();
+    }
+
+    @Override
+    public final String inputPath() {
+        return position().path();
+    }
+
+    @Override
+    public final long inputOffset() {
+        return position().offsetBytes().getAsLong();
+    }
+
+    private InputPosition position() {
+        if (task.position == null) {
+            throw new IllegalStateException(
+                    "only a mapper can ask where its input is from, and not in start or finish");
+        }
+        return task.position;
     }
 
     @Override

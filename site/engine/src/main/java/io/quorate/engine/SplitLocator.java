@@ -60,8 +60,7 @@ final class SplitLocator {
     void locate(JobHandle job, List<Integer> maps, Consumer<Map<Integer, List<String>>> answer) {
         threads.execute(() -> {
             try {
-                Manifest manifest =
-                        store().blobs().readManifest(job.specification().getManifestDigest());
+                Manifest manifest = job.readManifest(store().blobs()::readManifest);
                 List<Manifests.Split> splits = Lists.transform(job.splitsByMap(manifest), ofMap -> ofMap.get(0));
                 for (List<Integer> some : Lists.partition(maps, MAPS_PER_ANSWER)) {
                     threads.execute(() -> answer.accept(hostsOf(job, manifest, splits, some)));
@@ -86,8 +85,7 @@ final class SplitLocator {
 
     /** For what only saves time. It is empty if the store fails or is slow. */
     <T> Optional<T> fromManifest(JobHandle job, Function<Manifest, T> use) {
-        Future<T> answer = threads.submit(
-                () -> use.apply(store().blobs().readManifest(job.specification().getManifestDigest())));
+        Future<T> answer = threads.submit(() -> use.apply(job.readManifest(store().blobs()::readManifest)));
         try {
             return Optional.of(Uninterruptibles.getUninterruptibly(answer, SIZING_SECONDS, TimeUnit.SECONDS));
         } catch (ExecutionException | TimeoutException e) {

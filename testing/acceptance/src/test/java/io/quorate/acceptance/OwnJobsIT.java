@@ -76,6 +76,7 @@ class OwnJobsIT {
                 .containsPattern("\nreducer\t\\d+\n")
                 .contains("\ncafè\t2\ncafé\t1\n")
                 .isEqualTo(Lab.joinParts(top.resolve("words-java")));
+        assertThat(Lab.joinParts(top.resolve("euros"))).isEqualTo("GBP\t12.0\nUSD\t135.0\n");
     }
 
     @Test

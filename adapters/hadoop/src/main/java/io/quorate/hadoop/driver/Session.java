@@ -72,6 +72,10 @@ public final class Session {
         return datasetsOfMaps.contains(place.dataset()) ? place.path().replace("part-m-", "part-r-") : place.path();
     }
 
+    String nameOfUpload(int step) {
+        return backend.nameOfUpload(step);
+    }
+
     List<String> namesComputedFrom(List<String> quoted, Collection<String> values) {
         return backend.namesComputedFrom(quoted, values);
     }

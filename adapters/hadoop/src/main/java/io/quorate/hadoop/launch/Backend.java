@@ -8,6 +8,9 @@ import java.util.SortedMap;
 
 /** Where a driver's jobs run. What it throws unchecked comes out of the driver's call that submitted the job. */
 public interface Backend {
+    /** The name of the dataset that this step's local files become. */
+    String nameOfUpload(int step);
+
     /** How a job ended. The counters are empty if they are not known. */
     record Result(Optional<String> failure, SortedMap<String, Long> counters) {}
 

@@ -150,6 +150,11 @@ public final class Launcher {
 
     private static final class Nowhere implements Backend {
         @Override
+        public String nameOfUpload(int step) {
+            return "input";
+        }
+
+        @Override
         public Optional<SortedMap<String, Long>> filesOf(String dataset) {
             return Optional.empty();
         }

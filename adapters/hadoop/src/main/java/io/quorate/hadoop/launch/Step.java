@@ -1,6 +1,7 @@
 package io.quorate.hadoop.launch;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -22,7 +23,7 @@ public record Step(
         Set<String> places,
         SortedMap<String, Path> files,
         long splitBytes,
-        Input input,
+        List<Input> inputs,
         Optional<Output> output,
         boolean lazyOutput) {
 

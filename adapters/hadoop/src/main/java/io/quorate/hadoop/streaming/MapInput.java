@@ -50,12 +50,13 @@ record MapInput(RawSplit split, FileCuts.Stretch stretch, long storedBytes, int 
         }
     }
 
-    Map<String, String> variables() {
+    Map<String, String> variables(AdapterContext context) {
         return Map.of(
                 "mapreduce_task_ismap", "true",
                 "mapreduce_task_partition", Integer.toString(number),
                 "mapreduce_job_maps", Integer.toString(maps),
                 "mapreduce_map_input_file", "quorate:/" + split.path(),
+                "quorate_input_dataset", context.inputDataset(),
                 "mapreduce_map_input_start", Long.toString(stretch.offsetBytes()),
                 "mapreduce_map_input_length", Long.toString(storedBytes));
     }

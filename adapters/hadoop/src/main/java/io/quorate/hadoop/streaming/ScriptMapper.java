@@ -50,7 +50,7 @@ final class ScriptMapper implements SplitMapper {
                 try (Script combiner = new Script(
                         "combiner",
                         settings.combiner.get(),
-                        input.variables(),
+                        input.variables(context),
                         settings,
                         context,
                         // In Hadoop a combiner is a reducer, so its lines are cut as a reducer's are.
@@ -74,7 +74,7 @@ final class ScriptMapper implements SplitMapper {
 
     private void map(MapInput input, AdapterContext context, Consumer<Bytes> sink)
             throws IOException, InterruptedException {
-        try (Script mapper = new Script("mapper", settings.mapper, input.variables(), settings, context, sink)) {
+        try (Script mapper = new Script("mapper", settings.mapper, input.variables(context), settings, context, sink)) {
             new SplitLines(input.split(), input.stretch(), settings.keepBytes).copyTo(mapper);
             mapper.finish();
         }

@@ -188,6 +188,10 @@ public final class LineReader implements AutoCloseable {
         return line;
     }
 
+    public long lineOffsetBytes() {
+        return lineStart;
+    }
+
     public String describePlace() {
         return " on the line at byte " + lineStart + " of file " + file.path();
     }

@@ -241,7 +241,7 @@ final class Copies {
     }
 
     private boolean hasInputFor(String each, int part) {
-        return !holds(each, part) && !job.dataset().isRemoved() && job.dataset().isHeldBy(each);
+        return !holds(each, part) && !job.hasRemovedInput() && job.hasAllInputsAt(each);
     }
 
     private List<String> ahead(int part) {

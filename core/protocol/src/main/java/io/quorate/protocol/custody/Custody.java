@@ -304,7 +304,14 @@ public final class Custody {
 
     /** Why this site must step aside. It ends if the site is refilled. */
     public Optional<String> cannotServe(String jobId) {
-        return job(jobId).flatMap(job -> inputs.of(job).loss());
+        return lostInputOf(jobId).flatMap(HeldInput::loss);
+    }
+
+    private Optional<HeldInput> lostInputOf(String jobId) {
+        return job(jobId).stream()
+                .flatMap(job -> inputs.of(job).stream())
+                .filter(input -> input.loss().isPresent())
+                .findFirst();
     }
 
     /** Whether the store has carried out the dataset's purge, in this life or an earlier one. */
@@ -314,23 +321,20 @@ public final class Custody {
 
     /** What a person can do while the site {@link #cannotServe} the job. */
     public Optional<String> inputRemedy(String jobId) {
-        return job(jobId)
-                .map(inputs::of)
-                .filter(input -> input.loss().isPresent())
-                .map(HeldInput::remedy);
+        return lostInputOf(jobId).map(HeldInput::remedy);
     }
 
     /** Leads to {@link Host#inputRepaired}, or to a reason in {@link #cannotServe}. */
     public void inputDamaged(String jobId, DamagedInput damage, long nowMillis) {
         site.agenda().setTime(nowMillis);
-        job(jobId).ifPresent(job -> inputs.of(job).damaged(job, damage));
+        job(jobId).ifPresent(job -> inputs.damaged(job, damage));
     }
 
     /** Takes totals, not increments. */
     public void accrued(String jobId, long agreedIntermediateBytes, int mapsAgreed, long controlBytesSent) {
         Job job = openJobs.get(jobId);
         if (job != null && job.budget().accrue(agreedIntermediateBytes, mapsAgreed, controlBytesSent)) {
-            inputs.of(job).budgetGrew(job);
+            inputs.of(job).forEach(input -> input.budgetGrew(job));
         }
     }
 
@@ -416,17 +420,17 @@ public final class Custody {
     private void open(String id, JobBinding binding) {
         Job job = Job.of(site, inputs, id, binding);
         openJobs.put(id, job);
-        if (!job.dataset().isNeeded()) {
+        if (!job.datasets().stream().allMatch(Dataset::isNeeded)) {
             site.withdrawDeletions();
         }
-        job.dataset().opened(job);
+        job.datasets().forEach(dataset -> dataset.opened(job));
         openOutputs.opened(job, !started);
     }
 
     private void end(String id, Proposal outcome) {
         Job job = openJobs.remove(id);
         checkState(job != null, "the outcome of job %s was decided twice, or before its binding", id);
-        job.dataset().ended(job);
+        job.datasets().forEach(dataset -> dataset.ended(job));
         JobOutput output = new JobOutput(outcome.getCommitted());
         job.budget().end(output.intermediateBytes());
         oldCounters.committed(id, output);
@@ -443,8 +447,8 @@ public final class Custody {
         String subject = Names.subjectOf(binding.getName());
         (binding.hasJob()
                         ? inputs.of(openJobs.get(subject))
-                        : inputs.find(subject).orElseThrow())
-                .check();
+                        : List.of(inputs.find(subject).orElseThrow()))
+                .forEach(HeldInput::check);
     }
 
     private void watchBlobs() {

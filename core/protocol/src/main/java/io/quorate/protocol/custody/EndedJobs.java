@@ -149,7 +149,7 @@ final class EndedJobs {
     /** All that stays in memory of one job, so every field counts. */
     final class Entry implements Scrubber.Subject {
         private final String id;
-        private final Dataset dataset;
+        private final List<Dataset> datasets;
         private final ImmutableList<ByteString> blobs;
         private Scrubber.Schedule scrubs = scrubber.schedule(this);
         private boolean hasOutput;
@@ -159,15 +159,17 @@ final class EndedJobs {
 
         private Entry(Job job, boolean hasOutput) {
             this.id = job.id();
-            this.dataset = job.dataset();
+            this.datasets = List.copyOf(job.datasets());
             this.blobs = blobLists.intern(ImmutableList.copyOf(job.blobs()));
-            permanentBytes +=
-                    ENTRY_BYTES + (long) DIGEST_BYTES * job.specification().getFilesCount();
+            permanentBytes += ENTRY_BYTES
+                    + (long) DIGEST_BYTES
+                            * (job.specification().getFilesCount()
+                                    + job.specification().getMoreInputsCount());
             this.hasOutput = hasOutput;
         }
 
-        Dataset dataset() {
-            return dataset;
+        boolean hasRemovedInput() {
+            return datasets.stream().anyMatch(Dataset::isRemoved);
         }
 
         List<ByteString> blobs() {
@@ -200,7 +202,7 @@ final class EndedJobs {
 
         /** Until a review finds that the output has its copies. */
         void keepInput() {
-            dataset.keepFor(id, hasOutput);
+            datasets.forEach(dataset -> dataset.keepFor(id, hasOutput));
         }
 
         void reviewSoon() {
@@ -241,7 +243,7 @@ final class EndedJobs {
 
         private void maybeRest() {
             Awake state = awake.get(this);
-            if (inputs.of(state.job()).needs(state.job())
+            if (inputs.of(state.job()).stream().anyMatch(input -> input.needs(state.job()))
                     || !state.output().map(StoredOutput::canRest).orElse(true)) {
                 return;
             }

@@ -20,6 +20,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntSupplier;
+import java.util.function.ToIntFunction;
 
 /**
  * This site's copy of one dataset. It is sound, under repair, or lost, or it has a small gap that no job has met yet.
@@ -38,6 +40,7 @@ final class HeldInput {
     private final Surroundings site;
     private final Dataset dataset;
     private final InputLoss owed;
+    private final ToIntFunction<Job> blockedInAllInputs;
     private final Set<DamagedInput> suspects = new LinkedHashSet<>();
     /** About one for each map that waits for a repair. */
     private final Set<DamagedInput> reported = new HashSet<>();
@@ -59,7 +62,14 @@ final class HeldInput {
     private int failedChecks;
 
     /** After a restart the site announces even that nothing has changed: its peers may have heard otherwise. */
-    HeldInput(Services services, Dataset dataset, InputLoss owed, KnownDamage recovered, boolean mustAnnounce) {
+    HeldInput(
+            Services services,
+            Dataset dataset,
+            InputLoss owed,
+            KnownDamage recovered,
+            boolean mustAnnounce,
+            ToIntFunction<Job> blockedInAllInputs) {
+        this.blockedInAllInputs = blockedInAllInputs;
         this.services = services;
         this.site = services.site();
         this.dataset = dataset;
@@ -141,6 +151,10 @@ final class HeldInput {
         if (repair.isEmpty() && loss.isEmpty()) {
             check();
         }
+    }
+
+    int blockedMaps() {
+        return reported.size();
     }
 
     void budgetGrew(Job job) {
@@ -275,7 +289,8 @@ final class HeldInput {
             return;
         }
         site.incident(payer, "found that " + damage + ". It fetches them from its peers, checked against the manifest");
-        repair = Optional.of(new InputRepair(services, payer, found.getDamagedList(), reported::size, repaired -> {
+        IntSupplier blocked = () -> blockedInAllInputs.applyAsInt(payer);
+        repair = Optional.of(new InputRepair(services, payer, dataset, found.getDamagedList(), blocked, repaired -> {
             repair = Optional.empty();
             if (repaired) {
                 check();

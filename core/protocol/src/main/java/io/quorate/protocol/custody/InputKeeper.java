@@ -1,9 +1,12 @@
 package io.quorate.protocol.custody;
 
+import com.google.common.collect.Lists;
 import io.quorate.protocol.core.Backoff;
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.evidence.Requests;
+import io.quorate.protocol.model.JobInputs;
 import io.quorate.protocol.wire.CustodyView;
+import io.quorate.protocol.wire.DamagedInput;
 import io.quorate.protocol.wire.KnownDamage;
 import io.quorate.protocol.wire.OwedInput;
 import io.quorate.protocol.wire.Proposal;
@@ -58,15 +61,26 @@ final class InputKeeper {
         return purged.contains(name);
     }
 
-    HeldInput of(Job job) {
-        return inputs.get(job.dataset().name());
+    List<HeldInput> of(Job job) {
+        return Lists.transform(job.datasets(), dataset -> inputs.get(dataset.name()));
+    }
+
+    /** A task names the file by the job's number for it, and each dataset is checked by its own. */
+    void damaged(Job job, DamagedInput damage) {
+        Dataset dataset = job.datasetOf(damage.getFile());
+        int file = damage.getFile() - job.firstFileOf(dataset);
+        inputs.get(dataset.name()).damaged(job, damage.toBuilder().setFile(file).build());
+    }
+
+    private int blockedMaps(Job job) {
+        return of(job).stream().mapToInt(HeldInput::blockedMaps).sum();
     }
 
     void bound(Dataset dataset, boolean atStart, boolean isJournalLost) {
         KnownDamage damage = recoveredDamage.getOrDefault(dataset.name() + "/", KnownDamage.getDefaultInstance());
         InputLoss owed =
                 new InputLoss(site, dataset, Optional.ofNullable(recoveredDebts.get(dataset.name() + "/")), atStart);
-        HeldInput input = new HeldInput(services, dataset, owed, damage, atStart);
+        HeldInput input = new HeldInput(services, dataset, owed, damage, atStart, this::blockedMaps);
         inputs.put(dataset.name(), input);
         permanentBytes += DATASET_BYTES + dataset.ancestryBytes();
         promisedUntilMillis.remove(dataset.root());
@@ -94,8 +108,8 @@ final class InputKeeper {
     }
 
     void jobEnded(Job job, boolean committed) {
-        of(job).jobEnded(job, committed);
-        maybePurge(job.dataset());
+        of(job).forEach(input -> input.jobEnded(job, committed));
+        job.datasets().forEach(this::maybePurge);
     }
 
     void surveyed(Surveyed surveyed) {
@@ -192,10 +206,8 @@ final class InputKeeper {
 
         private static boolean needs(Proposal value, Dataset dataset) {
             return value.hasJob()
-                    ? Requests.submitOf(value.getJob())
-                            .getSpecification()
-                            .getDataset()
-                            .equals(dataset.name())
+                    ? JobInputs.names(Requests.submitOf(value.getJob()).getSpecification())
+                            .contains(dataset.name())
                     : value.hasDataset()
                             && Requests.rootsOf(Requests.datasetOf(value.getDataset()))
                                     .contains(dataset.root());

@@ -32,6 +32,7 @@ final class InputRepair {
     private final Services services;
     private final Surroundings site;
     private final Job payer;
+    private final Dataset dataset;
     private final Consumer<Boolean> then;
     private final Deque<Fetcher.Want> queue = new ArrayDeque<>();
     private final Map<Fetcher.Want, Fetcher.Errand> running = new LinkedHashMap<>();
@@ -43,13 +44,19 @@ final class InputRepair {
 
     /** Ends with true if every chunk was stored, and with false once waiting longer would not help. */
     InputRepair(
-            Services services, Job payer, List<DamagedFile> damage, IntSupplier blockedMaps, Consumer<Boolean> then) {
+            Services services,
+            Job payer,
+            Dataset dataset,
+            List<DamagedFile> damage,
+            IntSupplier blockedMaps,
+            Consumer<Boolean> then) {
         this.blockedMaps = blockedMaps;
         this.pauses = new Backoff(
                 2 * services.site().timing().heartbeatMillis(), services.site().allowances(1));
         this.services = services;
         this.site = services.site();
         this.payer = payer;
+        this.dataset = dataset;
         this.then = then;
         this.pause = site.agenda().timer(this::proceed);
         this.progressMillis = site.nowMillis();
@@ -100,19 +107,18 @@ final class InputRepair {
     }
 
     private void enqueue(DamagedFile file) {
-        Dataset dataset = payer.dataset();
+        int fileOfJob = payer.firstFileOf(dataset) + file.getFile();
         if (file.getDigestsLost()) {
             enqueue(
-                    Fetch.newBuilder().setChunkDigests(file.getFile()),
+                    Fetch.newBuilder().setChunkDigests(fileOfJob),
                     StoredItem.newBuilder().setChunkDigests(dataset.chunk(file.getFile(), 0)),
                     digestBytes(file));
         }
         for (long chunk : file.getChunksList()) {
             enqueue(
                     Fetch.newBuilder()
-                            .setChunk(DamagedInput.newBuilder()
-                                    .setFile(file.getFile())
-                                    .setChunk(chunk)),
+                            .setChunk(
+                                    DamagedInput.newBuilder().setFile(fileOfJob).setChunk(chunk)),
                     StoredItem.newBuilder().setChunk(dataset.chunk(file.getFile(), chunk)),
                     Manifests.chunkBytes(file.getLengthBytes(), chunk));
         }
@@ -122,7 +128,7 @@ final class InputRepair {
         // Every peer is asked in the end: one that has lost other files may still have this chunk.
         List<String> sources = new ArrayList<>(site.peers());
         Collections.rotate(sources, queue.size());
-        sources.sort(Comparator.comparing(peer -> !payer.dataset().isHeldBy(peer)));
+        sources.sort(Comparator.comparing(peer -> !dataset.isHeldBy(peer)));
         queue.add(new Fetcher.Want(
                 request.setJobId(payer.id()).build(),
                 item.build(),

@@ -1,8 +1,11 @@
 package io.quorate.protocol.custody;
 
+import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.evidence.Requests;
+import io.quorate.protocol.model.JobInputs;
 import io.quorate.protocol.model.StripeOrders;
+import io.quorate.protocol.wire.InputChunk;
 import io.quorate.protocol.wire.JobBinding;
 import io.quorate.protocol.wire.Specification;
 import java.util.ArrayList;
@@ -12,17 +15,44 @@ import java.util.List;
  * A bound job.
  *
  * @param orders each stripe's order of sites, as the binding fixed them
+ * @param datasets its inputs, in their order
  */
-record Job(String id, Specification specification, StripeOrders orders, Dataset dataset, Budget budget) {
+record Job(String id, Specification specification, StripeOrders orders, List<Dataset> datasets, Budget budget) {
 
     /** With the budget as it was last saved. Two of them for one job would spend it twice. */
     static Job of(Surroundings site, InputKeeper inputs, String id, JobBinding binding) {
         Specification specification = Requests.submitOf(binding).getSpecification();
-        Dataset dataset = inputs.find(specification.getDataset())
-                .orElseThrow(() -> new IllegalStateException("job " + id + " was decided before its dataset"))
-                .dataset();
-        Budget budget = new Budget(site, id, specification, dataset.totalBytes());
-        return new Job(id, specification, Requests.ordersOf(binding, site.federation()), dataset, budget);
+        List<Dataset> datasets = JobInputs.names(specification).stream()
+                .map(name -> inputs.find(name)
+                        .orElseThrow(() -> new IllegalStateException("job " + id + " was decided before its dataset"))
+                        .dataset())
+                .toList();
+        long inputBytes = datasets.stream().mapToLong(Dataset::totalBytes).reduce(0, LongMath::saturatedAdd);
+        Budget budget = new Budget(site, id, specification, inputBytes);
+        return new Job(id, specification, Requests.ordersOf(binding, site.federation()), datasets, budget);
+    }
+
+    boolean hasRemovedInput() {
+        return datasets.stream().anyMatch(Dataset::isRemoved);
+    }
+
+    boolean hasAllInputsAt(String site) {
+        return datasets.stream().allMatch(dataset -> dataset.isHeldBy(site));
+    }
+
+    /** The input that has the job's file of this number. */
+    Dataset datasetOf(int file) {
+        return datasets.get(JobInputs.of(specification).indexOf(JobInputs.holding(specification, file)));
+    }
+
+    /** The job's number for the first file of one of its inputs. */
+    int firstFileOf(Dataset dataset) {
+        return JobInputs.of(specification).get(datasets.indexOf(dataset)).getFirstFile();
+    }
+
+    InputChunk chunk(int file, long chunk) {
+        Dataset dataset = datasetOf(file);
+        return dataset.chunk(file - firstFileOf(dataset), chunk);
     }
 
     /** About the heap that the job takes while it is awake, with so many parts of output. */
@@ -36,8 +66,7 @@ record Job(String id, Specification specification, StripeOrders orders, Dataset 
     }
 
     static List<ByteString> blobsOf(Specification specification) {
-        List<ByteString> digests = new ArrayList<>();
-        digests.add(specification.getManifestDigest());
+        List<ByteString> digests = new ArrayList<>(JobInputs.manifests(specification));
         digests.add(specification.getCodeDigest());
         specification.getFilesList().forEach(file -> digests.add(file.getDigest()));
         return digests;

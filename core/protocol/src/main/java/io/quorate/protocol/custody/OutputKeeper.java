@@ -72,10 +72,12 @@ final class OutputKeeper {
             entry.output().orElseThrow().doubtEverything();
         }
         if (kept) {
-            job.dataset().keepFor(job.id(), true);
-            byDataset
-                    .computeIfAbsent(job.dataset().name(), name -> new ArrayList<>())
-                    .add(entry);
+            for (Dataset dataset : job.datasets()) {
+                dataset.keepFor(job.id(), true);
+                byDataset
+                        .computeIfAbsent(dataset.name(), name -> new ArrayList<>())
+                        .add(entry);
+            }
         }
         if (atStart) {
             jobs.restSurplus();
@@ -107,7 +109,7 @@ final class OutputKeeper {
 
     /** Of the jobs whose output is kept, and could be computed again. */
     Stream<ByteString> blobsToRecomputeWith() {
-        return jobs.withOutput().filter(job -> !job.dataset().isRemoved()).flatMap(job -> job.blobs().stream());
+        return jobs.withOutput().filter(job -> !job.hasRemovedInput()).flatMap(job -> job.blobs().stream());
     }
 
     /** The dataset's files stay until each output that came from them is seen to have its copies. */

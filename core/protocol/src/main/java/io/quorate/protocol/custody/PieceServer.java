@@ -59,7 +59,7 @@ final class PieceServer {
 
     private Optional<StoredItem> itemOf(Fetch fetch) {
         StoredItem.Builder item = StoredItem.newBuilder();
-        Optional<Dataset> dataset = jobs.apply(fetch.getJobId()).map(Job::dataset);
+        Optional<Job> payer = jobs.apply(fetch.getJobId());
         return switch (fetch.getItemCase()) {
             case BLOB ->
                 Optional.of(fetch.getBlob())
@@ -70,11 +70,11 @@ final class PieceServer {
                         .flatMap(output -> output.heldPart(fetch.getPart()))
                         .map(part -> item.setPart(part).build());
             case CHUNK ->
-                dataset.map(input -> item.setChunk(input.chunk(
+                payer.map(job -> item.setChunk(job.chunk(
                                 fetch.getChunk().getFile(), fetch.getChunk().getChunk()))
                         .build());
             case CHUNK_DIGESTS ->
-                dataset.map(input -> item.setChunkDigests(input.chunk(fetch.getChunkDigests(), 0))
+                payer.map(job -> item.setChunkDigests(job.chunk(fetch.getChunkDigests(), 0))
                         .build());
             case ITEM_NOT_SET -> Optional.empty();
         };

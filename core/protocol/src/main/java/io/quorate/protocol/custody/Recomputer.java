@@ -11,6 +11,7 @@ import io.quorate.protocol.wire.RunTasks;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -101,11 +102,12 @@ final class Recomputer {
             return;
         }
         Run next = queue.values().iterator().next();
-        HeldInput input = inputs.of(next.job);
-        if (!input.isChecked() && next.job.dataset().isRemoved()) {
-            input.check();
-        }
-        if (input.isChecked() && input.loss().isEmpty() && blobs.require(next.job.blobs())) {
+        List<HeldInput> held = inputs.of(next.job);
+        held.stream()
+                .filter(input -> !input.isChecked() && input.dataset().isRemoved())
+                .forEach(HeldInput::check);
+        if (held.stream().allMatch(input -> input.isChecked() && input.loss().isEmpty())
+                && blobs.require(next.job.blobs())) {
             open = Optional.of(next);
             site.incident(
                     next.job,
@@ -142,12 +144,14 @@ final class Recomputer {
         }
 
         void ask() {
+            List<String> roots = job.datasets().stream().map(Dataset::root).toList();
             site.outbox()
                     .command(EngineCommand.newBuilder()
                             .setOpenJob(OpenJob.newBuilder()
                                     .setJobId(job.id())
                                     .setSpecification(job.specification())
-                                    .setDatasetRoot(job.dataset().root()))
+                                    .setDatasetRoot(roots.get(0))
+                                    .addAllMoreRoots(Iterables.skip(roots, 1)))
                             .build());
             run(IntStream.range(0, stripes.tasks()).filter(this::isNeeded), shunned);
             watchdog.after(site.allowances(ALLOWANCES_WITHOUT_ATTEMPT));
@@ -184,7 +188,7 @@ final class Recomputer {
             machines.add(attempt.getMachine());
             int part = partOf(attempt.getTask());
             if (attempt.getTrouble().hasDamagedInput()) {
-                inputs.of(job).damaged(job, attempt.getTrouble().getDamagedInput());
+                inputs.damaged(job, attempt.getTrouble().getDamagedInput());
                 fail("its input is damaged");
             } else if (!attempt.hasResult() || attempt.getResult().getFailure() != FailureKind.FAILURE_KIND_NONE) {
                 retry(attempt);

@@ -95,9 +95,7 @@ final class Restoration {
     /** Whether other sites may wait for this one. */
     boolean isPromising() {
         return needed
-                && ((canRecompute() && !job.dataset().isRemoved())
-                        || (failedPasses == 0 && !holdingBack)
-                        || isFlowing());
+                && ((canRecompute() && !job.hasRemovedInput()) || (failedPasses == 0 && !holdingBack) || isFlowing());
     }
 
     /** Runs that failed long before a loss say nothing of it. Recent ones stay, or a liar could have them made again and again. */
@@ -257,8 +255,8 @@ final class Restoration {
                 && site.nowMillis() - neededSinceMillis >= site.timing().scrubMillis();
         return rested
                 && !recomputer.isEngineGone()
-                && (isLastResort || hasAskedInVain || !job.dataset().isRemoved())
-                && job.dataset().isHeldBy(site.self());
+                && (isLastResort || hasAskedInVain || !job.hasRemovedInput())
+                && job.hasAllInputsAt(site.self());
     }
 
     private boolean isWorthCopying(BitSet parts) {

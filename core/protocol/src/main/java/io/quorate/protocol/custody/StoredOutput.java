@@ -155,7 +155,7 @@ final class StoredOutput implements Scrubber.Subject {
         scrubs.stop();
         audit.stop();
         restoration.pursue(new BitSet(), new BitSet());
-        job.dataset().keepFor(job.id(), false);
+        job.datasets().forEach(dataset -> dataset.keepFor(job.id(), false));
         reportShortage.accept(Optional.empty());
         readiness.owedParts().forget(job.id());
         readiness.report(job.id(), Loss.State.MADE_UP);
@@ -184,8 +184,7 @@ final class StoredOutput implements Scrubber.Subject {
      * say that they can have had two whole scrub periods. One peer's word cannot bring either about.
      */
     boolean needsRescue(int part) {
-        if (copies.isBeyondRecomputing(part)
-                && (copies.isShort(part) || job.dataset().isRemoved())) {
+        if (copies.isBeyondRecomputing(part) && (copies.isShort(part) || job.hasRemovedInput())) {
             return copies.isDoubtful(part);
         }
         return copies.isDoubtful(part)
@@ -261,7 +260,7 @@ final class StoredOutput implements Scrubber.Subject {
         if (thorough) {
             audit.challenge(audit.accused());
         }
-        if (thorough && !job.dataset().isRemoved()) {
+        if (thorough && !job.hasRemovedInput()) {
             // Recomputing takes the job's code, so that is kept as well, and fetched again if it is lost.
             services.blobs().require(job.blobs());
         }
@@ -311,7 +310,9 @@ final class StoredOutput implements Scrubber.Subject {
         // A store that cannot be read would waste its peers' budget on copies that it cannot keep.
         boolean able = failedScrubs == 0;
         restoration.pursue(able ? needed : new BitSet(), able && needed.isEmpty() ? slack() : new BitSet());
-        job.dataset().keepFor(job.id(), job.dataset().awaitsDeletion() && !loss.confirm(where(part -> true)));
+        boolean keepsInput =
+                job.datasets().stream().anyMatch(Dataset::awaitsDeletion) && !loss.confirm(where(part -> true));
+        job.datasets().forEach(dataset -> dataset.keepFor(job.id(), keepsInput));
         announce();
         reportShortage.accept(shortage());
         readiness.report(job.id(), loss.assess(restoration.isUnderWay()));

@@ -6,6 +6,7 @@ import io.quorate.protocol.evidence.Evidence;
 import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.evidence.Verdict;
+import io.quorate.protocol.model.JobInputs;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.register.Register;
@@ -85,7 +86,7 @@ final class Admission {
             return vacancies.objectionToAnyName();
         }
         try {
-            return describeRemoval(job.getDataset())
+            return describeRemoval(job)
                     .or(vacancies::objectionToAnyName)
                     .or(() -> vacancies.objectionTo(new Stripes(job)));
         } catch (ArithmeticException overflow) {
@@ -93,10 +94,11 @@ final class Admission {
         }
     }
 
-    private Optional<String> describeRemoval(String dataset) {
-        return register.isDecided(Names.REMOVAL + dataset)
-                ? Optional.of("dataset " + dataset + " was removed; put it again under a new name")
-                : Optional.empty();
+    private Optional<String> describeRemoval(Specification job) {
+        return JobInputs.names(job).stream()
+                .filter(dataset -> register.isDecided(Names.REMOVAL + dataset))
+                .findFirst()
+                .map(dataset -> "dataset " + dataset + " was removed; put it again under a new name");
     }
 
     SiteCore.Answer offer(Proposal offered, long nowMillis) {
@@ -113,13 +115,16 @@ final class Admission {
                     .openFromClient(offered.getJob().getRequest(), Request.getDefaultInstance())
                     .orElse(Request.getDefaultInstance())
                     .getSubmitJob();
-            String dataset = job.getSpecification().getDataset();
-            Optional<String> removal = describeRemoval(dataset);
+            List<String> datasets = JobInputs.names(job.getSpecification());
+            Optional<String> removal = describeRemoval(job.getSpecification());
             if (removal.isPresent()) {
                 return new SiteCore.Refused(removal.get());
             }
             Proposal.Builder ordered = offered.toBuilder();
-            order.fill(ordered.getJobBuilder(), job, site -> custody.holds(site, dataset));
+            order.fill(
+                    ordered.getJobBuilder(),
+                    job,
+                    site -> datasets.stream().allMatch(dataset -> custody.holds(site, dataset)));
             proposal = ordered.build();
         }
         return admit(proposal, nowMillis);

@@ -1,12 +1,12 @@
 package io.quorate.protocol.site;
 
 import io.quorate.protocol.evidence.Requests;
+import io.quorate.protocol.model.JobInputs;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.register.Register;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -51,26 +51,26 @@ final class DecisionQueue {
         return ready;
     }
 
-    /** The name that this one builds on. */
-    Optional<String> basisOf(String name) {
+    /** The names that this one builds on. */
+    List<String> basesOf(String name) {
         String subject = Names.subjectOf(name);
         if (name.startsWith(Names.JOB)) {
-            return register.value(name)
-                    .map(job -> Names.DATASET
-                            + Requests.submitOf(job.getJob()).getSpecification().getDataset());
+            return register.value(name).stream()
+                    .flatMap(job ->
+                            JobInputs.names(Requests.submitOf(job.getJob()).getSpecification()).stream())
+                    .map(dataset -> Names.DATASET + dataset)
+                    .toList();
         }
         if (name.startsWith(Names.OUTCOME)) {
-            return Optional.of(Names.JOB + subject);
+            return List.of(Names.JOB + subject);
         }
         if (name.startsWith(Names.OUTPUT_REMOVAL)) {
-            return Optional.of(Names.OUTCOME + subject);
+            return List.of(Names.OUTCOME + subject);
         }
-        return name.startsWith(Names.REMOVAL) ? Optional.of(Names.DATASET + subject) : Optional.empty();
+        return name.startsWith(Names.REMOVAL) ? List.of(Names.DATASET + subject) : List.of();
     }
 
     private boolean isReady(String name) {
-        return basisOf(name)
-                .map(basis -> register.isDecided(basis) && !waiting.contains(basis))
-                .orElse(true);
+        return basesOf(name).stream().allMatch(basis -> register.isDecided(basis) && !waiting.contains(basis));
     }
 }

@@ -1,6 +1,7 @@
 package io.quorate.protocol.site;
 
 import com.google.common.collect.Sets;
+import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Effects;
@@ -19,6 +20,7 @@ import io.quorate.protocol.voting.Presence;
 import io.quorate.protocol.voting.QueueLimits;
 import io.quorate.protocol.voting.SiteOrder;
 import io.quorate.protocol.voting.Trust;
+import io.quorate.protocol.wire.BindDataset;
 import io.quorate.protocol.wire.Blame;
 import io.quorate.protocol.wire.Counter;
 import io.quorate.protocol.wire.DamagedInput;
@@ -205,9 +207,9 @@ public final class Site implements SiteCore {
             corrections.add(Requests.submitOf(valueOf(name).getJob()));
         }
         if (name.startsWith(Names.OUTCOME) && !jobs.hasEnded(id)) {
-            jobs.end(basisOf(name).getJob(), valueOf(name));
+            jobs.end(valueOf(Names.JOB + id).getJob(), valueOf(name));
         } else if (name.startsWith(Names.JOB) && !register.isDecided(Names.OUTCOME + id)) {
-            jobs.begin(valueOf(name).getJob(), Requests.datasetOf(basisOf(name).getDataset()), clock.millis());
+            jobs.begin(valueOf(name).getJob(), inputsOf(id), clock.millis());
         }
     }
 
@@ -215,8 +217,10 @@ public final class Site implements SiteCore {
         return register.value(name).orElseThrow();
     }
 
-    private Proposal basisOf(String name) {
-        return valueOf(decisions.basisOf(name).orElseThrow());
+    private List<BindDataset> inputsOf(String jobId) {
+        return decisions.basesOf(Names.JOB + jobId).stream()
+                .map(name -> Requests.datasetOf(valueOf(name).getDataset()))
+                .toList();
     }
 
     private void greetEngine() {
@@ -471,7 +475,9 @@ public final class Site implements SiteCore {
 
         @Override
         public long inputBytes(String jobId) {
-            return Requests.datasetOf(basisOf(Names.JOB + jobId).getDataset()).getTotalBytes();
+            return inputsOf(jobId).stream()
+                    .mapToLong(BindDataset::getTotalBytes)
+                    .reduce(0, LongMath::saturatedAdd);
         }
 
         @Override

@@ -32,11 +32,13 @@ final class EngineCommands {
     }
 
     /** A job reuses prepared maps, and those of jobs on its dataset's ancestors. A second job on one dataset computes its own, unless the first found its input invalid. */
-    static OpenJob toOpen(SubmitJob job, BindDataset dataset) {
+    static OpenJob toOpen(SubmitJob job, List<BindDataset> datasets) {
+        BindDataset dataset = datasets.get(0);
         OpenJob.Builder open = OpenJob.newBuilder()
                 .setJobId(job.getId())
                 .setSpecification(job.getSpecification())
                 .setDatasetRoot(dataset.getRoot());
+        datasets.stream().skip(1).forEach(more -> open.addMoreRoots(more.getRoot()));
         if (!job.getNoReuse()) {
             open.setReusePrepared(true);
             dataset.getAncestorsList().forEach(ancestor -> open.addReuseManifests(ancestor.getManifestDigest()));

@@ -5,6 +5,7 @@ import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.CounterChecksums;
+import io.quorate.protocol.model.JobInputs;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.model.Unpadded;
@@ -349,7 +350,7 @@ final class Job {
     private boolean hasWhatTasksRead() {
         if (!hasBlobs) {
             List<ByteString> blobs = new ArrayList<>(Jobs.codeOf(job.specification()));
-            blobs.add(job.specification().getManifestDigest());
+            blobs.addAll(JobInputs.manifests(job.specification()));
             hasBlobs = site.host().requireBlobs(blobs);
         }
         return hasBlobs

@@ -122,9 +122,9 @@ public final class Jobs {
     }
 
     /** Queues the job. One that had begun before a restart does not wait, nor does one with a deadline if its tasks fit. */
-    public void begin(JobBinding binding, BindDataset dataset, long nowMillis) {
+    public void begin(JobBinding binding, List<BindDataset> datasets, long nowMillis) {
         List<BoundJob> stripes = BoundJob.stripesOf(binding, context.federation());
-        OpenJob command = EngineCommands.toOpen(Requests.submitOf(binding), dataset);
+        OpenJob command = EngineCommands.toOpen(Requests.submitOf(binding), datasets);
         BoundJob bound = stripes.get(0);
         late.bound(bound.id(), bound.specification());
         arrivals++;

@@ -5,6 +5,7 @@ import io.quorate.protocol.core.Context;
 import io.quorate.protocol.evidence.Evidence;
 import io.quorate.protocol.evidence.Statements;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.JobInputs;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.Failed;
 import io.quorate.protocol.wire.FailureKind;
@@ -62,7 +63,7 @@ final class LateJobs {
 
     void advance(long nowMillis) {
         for (Open job : jobs.values()) {
-            if (host.hasPurged(job.specification().getDataset())
+            if (JobInputs.names(job.specification()).stream().anyMatch(host::hasPurged)
                     && job.repeats().fire(nowMillis)) {
                 Signed own = context.signer().sign(statementOn(job));
                 PeerMessage message = PeerMessage.newBuilder()
@@ -90,7 +91,7 @@ final class LateJobs {
                 .setJobId(job.id())
                 .setSpecificationDigest(Digests.of(job.specification()))
                 .setKind(KIND)
-                .setInput("dataset " + job.specification().getDataset())
+                .setInput("dataset " + String.join(" or ", JobInputs.names(job.specification())))
                 .setDetail("put its files under a new name, and submit the job under another ID")
                 .build();
     }

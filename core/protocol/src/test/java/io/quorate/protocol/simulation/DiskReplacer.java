@@ -53,7 +53,7 @@ final class DiskReplacer {
         node.engine().forgetEverything();
         node.store().wipe();
         if (workload.holders().contains(node.site())) {
-            node.store().deliver(workload.dataset());
+            workload.inputs().forEach(node.store()::deliver);
         }
         node.start();
         awaitReady(node);

@@ -1,5 +1,6 @@
 package io.quorate.protocol.simulation;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.quorate.protocol.simulation.Violation.Promise.ENGINE_CONTRACT;
 import static io.quorate.protocol.simulation.Violation.require;
 
@@ -181,6 +182,8 @@ final class FakeEngine {
     }
 
     private void open(OpenJob command) {
+        checkState(
+                command.getMoreRootsCount() == command.getSpecification().getMoreInputsCount(), "an input has no root");
         jobs.computeIfAbsent(command.getJobId(), id -> new OpenedJob(id, world.jobOf(command.getSpecification())))
                         .reuses =
                 command.getReusePrepared();
@@ -461,7 +464,7 @@ final class FakeEngine {
             return Trouble.newBuilder().setDescription("a blob cannot be read").build();
         }
         OptionalLong chunk = job.roundOf(task) == 0
-                ? store.input().damagedChunk(job.specification().getManifestDigest(), job.indexOf(task))
+                ? store.input().damagedChunk(job.specification(), job.indexOf(task))
                 : OptionalLong.empty();
         if (chunk.isPresent() || (defect == Defect.CANNOT_READ_INPUT && job.roundOf(task) == 0)) {
             return Trouble.newBuilder()

@@ -1,12 +1,15 @@
 package io.quorate.protocol.simulation;
 
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.JobInputs;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.CheckInput;
 import io.quorate.protocol.wire.DamagedFile;
 import io.quorate.protocol.wire.DamagedInput;
 import io.quorate.protocol.wire.InputChecked;
 import io.quorate.protocol.wire.InputChunk;
+import io.quorate.protocol.wire.JobInput;
+import io.quorate.protocol.wire.Specification;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -63,6 +66,11 @@ final class FakeInput {
     boolean isWhole(FakeDataset dataset) {
         return IntStream.range(0, dataset.files())
                 .allMatch(file -> damagedChunk(dataset.manifestDigest(), file).isEmpty());
+    }
+
+    OptionalLong damagedChunk(Specification job, int fileOfJob) {
+        JobInput input = JobInputs.holding(job, fileOfJob);
+        return damagedChunk(input.getManifestDigest(), fileOfJob - input.getFirstFile());
     }
 
     /** The first chunk at which a map of this file would stop. */

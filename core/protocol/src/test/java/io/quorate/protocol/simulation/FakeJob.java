@@ -66,13 +66,31 @@ final class FakeJob {
             List<Integer> partitions,
             long splitBytes,
             Specification extras) {
-        specification = extras.toBuilder()
-                .setDataset(dataset.name())
-                .setManifestDigest(dataset.manifestDigest())
+        this(id, code, List.of(dataset), partitions, splitBytes, extras);
+    }
+
+    FakeJob(
+            String id,
+            String code,
+            List<FakeDataset> inputs,
+            List<Integer> partitions,
+            long splitBytes,
+            Specification extras) {
+        Specification.Builder reading = extras.toBuilder();
+        int files = inputs.get(0).files();
+        for (FakeDataset more : inputs.subList(1, inputs.size())) {
+            reading.addMoreInputsBuilder()
+                    .setDataset(more.name())
+                    .setManifestDigest(more.manifestDigest())
+                    .setFirstFile(files);
+            files += more.files();
+        }
+        specification = reading.setDataset(inputs.get(0).name())
+                .setManifestDigest(inputs.get(0).manifestDigest())
                 .setCodeDigest(Digests.sha256(ByteString.copyFromUtf8(code)))
                 .setClassName(code)
                 .setSplitBytes(splitBytes)
-                .setMaps(dataset.files())
+                .setMaps(files)
                 .addAllPartitions(partitions)
                 .build();
         specificationDigest = Digests.of(specification);

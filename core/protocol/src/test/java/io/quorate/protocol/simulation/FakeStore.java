@@ -2,6 +2,7 @@ package io.quorate.protocol.simulation;
 
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Hasher;
+import io.quorate.protocol.model.JobInputs;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.register.StoreMirror;
 import io.quorate.protocol.wire.FetchedPiece;
@@ -95,7 +96,7 @@ final class FakeStore {
 
     boolean hasBlobsOf(FakeJob job) {
         return blobs.contains(job.specification().getCodeDigest())
-                && blobs.contains(job.specification().getManifestDigest());
+                && blobs.containsAll(JobInputs.manifests(job.specification()));
     }
 
     void write(StoredPart part) {

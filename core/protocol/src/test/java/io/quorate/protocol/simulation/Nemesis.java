@@ -132,7 +132,7 @@ final class Nemesis {
             node.store().rotParts();
             if (dice.chance(0.4)) {
                 world.oracle().traffic().someInputIsMissing = true;
-                world.client().remove(workload.dataset());
+                world.client().remove(workload.anyInput());
             }
         }
     }
@@ -303,7 +303,7 @@ final class Nemesis {
 
     private void wipe(Node node) {
         BooleanSupplier refilled = () -> !workload.holders().contains(node.site())
-                || node.store().input().isWhole(workload.dataset());
+                || workload.inputs().stream().allMatch(node.store().input()::isWhole);
         if (replaceJournal(node, new TreeMap<>(), () -> refilled.getAsBoolean() && isOutputSafe())) {
             node.engine().forgetEverything();
             node.store().wipe();
@@ -312,7 +312,7 @@ final class Nemesis {
     }
 
     private void damageInput(Node node) {
-        FakeDataset dataset = workload.dataset();
+        FakeDataset dataset = workload.anyInput();
         FakeInput input = node.store().input();
         if (workload.holders().contains(node.site()) && budget.charge(node, () -> input.isWhole(dataset))) {
             int file = dice.below(dataset.files());
@@ -329,7 +329,7 @@ final class Nemesis {
     private void inputLost(Node node) {
         world.oracle().traffic().someInputIsMissing = true;
         if (workload.holders().contains(node.site()) && dice.chance(0.5)) {
-            later(() -> node.refill(workload.dataset()));
+            later(() -> workload.inputs().forEach(node::refill));
         }
     }
 

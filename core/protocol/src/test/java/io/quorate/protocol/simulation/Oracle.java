@@ -12,6 +12,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import io.quorate.protocol.evidence.Receipts;
+import io.quorate.protocol.model.JobInputs;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.site.SiteCore;
 import io.quorate.protocol.voting.Pledge;
@@ -219,9 +220,8 @@ final class Oracle {
                 node.isByzantine()
                         || !knows(node, Names.JOB + id)
                         || knows(node, Names.OUTPUT_REMOVAL + id)
-                        || knows(
-                                node,
-                                Names.REMOVAL + audit.job().specification().getDataset())
+                        || JobInputs.names(audit.job().specification()).stream()
+                                .anyMatch(dataset -> knows(node, Names.REMOVAL + dataset))
                         || valueOf(Names.OUTCOME + id)
                                 .filter(outcome -> !outcome.hasCommitted())
                                 .isPresent()

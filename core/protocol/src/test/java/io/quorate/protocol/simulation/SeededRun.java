@@ -67,6 +67,12 @@ final class SeededRun {
         return this;
     }
 
+    /** Every job reads two more datasets, and faults strike any of the three. */
+    SeededRun withSeveralInputs() {
+        world.moreInputs = List.of(FakeDataset.of("rates", "rates", 1), FakeDataset.of("accounts", "accounts", 5));
+        return this;
+    }
+
     /** Most inputs are then large enough for a standby's head start. */
     SeededRun withLargeInput() {
         world.sizeFactor = 250;

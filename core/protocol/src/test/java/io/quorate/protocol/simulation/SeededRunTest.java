@@ -46,6 +46,18 @@ class SeededRunTest {
     }
 
     @Test
+    void everyPromiseHoldsForJobsOfSeveralInputs() {
+        LongStream.range(0, Long.getLong("quorate.joiningSeeds", 200))
+                .parallel()
+                .forEach(index -> {
+                    long seed = index + index % 2 * SeededRun.FIRST_STRIPED_SEED;
+                    assertThatCode(new SeededRun(seed).withSeveralInputs()::run)
+                            .as("seed %d", seed)
+                            .doesNotThrowAnyException();
+                });
+    }
+
+    @Test
     void everyPromiseHoldsWhenMapsAreReused() {
         LongStream.range(0, Long.getLong("quorate.reusingSeeds", 200))
                 .parallel()

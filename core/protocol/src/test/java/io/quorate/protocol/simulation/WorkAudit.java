@@ -14,6 +14,7 @@ import com.google.protobuf.ByteString;
 import io.quorate.protocol.evidence.JobOutput;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Hasher;
+import io.quorate.protocol.model.JobInputs;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.model.TaskLayout;
@@ -267,11 +268,12 @@ final class WorkAudit {
     }
 
     private void requireBoundAfterRemoval() {
-        String removal = Names.REMOVAL + job.specification().getDataset();
         Oracle oracle = world.oracle();
         require(
-                oracle.valueOf(removal).isPresent()
-                        && oracle.boundAtMillis(removal) < oracle.boundAtMillis(Names.JOB + job.id()),
+                JobInputs.names(job.specification()).stream()
+                        .map(dataset -> Names.REMOVAL + dataset)
+                        .anyMatch(removal -> oracle.valueOf(removal).isPresent()
+                                && oracle.boundAtMillis(removal) < oracle.boundAtMillis(Names.JOB + job.id())),
                 NO_FALSE_FAILURE,
                 "%s was bound before its dataset was removed, and is said to have come too late",
                 job.id());

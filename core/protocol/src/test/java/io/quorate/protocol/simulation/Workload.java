@@ -5,6 +5,7 @@ import io.quorate.protocol.wire.FailureKind;
 import io.quorate.protocol.wire.Specification;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** What the clients of one seed ask for, and when. */
 final class Workload {
@@ -28,7 +29,7 @@ final class Workload {
         holders = dice.chance(0.85)
                 ? federation.sites()
                 : dice.shuffled(federation.sites()).subList(0, federation.correctMajority());
-        world.client().adopt(dataset, holders);
+        inputs().forEach(input -> world.client().adopt(input, holders));
         world.oracle().traffic().someInputIsMissing = holders.size() < federation.size();
     }
 
@@ -45,9 +46,19 @@ final class Workload {
         return dataset;
     }
 
+    /** What each job reads. */
+    List<FakeDataset> inputs() {
+        return Stream.concat(Stream.of(dataset), world.moreInputs.stream()).toList();
+    }
+
+    /** With one input it takes no throw of the dice. */
+    FakeDataset anyInput() {
+        return world.moreInputs.isEmpty() ? dataset : dice.pick(inputs());
+    }
+
     /** With both rivals for the second name, whichever of them was bound. */
     List<FakeDataset> datasets() {
-        return List.of(dataset, SPARE, RIVAL_SPARE);
+        return Stream.concat(inputs().stream(), Stream.of(SPARE, RIVAL_SPARE)).toList();
     }
 
     List<String> holders() {
@@ -102,7 +113,7 @@ final class Workload {
         int stripes = world.drawsStripes ? dice.pick(List.of(0, 2, 3, 4, 6, 6, 7)) : 0;
         stripes = world.hasLittleMemory ? 6 : stripes;
         Specification extras = Specification.newBuilder().setStripes(stripes).build();
-        FakeJob job = new FakeJob(id, id + "-" + code, dataset, partitions, dataset.splitBytes(), extras)
+        FakeJob job = new FakeJob(id, id + "-" + code, inputs(), partitions, dataset.splitBytes(), extras)
                 .taking(dice.anyScale(10, Math.min(4_000, withinMillis / 2)))
                 .writing(
                         dice.chance(0.5) ? 1_000 : dice.anyScale(1_000_000, 1_000_000_000),

@@ -32,6 +32,9 @@ final class World {
     private final List<Node> nodes = new ArrayList<>();
     private final Map<String, List<Node>> nodesBySite = new HashMap<>();
     private final Map<Specification, FakeJob> jobs = new HashMap<>();
+    /** What each drawn job reads after its first dataset. */
+    List<FakeDataset> moreInputs = List.of();
+
     private final Map<ByteString, FakeDataset> datasets = new HashMap<>();
 
     /** Whether a seed gives its jobs stripes, and its liars the lies that need them. */

@@ -4,6 +4,7 @@ import static io.quorate.protocol.evidence.Flaw.present;
 import static io.quorate.protocol.evidence.Flaw.require;
 
 import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.JobInputs;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Notary;
 import io.quorate.protocol.model.Unpadded;
@@ -16,6 +17,8 @@ import io.quorate.protocol.wire.Request;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.SubmitJob;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -115,12 +118,15 @@ public final class Evidence {
     private Verdict checkJob(Proposal proposal, Function<String, Optional<Proposal>> decided) throws Flaw {
         SubmitJob job = openJob(notary, proposal);
         Specification specification = job.getSpecification();
-        String datasetName = Names.DATASET + specification.getDataset();
-        Optional<Proposal> dataset = decided.apply(datasetName);
-        if (dataset.isEmpty()) {
-            return new Verdict.Needs(datasetName);
+        List<BindDataset> datasets = new ArrayList<>();
+        for (String name : JobInputs.names(specification)) {
+            Optional<Proposal> dataset = decided.apply(Names.DATASET + name);
+            if (dataset.isEmpty()) {
+                return new Verdict.Needs(Names.DATASET + name);
+            }
+            datasets.add(Requests.datasetOf(dataset.get().getDataset()));
         }
-        RequestRules.checkInput(specification, Requests.datasetOf(dataset.get().getDataset()));
+        RequestRules.checkInputs(specification, datasets);
         for (String superseded : job.getSupersedesList()) {
             if (decided.apply(Names.JOB + superseded).isEmpty()) {
                 return new Verdict.Needs(Names.JOB + superseded);

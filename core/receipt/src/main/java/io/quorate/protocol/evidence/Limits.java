@@ -9,6 +9,9 @@ public final class Limits {
 
     public static final int MAX_ROUNDS = 8;
 
+    /** Datasets that one job reads. A warehouse's schema has a few dozen tables, and a site remembers each input for ever. */
+    public static final int MAX_INPUTS = 64;
+
     /** Ten times the largest job planned for. A site keeps some hundred bytes for each task. */
     public static final int MAX_TASKS = 1 << 20;
 

@@ -3,11 +3,14 @@ package io.quorate.protocol.evidence;
 import static io.quorate.protocol.evidence.Flaw.require;
 
 import com.google.common.collect.Comparators;
+import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.JobInputs;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.BindDataset;
+import io.quorate.protocol.wire.JobInput;
 import io.quorate.protocol.wire.Parameter;
 import io.quorate.protocol.wire.ShippedFile;
 import io.quorate.protocol.wire.SiteAssignment;
@@ -15,6 +18,7 @@ import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.SubmitJob;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -172,16 +176,23 @@ public final class RequestRules {
     }
 
     /** The exact number of maps takes the manifest, which the engine has. Its totals give bounds. */
-    static void checkInput(Specification specification, BindDataset dataset) throws Flaw {
-        require(
-                specification.getManifestDigest().equals(dataset.getManifestDigest()),
-                "dataset %s is bound to other files than the job names",
-                dataset.getName());
-        long wholeSplits = dataset.getTotalBytes() / specification.getSplitBytes();
+    static void checkInputs(Specification specification, List<BindDataset> datasets) throws Flaw {
+        List<ByteString> manifests = JobInputs.manifests(specification);
+        long files = 0;
+        long wholeSplits = 0;
+        for (int index = 0; index < datasets.size(); index++) {
+            BindDataset dataset = datasets.get(index);
+            require(
+                    manifests.get(index).equals(dataset.getManifestDigest()),
+                    "dataset %s is bound to other files than the job names",
+                    dataset.getName());
+            files += dataset.getFiles();
+            wholeSplits = LongMath.saturatedAdd(wholeSplits, dataset.getTotalBytes() / specification.getSplitBytes());
+        }
         long splitsPerMap = Math.max(1, specification.getSplitsPerMap());
         require(
-                specification.getMaps() * splitsPerMap >= Math.max(dataset.getFiles(), wholeSplits)
-                        && (specification.getMaps() - 1) * splitsPerMap < dataset.getFiles() + wholeSplits,
+                specification.getMaps() * splitsPerMap >= Math.max(files, wholeSplits)
+                        && (specification.getMaps() - 1) * splitsPerMap < files + wholeSplits,
                 "%s maps cannot follow from the dataset's files and the split size",
                 specification.getMaps());
     }
@@ -191,11 +202,8 @@ public final class RequestRules {
                 specification.getSerializedSize() <= Limits.MAX_SPECIFICATION_BYTES,
                 "a job's parameters take at most %s bytes; ship larger things as files",
                 Limits.MAX_SPECIFICATION_BYTES);
-        require(Names.isValid(specification.getDataset()), "a dataset's name is %s", Names.RULE);
-        require(
-                specification.getManifestDigest().size() == Digests.BYTES
-                        && specification.getCodeDigest().size() == Digests.BYTES,
-                "the specification has a malformed digest");
+        checkInputs(JobInputs.of(specification));
+        require(specification.getCodeDigest().size() == Digests.BYTES, "the specification has a malformed digest");
         require(
                 !specification.getClassName().isEmpty()
                         && specification.getClassNameBytes().size() <= Limits.MAX_PATH_BYTES,
@@ -215,6 +223,25 @@ public final class RequestRules {
             require(file.getDigest().size() == Digests.BYTES, "a shipped file's digest is malformed");
         }
         checkTasks(specification);
+    }
+
+    private static void checkInputs(List<JobInput> inputs) throws Flaw {
+        require(inputs.size() <= Limits.MAX_INPUTS, "a job reads at most %s datasets", Limits.MAX_INPUTS);
+        Set<String> names = new HashSet<>();
+        for (JobInput input : inputs) {
+            String name = input.getDataset();
+            require(Names.isValid(name), "a dataset's name is %s", Names.RULE);
+            require(input.getManifestDigest().size() == Digests.BYTES, "the specification has a malformed digest");
+            require(names.add(name), "dataset %s is named twice as an input", name);
+            // Tasks see each of several inputs as a folder of its name.
+            require(
+                    inputs.size() == 1 || !name.startsWith("_"),
+                    "dataset %s cannot be one of several inputs, since the _ would hide its files; put or adopt them under another name",
+                    name);
+        }
+        require(
+                Comparators.isInStrictOrder(inputs, Comparator.comparingInt(JobInput::getFirstFile)),
+                "each input's files must follow those of the input before it");
     }
 
     private static void checkTasks(Specification specification) throws Flaw {

@@ -37,7 +37,7 @@ public final class Requests {
     public static long heapBytesOf(Specification specification) {
         return specification.getSerializedSize()
                 + 128L * specification.getParametersCount()
-                + 512L * specification.getFilesCount();
+                + 512L * (specification.getFilesCount() + specification.getMoreInputsCount());
     }
 
     /** How many sites are active from the start. */

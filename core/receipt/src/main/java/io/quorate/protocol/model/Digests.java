@@ -41,7 +41,17 @@ public final class Digests {
             hasher.add(specification.getStripeStartsCount());
             specification.getStripeStartsList().forEach(hasher::add);
         }
-        return hasher.finish();
+        if (specification.getMoreInputsCount() == 0) {
+            return hasher.finish();
+        }
+        Hasher joined =
+                new Hasher("quorate specification inputs").add(hasher.finish()).add(specification.getMoreInputsCount());
+        specification
+                .getMoreInputsList()
+                .forEach(each -> joined.add(each.getDataset())
+                        .add(each.getManifestDigest())
+                        .add(each.getFirstFile()));
+        return joined.finish();
     }
 
     /** What result statements sign. */

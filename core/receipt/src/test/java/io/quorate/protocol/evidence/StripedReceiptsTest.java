@@ -179,7 +179,7 @@ class StripedReceiptsTest {
                 .setSplitsPerMap(splitsPerMap)
                 .setMaps(maps)
                 .build();
-        assertThat(catchThrowable(() -> RequestRules.checkInput(specification, dataset)) == null)
+        assertThat(catchThrowable(() -> RequestRules.checkInputs(specification, List.of(dataset))) == null)
                 .isEqualTo(fits);
     }
 

@@ -3,6 +3,7 @@ package io.quorate.coordinator.console;
 import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.model.Corrections;
 import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.JobInputs;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.wire.FailureKind;
 import io.quorate.protocol.wire.JobChart;
@@ -96,7 +97,7 @@ record JobSummary(
                 state,
                 removal.isPresent() ? Verdict.REMOVED : verdict,
                 reason,
-                specification.getDataset(),
+                JobInputs.describe(specification),
                 specification.getClassName(),
                 job.order().orElseThrow().client(),
                 job.at(),
@@ -159,7 +160,7 @@ record JobSummary(
                 stall.isPresent() ? State.STALLED : State.RUNNING,
                 verdict,
                 stall,
-                specification.getDataset(),
+                JobInputs.describe(specification),
                 specification.getClassName(),
                 job.order().orElseThrow().client(),
                 submittedAt,

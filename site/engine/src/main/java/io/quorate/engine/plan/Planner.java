@@ -85,14 +85,20 @@ public final class Planner {
      */
     public void open(OpenJob request, Collection<Integer> suspects) {
         jobs.computeIfAbsent(request.getJobId(), id -> {
-            JobHandle job = new JobHandle(++lastSerial, id, request.getSpecification(), request.getDatasetRoot());
+            JobHandle job = new JobHandle(
+                    ++lastSerial,
+                    id,
+                    request.getSpecification(),
+                    request.getDatasetRoot(),
+                    List.copyOf(request.getMoreRootsList()),
+                    false);
             return new JobStages(new Reuse(job, request, kept), suspects, executors, effects, machinesPerSpeculation);
         });
     }
 
     /** Opens a job of the engine's own, of which the coordinator hears nothing. The specification names the files. */
     public Preparation prepare(String id, PrepareFiles request, Manifest files) {
-        JobHandle job = new JobHandle(++lastSerial, id, request.getSpecification(), request.getRoot(), true);
+        JobHandle job = new JobHandle(++lastSerial, id, request.getSpecification(), request.getRoot(), List.of(), true);
         PlannerEffects own = new PlannerEffects(effects.stages(), new ArrayList<>());
         Reuse none = new Reuse(job, OpenJob.getDefaultInstance(), kept);
         jobs.put(id, new JobStages(none, List.of(), executors, own, machinesPerSpeculation));

@@ -90,7 +90,9 @@ public final class Reuse {
 
     /** Whether the manifest should be read, because the job could reuse outputs or is to leave some. */
     public boolean needsManifest() {
+        // With several inputs a map sees the datasets' names in its paths, and a correction has another name.
         return maps.isEmpty()
+                && job.moreRoots().isEmpty()
                 && (kept.hasAny(usable) || verdict.filter(KeepOutputs::getLeave).isPresent());
     }
 

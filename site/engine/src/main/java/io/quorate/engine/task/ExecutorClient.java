@@ -1,6 +1,7 @@
 package io.quorate.engine.task;
 
 import com.google.protobuf.ByteString;
+import io.quorate.engine.model.JobHandle;
 import io.quorate.engine.task.ChildPipe.Signal;
 import io.quorate.kernel.Piece;
 import io.quorate.kernel.PieceSource;
@@ -67,7 +68,7 @@ final class ExecutorClient implements TaskStore, PieceSource, LocalJobs.BlobSour
     }
 
     @Override
-    public Manifest readManifest(ByteString digest) throws IOException {
+    public Manifest readManifest(JobHandle job) throws IOException {
         return (Manifest) ask(Signal.MANIFEST);
     }
 

@@ -20,6 +20,7 @@ import io.quorate.kernel.PieceSource;
 import io.quorate.kernel.Resources;
 import io.quorate.kernel.TaskOutcome;
 import io.quorate.kernel.TaskOutput;
+import io.quorate.protocol.model.JobInputs;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.Counter;
 import io.quorate.protocol.wire.FailureKind;
@@ -140,6 +141,16 @@ final class KernelTaskExecutor implements TaskExecutor {
 
         @Override
         public String path(int file) {
+            return spec.job().pathOf(manifest, file);
+        }
+
+        @Override
+        public String datasetName(int file) {
+            return JobInputs.holding(spec.job().specification(), file).getDataset();
+        }
+
+        @Override
+        public String pathInDataset(int file) {
             return manifest.getFiles(file).getPath();
         }
 

@@ -9,6 +9,7 @@ import io.quorate.engine.model.JobHandle;
 import io.quorate.kernel.JobFailure;
 import io.quorate.kernel.LoadedJob;
 import io.quorate.kernel.Split;
+import io.quorate.protocol.model.JobInputs;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ShippedFile;
@@ -56,7 +57,7 @@ final class LocalJobs {
     interface BlobSource {
         InputStream open(ByteString digest) throws IOException;
 
-        Manifest readManifest(ByteString digest) throws IOException;
+        Manifest readManifest(JobHandle job) throws IOException;
     }
 
     private record StoredBlobs(Store store) implements BlobSource {
@@ -66,8 +67,8 @@ final class LocalJobs {
         }
 
         @Override
-        public Manifest readManifest(ByteString digest) throws IOException {
-            return store.blobs().readManifest(digest);
+        public Manifest readManifest(JobHandle job) throws IOException {
+            return job.readManifest(store.blobs()::readManifest);
         }
     }
 
@@ -120,11 +121,12 @@ final class LocalJobs {
         }
         Input input = of(spec.job()).input;
         if (input == null) {
-            return "split " + spec.task() + " of " + spec.job().specification().getDataset();
+            return "split " + spec.task() + " of "
+                    + JobInputs.describe(spec.job().specification());
         }
         List<Manifests.Split> splits = input.splitsByMap().get(spec.task());
         Manifests.Split split = splits.get(0);
-        return input.manifest().getFiles(split.file()).getPath() + ", bytes " + split.offsetBytes() + " to "
+        return spec.job().pathOf(input.manifest(), split.file()) + ", bytes " + split.offsetBytes() + " to "
                 + (split.offsetBytes() + split.lengthBytes())
                 + (splits.size() > 1 ? ", and the next splits up to " + splits.size() + " in all" : "");
     }
@@ -397,7 +399,7 @@ final class LocalJobs {
             }
             synchronized (fetching) {
                 if (input == null) {
-                    Manifest manifest = blobs.readManifest(specification.getManifestDigest());
+                    Manifest manifest = blobs.readManifest(job);
                     long splits = Manifests.countSplits(manifest, specification.getSplitBytes());
                     if ((splits - 1) / Math.max(1, specification.getSplitsPerMap()) + 1 != specification.getMaps()) {
                         throw new IOException("the job claims " + specification.getMaps()
