@@ -116,16 +116,18 @@ final class Connection implements InvocationHandler {
 
     /** Returns when the job has ended, which spares the driver Hadoop's polling. */
     private JobStatus submit(JobID id) throws IOException, InterruptedException {
-        for (String name : HIDDEN) {
-            live.unset(name);
-            if (job.getRaw(name) != null) {
-                live.set(name, job.getRaw(name));
-            }
-        }
         try {
             result = running.get();
         } catch (ExecutionException e) {
             throw new IOException(e.getCause().getMessage(), e.getCause());
+        } finally {
+            // Only now, since the job's own thread adds to them.
+            for (String name : HIDDEN) {
+                live.unset(name);
+                if (job.getRaw(name) != null) {
+                    live.set(name, job.getRaw(name));
+                }
+            }
         }
         JobStatus.State state = result.failure().isPresent() ? JobStatus.State.FAILED : JobStatus.State.SUCCEEDED;
         status = new JobStatus(id, 1, 1, 1, 1, state, JobPriority.NORMAL, "", job.getJobName(), "", "") {
