@@ -240,6 +240,13 @@ final class BoundJobs {
     /** @param timeout when to give up on the download, though it makes progress */
     @CanIgnoreReturnValue
     Outcome get(String id, Destination destination, Optional<Deadline> timeout) {
+        return get(committed(id), destination, timeout);
+    }
+
+    record ProvenResult(Register.Proof binding, Register.Proof proof, Outcome outcome) {}
+
+    /** Throws unless the job has output to fetch. */
+    ProvenResult committed(String id) {
         Deadline deadline = Patience.after(sites.patience().answer());
         Future<Optional<Register.Proof>> ended = sites.meanwhile(() -> register.lookup(Names.OUTCOME + id, deadline));
         Register.Proof binding = find(id, deadline);
@@ -254,8 +261,14 @@ final class BoundJobs {
         }
         // Only now, so that a slow connection does not use up the time for this look.
         requireNotRemoved(id);
-        Future<Decision> stableBinding = sites.meanwhile(() -> register.stableCopy(binding));
-        Future<Decision> stableOutcome = sites.meanwhile(() -> register.stableCopy(proof));
+        return new ProvenResult(binding, proof, outcome);
+    }
+
+    Outcome get(ProvenResult result, Destination destination, Optional<Deadline> timeout) {
+        Outcome outcome = result.outcome();
+        String id = outcome.job().getId();
+        Future<Decision> stableBinding = sites.meanwhile(() -> register.stableCopy(result.binding()));
+        Future<Decision> stableOutcome = sites.meanwhile(() -> register.stableCopy(result.proof()));
         try {
             destination.fill(
                     sites.notary(),

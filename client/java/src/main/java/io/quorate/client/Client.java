@@ -163,13 +163,15 @@ public final class Client implements AutoCloseable {
     /**
      * Binds a committed job's parts as a dataset. They pass through a temporary folder on this machine to the sites
      * that do not hold them, so nothing crosses between sites. The dataset is a copy, and outlives the output.
+     * An output that would take over half of the free space there passes through it part by part.
      */
     @CanIgnoreReturnValue
     public Holding datasetFromJob(String name, String jobId, Duration timeout) {
         try {
             Path folder = Files.createTempDirectory("quorate-output");
             try {
-                return datasetFromJob(name, jobId, folder, timeout);
+                return datasetFromJob(
+                        name, jobId, folder, Files.getFileStore(folder).getUsableSpace() / 2, timeout);
             } finally {
                 MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
             }
@@ -181,7 +183,11 @@ public final class Client implements AutoCloseable {
     /** The same through a folder that stays, as from {@link #get}. A repeat downloads only what that lacks. */
     @CanIgnoreReturnValue
     public Holding datasetFromJob(String name, String jobId, Path folder, Duration timeout) {
-        return datasets.fromJob(datasetName(name), jobId(jobId), jobs, folder, Patience.after(timeout));
+        return datasetFromJob(name, jobId, folder, Long.MAX_VALUE, timeout);
+    }
+
+    Holding datasetFromJob(String name, String jobId, Path folder, long roomBytes, Duration timeout) {
+        return datasets.fromJob(datasetName(name), jobId(jobId), jobs, folder, roomBytes, Patience.after(timeout));
     }
 
     /** In order of name, without the removed ones. */

@@ -17,6 +17,7 @@ import io.quorate.protocol.wire.BindDataset;
 import io.quorate.protocol.wire.DatasetBinding;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
+import io.quorate.protocol.wire.Part;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.RemoveDataset;
 import io.quorate.protocol.wire.Request;
@@ -69,13 +70,23 @@ final class Datasets {
                 .equals(Optional.of(digest));
     }
 
-    /** Once the output is removed, a repeat takes the parts from the dataset's own holders, and so still refills. */
-    Holding fromJob(String name, String jobId, BoundJobs jobs, Path folder, Deadline deadline) {
+    /**
+     * Once the output is removed, a repeat takes the parts from the dataset's own holders, and so still refills.
+     *
+     * @param roomBytes a larger output passes through the folder part by part
+     */
+    Holding fromJob(String name, String jobId, BoundJobs jobs, Path folder, long roomBytes, Deadline deadline) {
         CompletableFuture<Optional<Proposal>> earlier = sites.meanwhile(() -> earlier(name, deadline));
         Destination destination = new Destination(folder, Destination.Naming.OF_REDUCES);
         LocalDataset local;
         try {
-            local = LocalDataset.ofResult(folder, jobs.get(jobId, destination, Optional.of(deadline)));
+            BoundJobs.ProvenResult result = jobs.committed(jobId);
+            local = result.outcome().parts().stream()
+                                    .mapToLong(Part::getLengthBytes)
+                                    .sum()
+                            > roomBytes
+                    ? new ResultRelay(sites, result.outcome(), folder, deadline).describe()
+                    : LocalDataset.ofResult(folder, jobs.get(result, destination, Optional.of(deadline)));
         } catch (QuorateException failure) {
             if (failure.kind() != QuorateException.Kind.REFUSED) {
                 throw failure;

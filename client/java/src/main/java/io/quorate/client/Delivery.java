@@ -143,14 +143,14 @@ final class Delivery {
             return;
         }
         try (Upload upload = new Upload(site, sentBytes::addAndGet)) {
-            files.stream()
-                    .forEach(index -> upload.send(
-                            UploadPiece.newBuilder()
-                                    .setDatasetFile(DatasetFile.newBuilder()
-                                            .setManifestDigest(local.manifestDigest())
-                                            .setFile(index)),
-                            local.folder()
-                                    .resolve(local.manifest().getFiles(index).getPath())));
+            for (int index : files.stream().toArray()) {
+                DatasetFile.Builder target = DatasetFile.newBuilder()
+                        .setManifestDigest(local.manifestDigest())
+                        .setFile(index);
+                String path = local.manifest().getFiles(index).getPath();
+                local.source()
+                        .lend(path, file -> upload.send(UploadPiece.newBuilder().setDatasetFile(target), file));
+            }
             upload.finish();
         }
     }

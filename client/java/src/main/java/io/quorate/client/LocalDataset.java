@@ -22,12 +22,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** The files under a folder on the client's disk, hashed. A derived dataset also has files that name another root. */
-record LocalDataset(Path folder, Manifest manifest, ByteString manifestDigest) {
+record LocalDataset(Path folder, Manifest manifest, ByteString manifestDigest, FileSource source) {
     /** What Java makes of bytes in a name that it cannot decode. */
     private static final int REPLACEMENT_CHARACTER = 0xFFFD;
+
+    interface FileSource {
+        /** The file with this path in the manifest is on the disk until {@code use} returns. */
+        void lend(String path, Consumer<Path> use);
+    }
+
+    LocalDataset(Path folder, Manifest manifest, ByteString manifestDigest) {
+        this(folder, manifest, manifestDigest, (path, use) -> use.accept(folder.resolve(path)));
+    }
 
     static LocalDataset read(Path folder) {
         if (!Files.isDirectory(folder)) {
@@ -112,7 +122,7 @@ record LocalDataset(Path folder, Manifest manifest, ByteString manifestDigest) {
                 .sum();
     }
 
-    private static ManifestFile describe(Path folder, Path file) {
+    static ManifestFile describe(Path folder, Path file) {
         // A link that leads nowhere may stand for a whole bank's payments.
         if (!Files.isRegularFile(file)) {
             throw QuorateException.refused(

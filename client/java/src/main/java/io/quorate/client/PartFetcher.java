@@ -73,7 +73,7 @@ final class PartFetcher {
         List<Integer> parts = outcome.partsWithFiles();
         try {
             for (int next = nextPart.getAndIncrement(); next < parts.size(); next = nextPart.getAndIncrement()) {
-                fetch(parts.get(next), stored);
+                fetch(parts.get(next), targets.get(parts.get(next)), stored);
             }
         } catch (IOException e) {
             throw QuorateException.refused("write to " + targets.get(0).getParent(), e);
@@ -83,9 +83,12 @@ final class PartFetcher {
         }
     }
 
-    private void fetch(int index, SortedMap<String, BitSet> stored) throws IOException {
+    void fetchOne(int index, Path target) throws IOException {
+        fetch(index, target, outcome.storedParts());
+    }
+
+    private void fetch(int index, Path target, SortedMap<String, BitSet> stored) throws IOException {
         Content content = Content.of(outcome.parts().get(index));
-        Path target = targets.get(index);
         if (content.lengthBytes() == 0) {
             Files.write(target, new byte[0]);
         }

@@ -33,6 +33,22 @@ class FromJobTest extends WithFakeSites {
                 .containsExactly("a", "b", "c", "d");
     }
 
+    @Test
+    void anOutputThatTheClientHasNoRoomForGivesTheSameDatasetAndIsNotKept() throws IOException {
+        Path through = Files.createDirectory(folder.resolve("small-disk"));
+        Dataset whole =
+                federation.client().datasetFromJob("whole", "job", AMPLE).dataset();
+        federation.sites.values().forEach(site -> site.roots.clear());
+        // All three others must then have their parts before the name is bound.
+        federation.site("d").dark = true;
+
+        Holding relayed = federation.client().datasetFromJob("relayed", "job", through, 7, AMPLE);
+
+        assertThat(relayed.dataset().manifestDigest()).isEqualTo(whole.manifestDigest());
+        assertThat(relayed.holders()).containsExactly("a", "b", "c");
+        assertThat(through).isEmptyDirectory();
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"forged\n", "longer than the part\n"})
     void otherFilesThatAClientCalledTheJobsOutputAreNotTakenForIt(String second) throws IOException {

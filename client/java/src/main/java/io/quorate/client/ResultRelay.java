@@ -1,0 +1,66 @@
+package io.quorate.client;
+
+import com.google.common.collect.Maps;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.grpc.Deadline;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.wire.Manifest;
+import io.quorate.protocol.wire.ManifestFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Makes a dataset of a result that this machine has no room for. A part is kept only while it is used, so it is fetched
+ * once for the manifest, and again for each site that lacks it.
+ */
+final class ResultRelay implements LocalDataset.FileSource {
+    private final Outcome outcome;
+    private final Path folder;
+    private final PartFetcher fetcher;
+    private final Map<String, Integer> partsByName;
+
+    ResultRelay(Sites sites, Outcome outcome, Path folder, Deadline deadline) {
+        this.outcome = outcome;
+        this.folder = folder;
+        fetcher = new PartFetcher(sites, outcome, List.of(), Optional.of(deadline));
+        partsByName = Maps.uniqueIndex(outcome.partsWithFiles(), ResultFolder::partName);
+    }
+
+    LocalDataset describe() {
+        List<ManifestFile> files = new ArrayList<>();
+        partsByName
+                .keySet()
+                .forEach(name -> lend(name, file -> files.add(LocalDataset.describe(file.getParent(), file))));
+        Manifest manifest = Manifests.of(files);
+        return new LocalDataset(folder, manifest, Digests.sha256(manifest.toByteString()), this);
+    }
+
+    @Override
+    public void lend(String path, Consumer<Path> use) {
+        try {
+            Path own = Files.createTempDirectory(folder, "part");
+            try {
+                int index = partsByName.get(path);
+                Path file = own.resolve(path);
+                fetcher.fetchOne(index, file);
+                use.accept(file);
+                // Checked afterwards, so that the receipt vouches for the bytes that were used.
+                if (!Content.of(file).equals(Content.of(outcome.parts().get(index)))) {
+                    throw new IOException("it has changed on this machine's disk");
+                }
+            } finally {
+                MoreFiles.deleteRecursively(own, RecursiveDeleteOption.ALLOW_INSECURE);
+            }
+        } catch (IOException e) {
+            throw QuorateException.refused("keep " + path + " in " + folder, e);
+        }
+    }
+}
