@@ -70,10 +70,10 @@ class SeveralInputsIT {
                 .expect(0);
         assertThat(lab.result("sides-streamed").lines())
                 .containsExactlyInAnyOrder(
-                        "west quorate:/west/a 0 seven",
-                        "east quorate:/east/a 1 one",
-                        "east quorate:/east/a 1 two",
-                        "east quorate:/east/late/b 2 six");
+                        "west quorate:/west/a 0 seven\t",
+                        "east quorate:/east/a 1 one\t",
+                        "east quorate:/east/a 1 two\t",
+                        "east quorate:/east/late/b 2 six\t");
     }
 
     @Test
