@@ -62,6 +62,7 @@ public final class Site implements SiteCore {
     private final Admission admission;
     private final DecisionQueue decisions;
     private final Corrections corrections = new Corrections();
+    private final RegisterTimes times = new RegisterTimes();
     private Optional<String> engineAbsence = Optional.of("it is starting");
     private boolean started;
 
@@ -168,6 +169,7 @@ public final class Site implements SiteCore {
         // A lone site decides an outcome as soon as it offers one.
         followDecisions();
         mirror.advance(clock.millis());
+        times.advance(mirror::isSaved, jobs, clock.millis());
         custody.tick(clock.millis());
         heartbeats.advance(clock.millis(), this::impediment, jobs);
         return context.outbox().take();
@@ -207,8 +209,10 @@ public final class Site implements SiteCore {
             corrections.add(Requests.submitOf(valueOf(name).getJob()));
         }
         if (name.startsWith(Names.OUTCOME) && !jobs.hasEnded(id)) {
-            jobs.end(valueOf(Names.JOB + id).getJob(), valueOf(name));
+            jobs.end(valueOf(Names.JOB + id).getJob(), valueOf(name), clock.millis());
+            times.ended(name, clock.millis());
         } else if (name.startsWith(Names.JOB) && !register.isDecided(Names.OUTCOME + id)) {
+            times.bound(name, clock.millis());
             jobs.begin(valueOf(name).getJob(), inputsOf(id), clock.millis());
         }
     }
@@ -258,6 +262,7 @@ public final class Site implements SiteCore {
     @Override
     public Answer offer(Proposal proposal, long nowMillis) {
         setTime(nowMillis);
+        times.offered(proposal.getName(), clock.millis());
         return started
                 ? admission.offer(proposal, clock.millis())
                 : new NotYet("site " + context.self() + " is catching up");
@@ -301,8 +306,11 @@ public final class Site implements SiteCore {
         Optional<String> doubt =
                 describeDoubt(Names.OUTCOME + jobId).map(words -> "site " + context.self() + " " + words);
         return jobs.view(jobId, withIncidents)
-                .map(view -> view.toBuilder()
-                        .addAllWarnings(removal.or(() -> doubt).stream().toList())
+                .map(view -> withIncidents
+                        ? view.toBuilder().setTimes(times.withBinding(view.getTimes(), jobId))
+                        : view.toBuilder().clearTimes())
+                .map(view -> view.addAllWarnings(
+                                removal.or(() -> doubt).stream().toList())
                         .addAllRelatedJobs(Sets.difference(corrections.relatedTo(jobId), Set.of(jobId)))
                         .build());
     }
@@ -360,6 +368,7 @@ public final class Site implements SiteCore {
     private final class Wiring implements Register.Host, Custody.Host, Jobs.Host {
         @Override
         public Verdict judge(Proposal proposal) {
+            times.offered(proposal.getName(), clock.millis());
             return admission.judge(proposal, clock.millis());
         }
 
