@@ -7,4 +7,11 @@ import java.io.Serializable;
  *
  * @param id the run's ID, which Spark never uses twice
  */
-public record Assignment(long id, MachineInfo machine, TaskBatch taskBatch) implements Serializable {}
+public record Assignment(long id, MachineInfo machine, TaskBatch taskBatch) implements Serializable {
+    /** Whether the run may write other runs' output with its own, or leave its own to another. */
+    public boolean sharesWriting() {
+        return taskBatch.round() == 0
+                && machine.cores() > 1
+                && !taskBatch.tasks().isEmpty();
+    }
+}

@@ -5,9 +5,9 @@ import static io.quorate.engine.plan.AttemptReporter.trouble;
 
 import io.quorate.engine.model.Assignment;
 import io.quorate.engine.model.AttemptOutcome;
+import io.quorate.engine.model.HeldOutput;
 import io.quorate.engine.model.JobHandle;
 import io.quorate.engine.model.MachineInfo;
-import io.quorate.engine.model.OutputSnapshot;
 import io.quorate.engine.model.SetAsideOrders;
 import io.quorate.engine.model.ShuffleId;
 import io.quorate.engine.model.TaskBatch;
@@ -62,6 +62,7 @@ public final class JobStages {
     private final Placement placement;
     private final SetAsideTable setAside;
     private final DeferredMaps deferred;
+    private final SharedWrites sharedWrites = new SharedWrites();
 
     private long ticks;
     private boolean windingDown;
@@ -296,12 +297,37 @@ public final class JobStages {
                 .orElse(List.of());
         TaskBatch taskBatch = new TaskBatch(
                 job, stage.round(), stage.stripes(), tasks, following, afresh, isolated, stage.isPaired(batch), orders);
-        return Optional.of(new Assignment(runId, machine.get(), taskBatch));
+        Assignment assignment = new Assignment(runId, machine.get(), taskBatch);
+        if (assignment.sharesWriting()) {
+            sharedWrites.started(run, stages.roundOf(stage));
+        }
+        return Optional.of(assignment);
+    }
+
+    /** A run has all of its output in memory. Returns whether another run will write it, so that its last task has ended. */
+    public boolean leavesOutput(long runId, HeldOutput held, TaskReport last) {
+        RunState run = runs.get(runId);
+        boolean leaves = run != null && !run.tasks.isEmpty() && sharedWrites.maybeLeave(run, held);
+        if (leaves) {
+            taskEnded(runId, last);
+        }
+        return leaves;
+    }
+
+    /** A run that {@linkplain Assignment#sharesWriting shares its writing} starts to write. Returns the runs that have left it their output. */
+    public List<Long> startsWriting(long runId) {
+        return Optional.ofNullable(runs.get(runId)).map(sharedWrites::write).orElse(List.of());
+    }
+
+    private Optional<RunState> removeRun(long runId) {
+        Optional<RunState> run = Optional.ofNullable(runs.remove(runId));
+        run.ifPresent(sharedWrites::ended);
+        return run;
     }
 
     private void replaceRun(long earlierId, Stage stage) {
         // A run that never said that it had ended may have killed its JVM.
-        Optional.ofNullable(runs.remove(earlierId)).map(run -> run.tasks.peek()).ifPresent(isolatedRetries::suspect);
+        removeRun(earlierId).map(run -> run.tasks.peek()).ifPresent(isolatedRetries::suspect);
         RoundState state = stages.roundOf(stage);
         // The last round's outputs are in the store, whatever becomes of the run.
         for (int task : stage.writesShuffle() ? state.tasksOf(earlierId) : List.<Integer>of()) {
@@ -309,6 +335,9 @@ public final class JobStages {
             if (!state.isPending(task)) {
                 state.assign(task, stage);
             }
+        }
+        if (stage.round() == 0 && !state.takeUnwritten(earlierId)) {
+            state.runsWrittenBy(Set.of(earlierId)).forEach(run -> state.makeAgain(run, stage.request()));
         }
     }
 
@@ -363,11 +392,13 @@ public final class JobStages {
         } else if (outcome instanceof AttemptOutcome.Killed killed && isolatedRetries.isKilledAgain(task)) {
             failed(run.stage, killed.attempt());
         } else if (outcome instanceof AttemptOutcome.DamagedSegment damage) {
-            List<Long> writers = run.stage.input().wanted().sources().stream()
-                    .filter(source -> source.tasks().contains(damage.upstreamTask()))
-                    .map(OutputSnapshot.Source::run)
+            // Nothing is replaced if the output that the reduce has read has been replaced already.
+            List<Long> makers = rounds.before(stages.roundOf(run.stage)).output(damage.upstreamTask()).stream()
+                    .filter(output -> run.stage.input().wanted().sources().stream()
+                            .anyMatch(source -> source.run() == output.place().writer()))
+                    .map(RoundState.Output::run)
                     .toList();
-            readFailed(run, task, writers, true, damage.description());
+            readFailed(run, task, makers, true, damage.description());
         } else {
             isolatedRetries.suspect(task);
             stages.roundOf(run.stage).putBack(task);
@@ -391,12 +422,14 @@ public final class JobStages {
     }
 
     /** Spark could not fetch what this run wrote. If its executor has died, Spark's recomputation is all that is needed. */
-    void fetchFailed(long runId) {
+    void fetchFailed(long writer) {
         for (RoundState round : rounds.all()) {
-            round.holderOf(runId)
-                    .flatMap(holder -> executors.find(holder.executor()))
-                    .ifPresent(holder ->
-                            readFailures.replace(round, runId, holder.name(), false, "Spark could not fetch a block"));
+            for (long runId : round.runsWrittenBy(Set.of(writer))) {
+                round.holderOf(runId)
+                        .filter(executors::isAlive)
+                        .ifPresent(holder -> readFailures.replace(
+                                round, runId, holder.name(), false, "Spark could not fetch a block"));
+            }
         }
     }
 
@@ -426,7 +459,7 @@ public final class JobStages {
 
     /** If the run failed, Spark will try the batch again, so its tasks stay with their stage. */
     public void runEnded(long runId, boolean succeeded) {
-        RunState run = runs.remove(runId);
+        RunState run = removeRun(runId).orElse(null);
         if (run == null) {
             return;
         }
@@ -448,7 +481,7 @@ public final class JobStages {
 
     /** As a failed run, but it does not count against its machine, since the fault usually lies with the input's holder. */
     public void runFailedToFetch(long runId) {
-        runs.remove(runId);
+        removeRun(runId);
     }
 
     /**
@@ -459,7 +492,10 @@ public final class JobStages {
         Stage stage = stages.all().get(stageNumber);
         stages.ended(stage);
         boolean troubled = error.isPresent() && stages.inputIsCurrent(stage) && !placement.isTooWide(stage);
-        runs.values().removeIf(run -> run.stage.number() == stageNumber || !stages.hasUnfinished());
+        runs.values().stream()
+                .filter(run -> run.stage.number() == stageNumber || !stages.hasUnfinished())
+                .toList()
+                .forEach(run -> removeRun(run.id));
         for (int batch = 0; batch < stage.batches().size(); batch++) {
             for (int task : stages.assignedTasks(stage, batch)) {
                 if (troubled) {

@@ -52,9 +52,8 @@ final class ReadFailures {
      * helped to replace what a reduce lacked, the whole round is replaced, and its shuffles are read no more.
      */
     List<Long> runsToReplace(RoundState round, int task, TaskReport.InputMissing missing) {
-        boolean isNews = missing.upstreamRuns().stream()
-                .anyMatch(run -> round.holderOf(run).isPresent());
-        return isNews && !lackedInput.add(task) ? round.runs() : missing.upstreamRuns();
+        List<Long> runs = round.runsWrittenBy(Set.copyOf(missing.upstreamRuns()));
+        return !runs.isEmpty() && !lackedInput.add(task) ? round.runs() : runs;
     }
 
     /**

@@ -2,6 +2,7 @@ package io.quorate.engine.plan;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import com.google.common.collect.SortedSetMultimap;
 import com.google.common.collect.TreeMultimap;
@@ -13,6 +14,7 @@ import io.quorate.engine.model.ShuffleId;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.wire.Attempt;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -49,6 +51,11 @@ final class RoundState {
             return attempts.stream().map(KeptAttempt::unpack).toList();
         }
 
+        Output writtenBy(long writer) {
+            Place moved = new Place(place.shuffle(), place.run(), place.task(), place.holder(), writer);
+            return new Output(attempts, moved, fingerprints, inputFingerprint, reusableWith);
+        }
+
         long run() {
             return place.run();
         }
@@ -58,8 +65,17 @@ final class RoundState {
         }
     }
 
-    /** Where an output lies, and the number of the task that wrote it there. */
-    record Place(ShuffleId shuffle, long run, int task, MachineInfo holder) {}
+    /**
+     * Where an output lies, and the number of the task that made it.
+     *
+     * @param run the one that computed it
+     * @param writer the run in whose file it lies: see {@link SharedWrites}
+     */
+    record Place(ShuffleId shuffle, long run, int task, MachineInfo holder, long writer) {
+        Place(ShuffleId shuffle, long run, int task, MachineInfo holder) {
+            this(shuffle, run, task, holder, run);
+        }
+    }
 
     private final int round;
     private final List<Integer> stripes;
@@ -68,6 +84,13 @@ final class RoundState {
     private final Map<Integer, Stage> assigned = new HashMap<>();
     private final SortedMap<Integer, Output> outputs = new TreeMap<>();
     private final SortedSetMultimap<Long, Integer> tasksByRun = TreeMultimap.create();
+
+    /** Nothing is removed from it. */
+    private final SortedSetMultimap<Long, Long> runsByWriter = TreeMultimap.create();
+
+    /** The runs whose output waits in memory for another run to write it. */
+    private final Set<Long> unwritten = new HashSet<>();
+
     private final Set<Integer> deferred = new HashSet<>();
     private final BitSet lost = new BitSet();
     private final SegmentSums fingerprints;
@@ -211,12 +234,46 @@ final class RoundState {
         return Optional.ofNullable(outputs.get(task));
     }
 
-    /** The tasks whose wanted outputs this run wrote. */
+    /** The tasks whose wanted outputs this run computed. */
     List<Integer> tasksOf(long run) {
         return List.copyOf(tasksByRun.get(run));
     }
 
-    /** Those that wrote a wanted output. */
+    void addUnwritten(long run) {
+        unwritten.add(run);
+    }
+
+    /** Returns whether the run's output was waiting. */
+    boolean takeUnwritten(long run) {
+        return unwritten.remove(run);
+    }
+
+    void setWriter(long run, long writer) {
+        tasksOf(run).forEach(task -> put(task, outputs.get(task).writtenBy(writer)));
+    }
+
+    private long writerOf(long run) {
+        return outputs.get(tasksByRun.get(run).first()).place().writer();
+    }
+
+    /** Those that have a wanted output in the file of one of these. */
+    List<Long> runsWrittenBy(Set<Long> writers) {
+        return writers.stream()
+                .sorted()
+                .flatMap(writer -> runsByWriter.get(writer).stream()
+                        .filter(run -> tasksByRun.containsKey(run) && writerOf(run) == writer))
+                .toList();
+    }
+
+    /** The run's outputs are lost. */
+    void makeAgain(long run, Stage.Request request) {
+        for (int task : tasksOf(run)) {
+            discard(task);
+            ask(task, request);
+        }
+    }
+
+    /** Those that computed a wanted output. */
     List<Long> runs() {
         return List.copyOf(tasksByRun.keySet());
     }
@@ -239,6 +296,7 @@ final class RoundState {
         lost.clear(task);
         outputs.put(task, output);
         tasksByRun.put(output.run(), task);
+        runsByWriter.put(output.place().writer(), output.run());
         fingerprints.add(output.fingerprints(), 1);
     }
 
@@ -260,7 +318,11 @@ final class RoundState {
 
     /** Whether the next round may start. */
     boolean isComplete() {
-        return outputs.size() == size && waiting.isEmpty() && assigned.isEmpty() && deferred.isEmpty();
+        return outputs.size() == size
+                && waiting.isEmpty()
+                && assigned.isEmpty()
+                && deferred.isEmpty()
+                && unwritten.isEmpty();
     }
 
     /** Whether a reduce that starts now may read this input. */
@@ -272,13 +334,14 @@ final class RoundState {
         return fingerprints.ofPartition(partition);
     }
 
-    private OutputSnapshot.Source sourceOf(long run) {
+    private OutputSnapshot.Source sourceOf(long writer, Collection<Long> runs) {
         Function<Integer, Integer> writtenAs = task -> outputs.get(task).place().task();
-        List<Integer> tasks = tasksByRun.get(run).stream()
+        List<Integer> tasks = runs.stream()
+                .flatMap(run -> tasksByRun.get(run).stream())
                 .sorted(Comparator.comparing(writtenAs))
                 .toList();
         return new OutputSnapshot.Source(
-                run, tasks, tasks.stream().map(writtenAs).toList());
+                writer, tasks, tasks.stream().map(writtenAs).toList());
     }
 
     RoundInput asInput(int stripe) {
@@ -297,7 +360,9 @@ final class RoundState {
                             .getDigest())
                     .toList();
             List<OutputSnapshot.Source> runs =
-                    tasksByRun.keySet().stream().map(this::sourceOf).toList();
+                    Multimaps.index(tasksByRun.keySet(), this::writerOf).asMap().entrySet().stream()
+                            .map(file -> sourceOf(file.getKey(), file.getValue()))
+                            .toList();
             asInputByStripe.put(
                     stripe, new RoundInput(shuffles, new OutputSnapshot(version, Digests.lineage(digests), runs)));
         }

@@ -6,7 +6,9 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import io.quorate.engine.model.Assignment;
 import io.quorate.engine.model.AttemptOutcome;
+import io.quorate.engine.model.HeldOutput;
 import io.quorate.engine.model.OutputSnapshot;
+import io.quorate.engine.model.ShuffleId;
 import io.quorate.engine.model.TaskBatch;
 import io.quorate.engine.plan.JobStages.Next;
 import io.quorate.engine.plan.SegmentSums;
@@ -42,10 +44,13 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
     /** Spark gives a stage up when a task has failed four times. */
     private static final int RETRIES_BY_SPARK = 2;
 
+    private static final WaitingOutputs WAITING = new WaitingOutputs();
+
     private final ExecutorAgent.Services services = ExecutorAgent.services();
     private final PiecePipe input = new PiecePipe();
     private final PiecePipe output = new PiecePipe();
     private final int job;
+    private final ShuffleId stage;
     private final long run;
     private final int slices;
     private final ShuffleBlock block;
@@ -54,8 +59,13 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
     private int round;
     private ShuffleOutput pieces;
 
-    /** Spark's that are left to write: one for each slice of each partition of the run's stripes. */
-    private Iterator<Integer> partitions = Collections.emptyIterator();
+    /** Those of the next round that belong to the run's stripes. */
+    private List<Integer> partitions = List.of();
+
+    /** Spark's partitions that are left to write. Null until the run can be written. */
+    private Iterator<Integer> places;
+
+    private boolean sharesWriting;
 
     private boolean succeeded;
     private volatile boolean fetchFailed;
@@ -68,7 +78,8 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
 
     private final Object reporting = new Object();
 
-    private BatchRun(int job, long run, int slices) {
+    private BatchRun(int job, int stage, long run, int slices) {
+        this.stage = new ShuffleId(job, stage);
         this.job = job;
         this.run = run;
         this.slices = slices;
@@ -86,7 +97,8 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
             TaskContext context,
             Supplier<Iterator<SlicedShuffle.Slices>> shuffled)
             throws IOException {
-        BatchRun self = new BatchRun(job, run, slices);
+        BatchRun self = new BatchRun(job, stage, run, slices);
+        WAITING.runStarts(self.stage);
         context.addTaskCompletionListener((TaskCompletionListener) self::end);
         context.addTaskFailureListener(
                 (TaskFailureListener) (failed, error) -> self.reportDiskError(Throwables.getStackTraceAsString(error)));
@@ -116,14 +128,18 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
         layout = taskBatch.job().layout();
         round = taskBatch.round();
         if (round < layout.lastRound()) {
-            int size = taskBatch.job().stripes().layout().size(round + 1) * slices;
+            int size = taskBatch.job().stripes().layout().size(round + 1);
             partitions = taskBatch.stripes().stream()
                     .flatMap(stripe ->
                             IntStream.range(stripe * size, (stripe + 1) * size).boxed())
-                    .iterator();
+                    .toList();
         }
         long limitBytes = services.taskRunner().heldOutputBytes(assignment.machine());
         pieces = ShuffleOutput.open(run, Iterables.getLast(taskBatch.tasks()), slices, limitBytes, output);
+        sharesWriting = assignment.sharesWriting();
+        if (sharesWriting) {
+            pieces.shareWriting(partitions.size());
+        }
         services.threads().execute(() -> {
             try {
                 // Only a task that hung or broke down is reported here. The others have reported themselves.
@@ -215,14 +231,44 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
     protected Tuple2<Integer, ShuffleBlock> computeNext() {
         try {
             output.peek();
+            if (places == null) {
+                places = sharesWriting && leavesOutput() ? Collections.emptyIterator() : startWriting();
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        if (partitions.hasNext()) {
-            return new Tuple2<>(partitions.next(), block);
+        if (places.hasNext()) {
+            return new Tuple2<>(places.next(), block);
         }
         succeeded = true;
         return endOfData();
+    }
+
+    private boolean leavesOutput() throws IOException {
+        if (pieces.isStreaming() || lastReport.isEmpty()) {
+            return false;
+        }
+        long limitBytes = services.taskRunner().waitingOutputBytes(services.machine());
+        HeldOutput held = new HeldOutput(pieces.heldBytes(), pieces.heldBlocks(), WAITING.roomBytes(limitBytes));
+        WAITING.offer(stage, run, pieces);
+        boolean leaves =
+                Boolean.TRUE.equals(services.ask(new Messages.OutputHeld(job, run, held, lastReport.orElseThrow())));
+        if (leaves) {
+            lastReport = Optional.empty();
+        }
+        return leaves;
+    }
+
+    private Iterator<Integer> startWriting() throws IOException {
+        pieces.seal();
+        if (sharesWriting) {
+            WAITING.take(
+                    run, pieces, ((Messages.LeftOutputs) services.ask(new Messages.WritingStarts(job, run))).runs());
+        }
+        return partitions.stream()
+                .flatMapToInt(partition -> IntStream.range(partition * slices, (partition + 1) * slices))
+                .filter(place -> place % slices == 0 || !pieces.staysEmpty(place))
+                .iterator();
     }
 
     /** Spark calls this however its task ends. */
@@ -233,6 +279,7 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
         input.breakOff();
         output.breakOff();
         ShuffleOutput.close(run);
+        WAITING.runEnded(stage, run);
         boolean stored = succeeded && !context.isFailed();
         if (!stored || lastReport.isEmpty()) {
             services.tell(new Messages.RunEnded(job, run, stored, fetchFailed, List.of()));

@@ -9,7 +9,7 @@ import java.util.zip.CRC32C;
 
 /**
  * The bytes of a shuffle block. A reduce must be able to tell that it has all that a run wrote for a slice, even if that is
- * nothing. So every block has an end, and each check is the CRC32C of all the block's headers so far. The bytes of a piece
+ * nothing. So each partition has a block for its first slice, every block has an end that names the next, and each check is the CRC32C of all the block's headers so far. The bytes of a piece
  * have a checksum of their own, which the kernel tests.
  *
  * <pre>

@@ -1,6 +1,7 @@
 package io.quorate.engine.spark;
 
 import io.quorate.engine.model.Assignment;
+import io.quorate.engine.model.HeldOutput;
 import io.quorate.engine.plan.JobStages;
 import io.quorate.engine.plan.TaskReport;
 import io.quorate.engine.task.KeyProbe;
@@ -36,6 +37,15 @@ final class Messages {
      */
     record RunEnded(int job, long run, boolean succeeded, boolean fetchFailed, List<TaskReport> last)
             implements Serializable {}
+
+    /** Answered with whether the run is to leave its output to another. Only then does the report count. */
+    record OutputHeld(int job, long run, HeldOutput held, TaskReport last) implements Serializable {}
+
+    /** Answered with {@link LeftOutputs}. */
+    record WritingStarts(int job, long run) implements Serializable {}
+
+    /** The runs whose output the asking one writes with its own. */
+    record LeftOutputs(List<Long> runs) implements Serializable {}
 
     /** The run's task, or Spark's writing of its output, has met an error of a disk. */
     record DiskFailed(int job, long run, String description) implements Serializable {}

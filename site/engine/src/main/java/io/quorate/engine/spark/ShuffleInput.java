@@ -23,6 +23,7 @@ final class ShuffleInput {
         final OutputSnapshot.Source wanted;
         int stride = 1;
         int blocks;
+        int expectedBlocks = 1;
         boolean whole;
         int nextSlice;
 
@@ -48,7 +49,10 @@ final class ShuffleInput {
     /** The blocks of this slice come next. */
     void moveTo(int laterSlice) {
         slice = laterSlice;
-        byRun.values().forEach(source -> source.blocks = 0);
+        byRun.values().forEach(source -> {
+            source.blocks = 0;
+            source.expectedBlocks = source.nextSlice == laterSlice ? 1 : 0;
+        });
     }
 
     /** Passes on those pieces that belong to the input. The stream has a block for each run of one Spark task. */
@@ -78,10 +82,10 @@ final class ShuffleInput {
                 .orElse(0);
     }
 
-    /** After the last block: the wanted runs whose block did not arrive exactly once, and whole. */
+    /** After the last block: the wanted runs whose block, if they have one here, did not arrive exactly once, and whole. */
     List<Long> incompleteRuns() {
         return byRun.values().stream()
-                .filter(source -> slice % source.stride == 0 && (source.blocks != 1 || !source.whole))
+                .filter(source -> source.blocks != source.expectedBlocks || !source.whole)
                 .map(source -> source.wanted.run())
                 .toList();
     }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import io.quorate.engine.model.HeldOutput;
 import io.quorate.kernel.Piece;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -14,10 +15,10 @@ import java.util.concurrent.ConcurrentHashMap;
 /**
  * Carries a run's pieces into Spark's shuffle file, so that each byte is written to the disk once, however many there are.
  *
- * <p>The file holds one block for each slice of each partition, in order, and each task makes its pieces in that order too. So the
+ * <p>The file holds its blocks in the order of partitions and slices, and each task makes its pieces in that order too. So the
  * pieces of one task can go straight into the file, and those of earlier tasks must wait in memory. They are held until
  * the batch's last task starts to write, or until they reach the limit. The task that is running then is <em>streamed</em>,
- * and the run ends with it.
+ * and the run ends with it. A run that shares its writing holds its last task's pieces too, while its blocks would be small.
  */
 final class ShuffleOutput {
     /** A held piece's object, its array's header, and its place in a list. */
@@ -36,6 +37,14 @@ final class ShuffleOutput {
 
     private long heldBytes;
     private boolean streaming;
+
+    /** Those of the run's stripes. Zero unless it shares its writing. */
+    private int sharedPartitions;
+
+    private long bytesBeforeTask;
+
+    /** Nothing is held from then on, not even by a task that was stopped and runs on. */
+    private boolean sealed;
 
     private ShuffleOutput(long run, int lastTask, int slices, long limitBytes, PiecePipe streamed) {
         this.run = run;
@@ -62,6 +71,37 @@ final class ShuffleOutput {
         OPEN.remove(run);
     }
 
+    /** Call it before the first piece. */
+    synchronized void shareWriting(int partitions) {
+        sharedPartitions = partitions;
+    }
+
+    synchronized long heldBytes() {
+        return heldBytes;
+    }
+
+    synchronized int heldBlocks() {
+        return Math.max(sharedPartitions, held.keySet().size());
+    }
+
+    synchronized void seal() {
+        sealed = true;
+    }
+
+    /** Once it is sealed: whether the place is sure to get no piece. */
+    synchronized boolean staysEmpty(int place) {
+        return !streaming && !held.containsKey(place);
+    }
+
+    /** The other run has ended. */
+    synchronized void takeOver(ShuffleOutput other) {
+        synchronized (other) {
+            held.putAll(other.held);
+            heldBytes += other.heldBytes;
+            other.held.clear();
+        }
+    }
+
     /** For the tasks' thread. The piece's bytes are only borrowed. */
     void add(Piece piece) throws IOException {
         if (!hold(piece)) {
@@ -70,7 +110,11 @@ final class ShuffleOutput {
     }
 
     private synchronized boolean hold(Piece piece) {
-        streaming |= piece.task() == lastTask || heldBytes + piece.length() > limitBytes;
+        if (sealed) {
+            return false;
+        }
+        boolean needsNoCompany = sharedPartitions == 0 || HeldOutput.makesLargeBlocks(heldBytes, heldBlocks());
+        streaming |= (piece.task() == lastTask && needsNoCompany) || heldBytes + piece.length() > limitBytes;
         if (!streaming) {
             held.put(placeOf(piece), piece.at(piece.toArray(), 0));
             heldBytes += piece.length() + OVERHEAD_BYTES;
@@ -83,7 +127,9 @@ final class ShuffleOutput {
     }
 
     private synchronized List<Piece> takeHeld(int place) {
-        return held.removeAll(place);
+        List<Piece> pieces = held.removeAll(place);
+        pieces.forEach(piece -> heldBytes -= piece.length() + OVERHEAD_BYTES);
+        return pieces;
     }
 
     /** The next slice of this place's partition that has a piece, or zero. */
@@ -95,20 +141,27 @@ final class ShuffleOutput {
         return later % slices;
     }
 
-    /** For the tasks' thread: whether the running task must be the run's last. */
+    /** For the tasks' thread: whether the task that has just ended must be the run's last. */
     synchronized boolean endsWith(int task) {
-        return streaming || task == lastTask;
+        // If the next task had to be streamed, the run could not leave its output to another.
+        boolean nextWouldNotFit = sharedPartitions > 0 && 2 * heldBytes - bytesBeforeTask > limitBytes;
+        bytesBeforeTask = heldBytes;
+        return streaming || task == lastTask || nextWouldNotFit;
     }
 
     synchronized boolean isStreaming() {
         return streaming;
     }
 
-    /** For Spark's thread, which asks for the places in order. It waits for the streamed task. */
+    /** For Spark's thread, which asks for the places in order. It waits for the streamed task. A slice without a piece gets no block, unless it is its partition's first. */
     void writeBlock(int place, OutputStream out) throws IOException {
         Piece next = streamed.peek();
+        List<Piece> pieces = takeHeld(place);
+        if (place % slices != 0 && pieces.isEmpty() && (next == null || placeOf(next) > place)) {
+            return;
+        }
         BlockFormat.Writer block = new BlockFormat.Writer(out, run, place);
-        for (Piece piece : takeHeld(place)) {
+        for (Piece piece : pieces) {
             block.write(piece);
         }
         for (; next != null && placeOf(next) == place; next = streamed.peek()) {

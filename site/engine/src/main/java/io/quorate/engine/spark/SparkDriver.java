@@ -477,6 +477,16 @@ public final class SparkDriver {
                 assignment.ifPresent(owner::runStarted);
                 return assignment.isPresent() ? assignment.get() : new Messages.Refused();
             }
+            if (message instanceof Messages.OutputHeld output) {
+                return planner.find(output.job())
+                        .map(job -> job.leavesOutput(output.run(), output.held(), output.last()))
+                        .orElse(false);
+            }
+            if (message instanceof Messages.WritingStarts writing) {
+                return new Messages.LeftOutputs(planner.find(writing.job())
+                        .map(job -> job.startsWriting(writing.run()))
+                        .orElse(List.of()));
+            }
             if (message instanceof Messages.DiskFailed failure) {
                 planner.diskFailed(failure.job(), failure.run(), failure.description());
                 return true;

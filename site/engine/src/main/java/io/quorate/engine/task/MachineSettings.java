@@ -50,6 +50,11 @@ public record MachineSettings(
         return TaskLoop.shareBytes(heapBytes, cores);
     }
 
+    /** How much output may wait in an executor for a later run to write it. */
+    public static long waitingOutputBytes(long heapBytes, int cores) {
+        return shareBytes(heapBytes, cores) * cores / 4;
+    }
+
     public Store openStore() throws IOException {
         return Store.open(store, hadoop, StoreKey.fromHex(storeKeyHex));
     }

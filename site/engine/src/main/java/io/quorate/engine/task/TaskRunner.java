@@ -122,6 +122,10 @@ public final class TaskRunner {
         return TaskLoop.shareBytes(machine) / 4;
     }
 
+    public long waitingOutputBytes(MachineInfo machine) {
+        return MachineSettings.waitingOutputBytes(ChildPool.LARGEST_HEAP_BYTES, machine.cores());
+    }
+
     /** A disk has failed a task, so the set-aside records make way. */
     public void diskFailed(String description) {
         setAside.evictAll(description);

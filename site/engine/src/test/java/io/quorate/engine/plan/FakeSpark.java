@@ -7,6 +7,7 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.quorate.engine.model.Assignment;
 import io.quorate.engine.model.AttemptOutcome;
+import io.quorate.engine.model.HeldOutput;
 import io.quorate.engine.model.MachineInfo;
 import io.quorate.engine.model.OutputSnapshot;
 import io.quorate.engine.model.ProbeResult;
@@ -73,6 +74,8 @@ final class FakeSpark {
         /** A heartbeat has told its executor that another run has ended its task first. */
         private boolean heardOfStop;
 
+        private boolean sharesWriting;
+
         private SparkTask(Stage stage, int batch, MachineInfo machine) {
             this.stage = stage;
             this.batch = batch;
@@ -99,6 +102,7 @@ final class FakeSpark {
             }
             taskBatch = assignment.get().taskBatch();
             started.add(taskBatch);
+            sharesWriting = assignment.get().sharesWriting();
             tasks.addAll(taskBatch.tasks());
             if (tasks.isEmpty()) {
                 succeed(List.of());
@@ -123,7 +127,7 @@ final class FakeSpark {
             Map<Integer, BitSet> read = new TreeMap<>();
             for (OutputSnapshot.Source source : stage.input().wanted().sources()) {
                 SparkTask writer = delivered.get(source.run());
-                if (writer == null) {
+                if (writer == null || leftOutputs.containsKey(writer.id)) {
                     absent.add(source.run());
                 } else {
                     source.tasks().forEach(task -> read.put(task, writer.written.get(task)));
@@ -164,7 +168,12 @@ final class FakeSpark {
             lineagesRead.put(attempt.getInput(), reallyRead);
             TaskReport report = new TaskReport.Computed(
                     List.of(attempt), SegmentSums.of(layout, stage.round(), new SegmentTable(segments)));
-            if (tasks.size() == 1) {
+            if (tasks.size() == 1 && sharesWriting && job.leavesOutput(id, new HeldOutput(1, 1, 1), report)) {
+                leftOutputs.put(id, Map.copyOf(written));
+                written.clear();
+                sharesWriting = false;
+                succeed(List.of());
+            } else if (tasks.size() == 1) {
                 succeed(List.of(report));
             } else {
                 report(report);
@@ -198,6 +207,9 @@ final class FakeSpark {
 
         /** The planner and Spark's scheduler hear of it by separate ways. */
         private void succeed(List<TaskReport> last) {
+            if (sharesWriting) {
+                job.startsWriting(id).forEach(other -> written.putAll(leftOutputs.get(other)));
+            }
             running.remove(this);
             ending.add(this);
             messages.add(() -> {
@@ -258,6 +270,10 @@ final class FakeSpark {
     private final List<Runnable> messages = new ArrayList<>();
 
     private final Map<String, ByteString> lineagesRead = new HashMap<>();
+
+    /** By run, the output that it has left to another. Its own file is empty. */
+    private final Map<Long, Map<Integer, BitSet>> leftOutputs = new HashMap<>();
+
     private JobStages job;
     private TaskLayout layout;
     private int serial;

@@ -1,14 +1,18 @@
 package io.quorate.engine.plan;
 
+import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Table;
 import io.quorate.engine.model.Assignment;
+import io.quorate.engine.model.HeldOutput;
 import io.quorate.engine.model.MachineInfo;
 import io.quorate.engine.model.MapBasis;
 import io.quorate.engine.model.ProbeResult;
 import io.quorate.engine.model.SetAsideOrders;
 import io.quorate.engine.model.SetAsideRange;
+import io.quorate.engine.task.MachineSettings;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.EngineEvent;
@@ -106,6 +110,12 @@ final class PaperSite {
     /** Spark keeps an object for each. */
     long namedExecutors;
 
+    long heapBytes = 32L << 30;
+    int slicesInUse = 1;
+    long writtenBlocks;
+    long writtenBytes;
+
+    private final Table<MachineInfo, Long, Long> waitingBytes = HashBasedTable.create();
     private final Stripes stripes;
     private final Map<Integer, Pending> pending = new TreeMap<>();
     private final Multiset<MachineInfo> freeCores = LinkedHashMultiset.create();
@@ -195,12 +205,53 @@ final class PaperSite {
     void endNext(TaskReport report) {
         SparkTask run = running.remove();
         run.ended++;
-        if (job.taskEnded(run.assignment.id(), report) == JobStages.Next.RUN_NEXT_TASK) {
+        boolean isLast = run.ended == run.assignment.taskBatch().tasks().size();
+        if (isLast && leavesOutput(run, report)) {
+            end(run);
+        } else if (job.taskEnded(run.assignment.id(), report) == JobStages.Next.RUN_NEXT_TASK) {
             running.add(run);
         } else {
+            write(run);
             end(run);
         }
         step();
+    }
+
+    private boolean leavesOutput(SparkTask run, TaskReport last) {
+        MachineInfo machine = run.assignment.machine();
+        long bytes = outputBytes(run);
+        long roomBytes = MachineSettings.waitingOutputBytes(heapBytes, machine.cores())
+                - waitingBytes.row(machine).values().stream()
+                        .mapToLong(Long::longValue)
+                        .sum();
+        boolean leaves = run.assignment.sharesWriting()
+                && job.leavesOutput(run.assignment.id(), new HeldOutput(bytes, blocksOf(run), roomBytes), last);
+        if (leaves) {
+            waitingBytes.put(machine, run.assignment.id(), bytes);
+        }
+        return leaves;
+    }
+
+    private void write(SparkTask run) {
+        writtenBlocks += blocksOf(run);
+        writtenBytes += outputBytes(run);
+        if (run.assignment.sharesWriting()) {
+            job.startsWriting(run.assignment.id())
+                    .forEach(other -> writtenBytes += waitingBytes.remove(run.assignment.machine(), other));
+        }
+    }
+
+    private int blocksOf(SparkTask run) {
+        return run.stage.stripes().size() * stripes.layout().size(1) * slicesInUse;
+    }
+
+    /** All stripes together get a third of the input. */
+    private long outputBytes(SparkTask run) {
+        return job.job().specification().getSplitBytes()
+                / 3
+                / stripes.count()
+                * run.stage.stripes().size()
+                * run.ended;
     }
 
     private void end(SparkTask run) {

@@ -28,6 +28,8 @@ class TargetShapeTest {
     @Test
     void theNightStaysWithinItsCounts() {
         PaperSite site = site(MAPS);
+        // With 2 GiB of heap for each core, the kernel cuts a partition of 5 GB into so many.
+        site.slicesInUse = 16;
         site.ask(site.mapsOf(0, 1, 2));
         assertThat(site.running).as("the first wave").hasSize(249 * 16);
         site.finishAll();
@@ -37,6 +39,16 @@ class TargetShapeTest {
         assertThat(site.stages.size()).isEqualTo(1);
         assertThat(site.runs.size()).isLessThan(45_000);
         assertThat(site.namedExecutors).as("objects of 150 bytes in the driver").isLessThan(400_000);
+        assertThat(site.writtenBytes).isBetween(9_999_000_000_000L, 10_000_000_000_000L);
+        assertThat(site.writtenBytes / site.writtenBlocks).isGreaterThan(200_000);
+
+        site.ask(site.mapsOf(3));
+        site.finishAll();
+        assertThat(site.reported.size()).as("after a takeover").isEqualTo(4 * MAPS);
+        assertThat(site.splitsRead.size()).isEqualTo(MAPS);
+        assertThat(site.stages.size()).isEqualTo(2);
+        assertThat(site.writtenBlocks).isLessThan(100_000_000);
+        assertThat(site.writtenBytes / site.writtenBlocks).isGreaterThan(200_000);
     }
 
     @Test
