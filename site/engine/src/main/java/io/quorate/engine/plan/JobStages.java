@@ -349,6 +349,15 @@ public final class JobStages {
         FAIL
     }
 
+    /** A run reports quick tasks together. Any that it has meanwhile been relieved of count for nothing. */
+    public Next tasksEnded(long runId, List<TaskReport> reports) {
+        Next next = Next.RUN_NEXT_TASK;
+        for (int index = 0; index < reports.size() && next == Next.RUN_NEXT_TASK; index++) {
+            next = taskEnded(runId, reports.get(index));
+        }
+        return next;
+    }
+
     /** The running task of a run has ended. */
     public Next taskEnded(long runId, TaskReport report) {
         RunState run = runs.get(runId);

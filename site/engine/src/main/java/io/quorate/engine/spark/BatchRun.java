@@ -19,10 +19,12 @@ import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.Attempt;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.spark.TaskContext;
@@ -43,6 +45,9 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
 
     /** Spark gives a stage up when a task has failed four times. */
     private static final int RETRIES_BY_SPARK = 2;
+
+    /** A message to the driver costs as much as a tiny map, so maps that end within this time share one. */
+    private static final long REPORT_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private static final WaitingOutputs WAITING = new WaitingOutputs();
 
@@ -77,6 +82,11 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
     private volatile Optional<TaskReport> lastReport = Optional.empty();
 
     private final Object reporting = new Object();
+
+    /** Guarded by {@link #reporting}, as is the time of the last message. */
+    private final List<TaskReport> unsent = new ArrayList<>();
+
+    private long sentNanos = System.nanoTime() - REPORT_EVERY_NANOS;
 
     private BatchRun(int job, int stage, long run, int slices) {
         this.stage = new ShuffleId(job, stage);
@@ -162,12 +172,15 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
 
     /** A run that the driver stops still ends well, so that Spark keeps the outputs of its earlier tasks. */
     private boolean isStopped() {
-        if (services.stoppedRuns().get().contains(run)) {
-            synchronized (reporting) {
-                stopped = true;
+        synchronized (reporting) {
+            try {
+                // This is asked ten times a second, so no report waits for a long task.
+                stopped = !sendReports() || services.stoppedRuns().get().contains(run);
+            } catch (IOException e) {
+                LOG.warn("Run {} cannot report to the driver", run, e);
             }
+            return stopped;
         }
-        return stopped;
     }
 
     /**
@@ -317,7 +330,7 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
         }
         output.flush();
         synchronized (reporting) {
-            lastReport = stopped ? Optional.empty() : Optional.of(report);
+            lastReport = sendReports() ? Optional.of(report) : Optional.empty();
             stopped = true;
             return false;
         }
@@ -354,14 +367,26 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
     /** Returns whether to run the next task. */
     private boolean report(TaskReport report) throws IOException {
         synchronized (reporting) {
-            if (stopped) {
-                return false;
+            unsent.add(report);
+            boolean mayWait =
+                    report instanceof TaskReport.Computed && System.nanoTime() - sentNanos < REPORT_EVERY_NANOS;
+            return mayWait ? !stopped : sendReports();
+        }
+    }
+
+    /** Returns whether the run goes on. */
+    private boolean sendReports() throws IOException {
+        synchronized (reporting) {
+            if (stopped || unsent.isEmpty()) {
+                return !stopped;
             }
             Next next = Next.FAIL;
             try {
-                next = (Next) services.ask(new Messages.TaskEnded(job, run, report));
+                next = (Next) services.ask(new Messages.TasksEnded(job, run, List.copyOf(unsent)));
                 return next == Next.RUN_NEXT_TASK;
             } finally {
+                unsent.clear();
+                sentNanos = System.nanoTime();
                 stopped = next != Next.RUN_NEXT_TASK;
                 if (next == Next.FAIL) {
                     output.breakOff();

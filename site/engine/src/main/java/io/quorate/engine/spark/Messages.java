@@ -29,7 +29,7 @@ final class Messages {
     record RunStarted(int job, int stage, int batch, long run, String executor) implements Serializable {}
 
     /** Answered with {@link JobStages.Next}. */
-    record TaskEnded(int job, long run, TaskReport report) implements Serializable {}
+    record TasksEnded(int job, long run, List<TaskReport> reports) implements Serializable {}
 
     /**
      * @param fetchFailed whether the run failed because Spark could not deliver its input

@@ -127,6 +127,6 @@ final class ShuffleWarmUp {
         ExecutorAgent.Services services = ExecutorAgent.services();
         services.ask(
                 new Messages.RunStarted(NO_JOB, 0, 0, run, services.machine().executor()));
-        services.ask(new Messages.TaskEnded(NO_JOB, run, new TaskReport.InputMissing(List.of(run))));
+        services.ask(new Messages.TasksEnded(NO_JOB, run, List.of(new TaskReport.InputMissing(List.of(run)))));
     }
 }

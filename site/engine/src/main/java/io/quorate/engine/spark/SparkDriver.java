@@ -463,9 +463,9 @@ public final class SparkDriver {
         }
 
         private Object answer(Planner planner, Object message) {
-            if (message instanceof Messages.TaskEnded ended) {
+            if (message instanceof Messages.TasksEnded ended) {
                 return planner.find(ended.job())
-                        .map(job -> job.taskEnded(ended.run(), ended.report()))
+                        .map(job -> job.tasksEnded(ended.run(), ended.reports()))
                         .orElse(JobStages.Next.FAIL);
             }
             if (message instanceof Messages.RunStarted run) {

@@ -31,6 +31,9 @@ final class CheckedDataset implements Closeable {
     private ChunksRead chunksRead = new ChunksRead();
     private int lastFile;
 
+    /** The open file's first chunk, once it has been read and checked. Every split looks there for the file's format. */
+    private byte[] head;
+
     private Optional<ReadAhead> readAhead = Optional.empty();
 
     CheckedDataset(Store store, JobHandle job, Manifest manifest, Progress progress) {
@@ -61,7 +64,9 @@ final class CheckedDataset implements Closeable {
     void read(int file, long positionBytes, byte[] target, int offset, int length) throws IOException {
         progress.waitForSite();
         open(file);
-        if (unhashed == null) {
+        if (unhashed == null && positionBytes + length <= Math.min(Manifests.CHUNK_BYTES, lengthBytes(file))) {
+            System.arraycopy(head(), (int) positionBytes, target, offset, length);
+        } else if (unhashed == null) {
             open.read(positionBytes, target, offset, length);
         } else {
             unhashed.read(
@@ -72,6 +77,15 @@ final class CheckedDataset implements Closeable {
                     Optional.of(chunksRead).filter(any -> file == hashedFile));
         }
         progress.returnToJob();
+    }
+
+    private byte[] head() throws IOException {
+        if (head == null) {
+            byte[] chunk = new byte[(int) Math.min(Manifests.CHUNK_BYTES, open.lengthBytes())];
+            open.read(0, chunk, 0, chunk.length);
+            head = chunk;
+        }
+        return head;
     }
 
     private void open(int file) throws IOException {
@@ -129,6 +143,7 @@ final class CheckedDataset implements Closeable {
     private void closeFile() throws IOException {
         Closeable closing = open != null ? open : unhashed;
         open = null;
+        head = null;
         unhashed = null;
         if (closing != null) {
             closing.close();
