@@ -60,3 +60,16 @@ That comparison also found a glob for Hadoop's `Path` taken for a computed local
 - A job is refused if its tasks name a file that the submitter happens to have, or make a scratch name absolute that is also an input's. One setting lifts that.
 - Hadoop's cache of file systems is off in tasks. It would add a shutdown hook, and so keep every retired copy of Hadoop's classes alive.
 - A first draft copied the cached files once for each child JVM, to make them read-only. The sandbox lets a child write only to its two folders, and those are in memory, so they stayed links.
+
+## One spelling for driver and task
+
+At first only tasks had the new default file system. A driver qualified a path as `file:`, and a mapper that compared it with its split's gave 600 for -600. `submit` searched settings and cached files for such paths, and a compressed list got past it.
+
+| Option | Result |
+|---|---|
+| Tasks see `file:` | A mapper that tests for that scheme gives 100 where the cluster gives 1,300 |
+| The driver's disk is `quorate://driver/`, which keeps it apart from datasets | Given up before it was built. Hadoop adds the default authority to any path of that scheme, so `quorate:/books` would lead to the disk |
+| **The driver's default file system is `quorate:` too, and a split has the path that the driver gave its input** | Chosen. The search is gone |
+
+So `quorate:/data` may be the local `/data` or the dataset `data`. It is the dataset if there is one, unless the driver has reached the path without a scheme. An input that both have is refused, and
+a driver that clears the place of its output `quorate:/data` deletes nothing. A dataset that is named bare now shows below the driver's working directory in tasks too, as on a cluster.

@@ -3,8 +3,10 @@ package io.quorate.client;
 import com.google.common.math.IntMath;
 import com.google.common.math.LongMath;
 import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.MapPacking;
 import io.quorate.protocol.model.StripeOrders;
 import java.math.RoundingMode;
+import java.util.OptionalLong;
 import java.util.function.IntPredicate;
 
 /**
@@ -34,7 +36,10 @@ final class Defaults {
     /** Each map is voted on once for each stripe. Beyond this many votes a map reads several splits, up to a size. */
     private static final long MOST_MAP_VOTES = 100_000;
 
-    private static final long LARGEST_JOINED_MAP_BYTES = 1024 * MIB;
+    /** A little under the splits of 60 TB, so that each of those stays a map of its own. */
+    private static final long LARGEST_PACKED_MAP_BYTES = 600 * MIB;
+
+    private static final long LARGEST_SMALL_SPLIT_BYTES = 512 * MIB;
 
     /** A vote costs about 650 bytes between sites: 0.2% of what the settlement job makes of so much input. */
     private static final long INPUT_BYTES_PER_MAP_VOTE = MIB;
@@ -61,19 +66,23 @@ final class Defaults {
                 IntMath.divide(all, stripes, RoundingMode.CEILING), Math.min(all, LEAST_PARTITIONS_IN_A_STRIPE));
     }
 
-    static int splitsPerMap(long splits, long splitBytes, int stripes) {
-        long wanted = LongMath.divide(splits * stripes, MOST_MAP_VOTES, RoundingMode.CEILING);
-        return stripes == 1 ? 1 : (int) Math.max(1, Math.min(wanted, LARGEST_JOINED_MAP_BYTES / splitBytes));
+    /** Whether so many small splits, each a map in every stripe, would make too many votes. */
+    static boolean needsPackingForStripes(long totalBytes, long splits, int stripes) {
+        return stripes > 1
+                && LongMath.saturatedMultiply(splits, stripes) > MOST_MAP_VOTES
+                && totalBytes / splits <= LARGEST_SMALL_SPLIT_BYTES;
     }
 
-    /** How many splits a map must read for the number of votes to follow the size of the input, and not its cutting. */
-    static int splitsPerMapForTraffic(long totalBytes, long splits, long largestSplitBytes, int stripes) {
-        if (totalBytes < SMALLEST_JOINED_BYTES) {
-            return 1;
+    /** The size at which the number of votes follows the size of the input, and not its cutting. Empty if they are few as it is. */
+    static OptionalLong mapBytes(long totalBytes, long splits, int stripes) {
+        long votes = LongMath.saturatedMultiply(splits, stripes);
+        long forTraffic = Math.max(TASKS_TO_FILL_A_MACHINE, totalBytes / INPUT_BYTES_PER_MAP_VOTE);
+        if (votes <= MOST_MAP_VOTES && (totalBytes < SMALLEST_JOINED_BYTES || votes < 2 * forTraffic)) {
+            return OptionalLong.empty();
         }
-        long votes = Math.max(TASKS_TO_FILL_A_MACHINE, totalBytes / INPUT_BYTES_PER_MAP_VOTE);
-        long wanted = Math.min(splits, LongMath.saturatedMultiply(splits, stripes) / votes);
-        return (int) Math.max(1, Math.min(wanted, LARGEST_JOINED_MAP_BYTES / Math.max(1, largestSplitBytes)));
+        long weightBytes = totalBytes + splits * MapPacking.BYTES_PER_SPLIT;
+        long wanted = weightBytes / Math.min(forTraffic, MOST_MAP_VOTES) * stripes;
+        return OptionalLong.of(Math.min(wanted, Math.max(LARGEST_PACKED_MAP_BYTES, weightBytes / MOST_MAP_VOTES)));
     }
 
     private static long taskBytes(long totalBytes) {

@@ -7,11 +7,12 @@ import com.google.protobuf.ByteString;
 import io.quorate.api.Jobs;
 import io.quorate.api.Plan;
 import io.quorate.api.RejectLimit;
+import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Layouts;
 import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.model.MapPacking;
 import io.quorate.protocol.wire.Manifest;
-import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.transport.wire.BlobDigests;
 import io.quorate.transport.wire.UploadPiece;
@@ -116,21 +117,19 @@ final class Program {
         Specification layout = layoutFor(totalBytes);
         long splitBytes = layout.getSplitBytes();
         long splits = Manifests.countSplits(manifest, splitBytes);
-        int forMemory = Defaults.splitsPerMap(splits, splitBytes, Math.max(1, layout.getStripes()));
-        if (forMemory > 1 && !Jobs.isBuiltIn(code.getClassName())) {
+        int stripes = Math.max(1, layout.getStripes());
+        if (Defaults.needsPackingForStripes(totalBytes, splits, stripes) && !Jobs.isBuiltIn(code.getClassName())) {
             // Every stripe would run a user's mapper on all lines. One stripe keeps the votes few instead.
             return request.stripes.isPresent() ? layout : layoutFor(totalBytes, 1);
         }
-        long largestFileBytes = manifest.getFilesList().stream()
-                .mapToLong(ManifestFile::getLengthBytes)
-                .max()
-                .orElse(0);
-        int forTraffic = Defaults.splitsPerMapForTraffic(
-                totalBytes, splits, Math.min(splitBytes, largestFileBytes), Math.max(1, layout.getStripes()));
-        int splitsPerMap = mayJoinSplits() ? Math.max(forMemory, forTraffic) : 1;
-        return layout.toBuilder()
-                .setSplitsPerMap(splitsPerMap == 1 ? 0 : splitsPerMap)
+        // A job of too many splits is refused, and listing them could fill the heap first.
+        if (!mayJoinSplits() || totalBytes / splitBytes > Limits.MAX_TASKS) {
+            return layout;
+        }
+        Specification packed = layout.toBuilder()
+                .setMapBytes(Defaults.mapBytes(totalBytes, splits, stripes).orElse(0))
                 .build();
+        return MapPacking.countMaps(manifest, packed) < splits ? packed : layout;
     }
 
     /** A user's mapper could leave something for the next split: only the end of a task clears its files and its JVM. */
@@ -183,7 +182,7 @@ final class Program {
     boolean canRunIn(Specification layout) {
         List<Integer> partitions = layout.getPartitionsList();
         return (layout.getStripes() < 2 || mayHaveStripes())
-                && (layout.getSplitsPerMap() < 2 || mayJoinSplits())
+                && ((layout.getSplitsPerMap() < 2 && layout.getMapBytes() == 0) || mayJoinSplits())
                 && partitions.stream()
                         .anyMatch(count -> plan.get().partitions(count).equals(partitions));
     }

@@ -1,6 +1,5 @@
 package io.quorate.client;
 
-import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
@@ -10,7 +9,7 @@ import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.JobInputs;
-import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.model.MapPacking;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Signer;
 import io.quorate.protocol.model.Stripes;
@@ -23,7 +22,6 @@ import io.quorate.protocol.wire.SiteView;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.SubmitJob;
 import io.quorate.transport.wire.Nothing;
-import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -194,13 +192,14 @@ final class Submission {
             return Optional.empty();
         }
         Specification layout = program.with(found.get().brief());
-        SubmitJob.Builder job = describe(layout, input);
         if (program.hasOutgrown(layout, input.totalBytes())
-                || (long) job.getSpecification().getMaps() * Math.max(1, layout.getStripes()) > MOST_REUSED_MAPS) {
+                || input.totalBytes() / layout.getSplitBytes() > Limits.MAX_TASKS
+                || MapPacking.countMaps(input.files(), layout) * Math.max(1, layout.getStripes()) > MOST_REUSED_MAPS) {
             warnings.add("the kept maps are not used, because they were laid out for far less input; next time, give"
                     + " `quorate prepare` the option --expect-size");
             return Optional.empty();
         }
+        SubmitJob.Builder job = describe(layout, input);
         found.get().assignment().ifPresent(kept -> {
             if (Assignments.agrees(kept, request.options)) {
                 job.setAssignment(kept);
@@ -214,8 +213,7 @@ final class Submission {
     }
 
     private SubmitJob.Builder describe(Specification layout, JoinedInput input) {
-        long splits = Manifests.countSplits(input.files(), layout.getSplitBytes());
-        long maps = LongMath.divide(splits, Math.max(1, layout.getSplitsPerMap()), RoundingMode.CEILING);
+        long maps = MapPacking.countMaps(input.files(), layout);
         return request.options
                 .clone()
                 .setId(request.id)

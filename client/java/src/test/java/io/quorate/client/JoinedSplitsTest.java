@@ -2,12 +2,16 @@ package io.quorate.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.model.MapPacking;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.Specification;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How many splits the client gives each map. */
 class JoinedSplitsTest extends WithFakeSites {
@@ -15,45 +19,85 @@ class JoinedSplitsTest extends WithFakeSites {
     private static final long BYTES_PER_VOTE = 650;
 
     @ParameterizedTest
-    @CsvSource({
-        "272629760,1040,262144,6",
-        "272629760,266240,1024,1",
-        "200000000,20000,10000,1",
-        "2000000000,20000,100000,6",
-        "60000000,14649,4096,64"
-    })
-    void theVotesOnMapsFollowTheSizeOfTheInput(long bytes, long splits, long largestSplitBytes, int stripes) {
-        long maps = (splits - 1) / Defaults.splitsPerMapForTraffic(bytes, splits, largestSplitBytes, stripes) + 1;
+    @CsvSource({"1040,262144,6", "266240,1024,1", "20000,10000,1", "20000,100000,6", "14649,4096,64"})
+    void theVotesOnMapsFollowTheSizeOfTheInput(int files, long fileBytes, int stripes) {
+        long maps = pack(regroupable().stripes(stripes), equalFiles(files, fileBytes))
+                .size();
 
-        assertThat(maps * stripes * BYTES_PER_VOTE).isLessThan(bytes / 700);
+        assertThat(maps * stripes * BYTES_PER_VOTE).isLessThan(files * fileBytes / 700);
+    }
+
+    /** The smallest files are as many as a dataset can have. */
+    @ParameterizedTest
+    @ValueSource(longs = {58, 134, 340, 620, 666, 700, 1_000, 1_500_000})
+    void sixtyTerabytesMakeAboutAsManyMapsInFilesOfAnySize(long fileMegabytes) {
+        Manifest.Builder files = equalFiles((int) (60_000_000 / fileMegabytes), fileMegabytes * 1_000_000);
+        files.addFiles(ManifestFile.newBuilder().setPath("large").setLengthBytes(1_024 * MIB));
+
+        List<List<Manifests.Split>> maps = pack(regroupable().stripes(6), files);
+
+        assertThat(maps.size()).isBetween(50_000, 110_000);
+        assertThat(largestBytes(maps)).isLessThan(1_300_000_000);
     }
 
     @Test
     void splitsStayApartIfTheyAreLargeOrFewOrTheJobIsTiny() {
-        assertThat(Defaults.splitsPerMapForTraffic(90_000 * 600 * MIB, 90_000, 600 * MIB, 1))
-                .isOne();
-        assertThat(Defaults.splitsPerMapForTraffic(5 * MIB, 40, MIB / 8, 1)).isOne();
-        assertThat(Defaults.splitsPerMapForTraffic(MIB, MIB / 16, 16, 1)).isOne();
+        assertThat(pack(regroupable().stripes(6), equalFiles(90_000, 666_000_000))
+                        .size())
+                .isEqualTo(90_000);
+        assertThat(Defaults.mapBytes(16_000 * 128 * MIB, 16_000, 6)).isEmpty();
+        assertThat(Defaults.mapBytes(5 * MIB, 40, 1)).isEmpty();
+        assertThat(Defaults.mapBytes(MIB, MIB / 16, 1)).isEmpty();
     }
 
     @Test
     void manyEmptyFilesDoNotPutAllOfALargeOneIntoOneMap() {
-        assertThat(Defaults.splitsPerMapForTraffic(8_192 * MIB, 900_064, 128 * MIB, 1))
-                .isEqualTo(8);
+        Manifest.Builder files = equalFiles(900_000, 0);
+        files.addFiles(ManifestFile.newBuilder().setPath("large").setLengthBytes(8_192 * MIB));
+
+        assertThat(largestBytes(pack(regroupable().stripes(1), files))).isEqualTo(128 * MIB);
+    }
+
+    private JobRequest regroupable() {
+        return request("packed").parameter("striped", "").parameter("regroupable", "");
+    }
+
+    private List<List<Manifests.Split>> pack(JobRequest request, Manifest.Builder builder) {
+        Manifest files = builder.build();
+        long bytes = files.getFilesList().stream()
+                .mapToLong(ManifestFile::getLengthBytes)
+                .sum();
+        return MapPacking.splitsByMap(
+                files, new Program(request, federation.notary.federation()).layoutFor(bytes, files));
+    }
+
+    private static long largestBytes(List<List<Manifests.Split>> maps) {
+        return maps.stream()
+                .mapToLong(map ->
+                        map.stream().mapToLong(Manifests.Split::lengthBytes).sum())
+                .max()
+                .orElseThrow();
+    }
+
+    private static Manifest.Builder equalFiles(int count, long lengthBytes) {
+        Manifest.Builder files = Manifest.newBuilder();
+        for (int file = 0; file < count; file++) {
+            files.addFiles(ManifestFile.newBuilder().setPath("file" + file).setLengthBytes(lengthBytes));
+        }
+        return files;
     }
 
     /** One split would find what another has left in /tmp, in a static field or in the JVM's settings. */
     @Test
     void aUsersJobHasATaskForEverySplit() {
-        Manifest.Builder files = Manifest.newBuilder();
-        for (int file = 0; file < 1_000; file++) {
-            files.addFiles(ManifestFile.newBuilder().setPath("file" + file).setLengthBytes(MIB / 8));
-        }
+        Manifest.Builder files = equalFiles(1_000, MIB / 8);
         Program program = new Program(request("own"), federation.notary.federation());
 
         Specification layout = program.layoutFor(125 * MIB, files.build());
 
-        assertThat(layout.getSplitsPerMap()).isZero();
+        assertThat(MapPacking.countMaps(files.build(), layout)).isEqualTo(1_000);
+        assertThat(program.canRunIn(layout.toBuilder().setMapBytes(MIB).build()))
+                .isFalse();
         assertThat(program.canRunIn(layout.toBuilder().setSplitsPerMap(8).build()))
                 .isFalse();
     }

@@ -77,23 +77,15 @@ class SubmitTest extends WithFakeSites {
         assertThat(new Program(oneRound, sites).layoutFor(bytes).getStripes()).isGreaterThan(1);
         assertThat(new Program(twoRounds, sites).layoutFor(bytes).getStripes()).isZero();
         assertThat(new Program(oneRound, sites).layoutFor(bytes, manySplits))
-                .extracting(Specification::getStripes, Specification::getSplitsPerMap)
-                .containsExactly(0, 0);
+                .extracting(Specification::getStripes, Specification::getMapBytes)
+                .containsExactly(0, 0L);
         assertThat(new Program(oneRound.stripes(2), sites).layoutFor(bytes, manySplits))
-                .extracting(Specification::getStripes, Specification::getSplitsPerMap)
-                .containsExactly(2, 0);
+                .extracting(Specification::getStripes, Specification::getMapBytes)
+                .containsExactly(2, 0L);
         assertFails(
                 QuorateException.Kind.REFUSED,
                 "has several rounds",
                 () -> federation.client().submit(twoRounds.stripes(2), AMPLE));
-    }
-
-    @Test
-    void joinsSmallSplitsOnlyIfAStripedJobWouldHaveTooManyVotes() {
-        assertThat(Defaults.splitsPerMap(16_000, 128 << 20, 6)).isEqualTo(1);
-        assertThat(Defaults.splitsPerMap(80_000, 128 << 20, 6)).isEqualTo(5);
-        assertThat(Defaults.splitsPerMap(90_000, 667_000_000, 6)).isEqualTo(1);
-        assertThat(Defaults.splitsPerMap(500_000, 1 << 20, 1)).isEqualTo(1);
     }
 
     @Test

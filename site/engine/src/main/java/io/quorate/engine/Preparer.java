@@ -208,7 +208,9 @@ final class Preparer {
         job.setDataset(request.getRoot())
                 .setManifestDigest(locator.store().blobs().put(files.toByteString()))
                 .setMaps((int) maps)
-                .setSplitsPerMap(splitsPerMap);
+                .setSplitsPerMap(splitsPerMap)
+                .clearMapBytes()
+                .clearMoreInputs();
         Preparation preparation = decide(planner -> {
             Preparation opened = planner.prepare(
                     id, request.toBuilder().setSpecification(job).build(), files);

@@ -200,8 +200,8 @@ class KeptMapsEngineTest {
     }
 
     @Test
-    void keepsNoMapThatSeesItsNumberOrWhosePartitionsASampleCuts() throws Exception {
-        for (String kind : List.of("numbered", "sorted")) {
+    void keepsNoMapThatSeesItsNumberOrDatasetOrWhosePartitionsASampleCuts() throws Exception {
+        for (String kind : List.of("numbered", "named", "sorted")) {
             Night night = night(kind);
             night.program.addParameters(Parameter.newBuilder().setName(kind));
             Prepared answer = night.prepare();
@@ -298,6 +298,21 @@ class KeptMapsEngineTest {
 
         assertThat(first.reused()).containsExactly(0, 2, 7, 9, 14, 16);
         assertThat(second.reused()).hasSize(12);
+    }
+
+    @Test
+    void aCorrectionReusesPackedMapsThoughItsOwnSizeForThemHasGrown() throws Exception {
+        Night night = night("packed");
+        Night.Run base = night.run(opening -> opening.getSpecificationBuilder().setMapBytes(150_000))
+                .end(true);
+
+        Night.Run corrected = night.deliver("d", lines("D", 200))
+                .run(opening -> opening.addReuseManifests(base.manifest)
+                        .getSpecificationBuilder()
+                        .setMapBytes(151_000));
+
+        assertThat(corrected.numbers.layout().maps()).isEqualTo(2);
+        assertThat(corrected.reused()).containsExactly(0);
     }
 
     @Test

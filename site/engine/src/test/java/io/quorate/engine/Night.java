@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.quorate.engine.scripted.ScriptedJob;
-import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.model.MapPacking;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.CutStripes;
@@ -127,7 +127,7 @@ final class Night {
         changes.accept(opening);
         Specification.Builder job =
                 opening.getSpecificationBuilder().setDataset(name).setManifestDigest(manifest);
-        job.setMaps((int) Manifests.countSplits(rig.store.blobs().readManifest(manifest), job.getSplitBytes()));
+        job.setMaps((int) MapPacking.countMaps(rig.store.blobs().readManifest(manifest), job.build()));
         rig.send(EngineCommand.newBuilder().setOpenJob(opening));
         return new Run(opening.build());
     }

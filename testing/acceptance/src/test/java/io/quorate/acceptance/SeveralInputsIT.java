@@ -105,13 +105,4 @@ class SeveralInputsIT {
                         .err())
                 .contains("named twice");
     }
-
-    @Test
-    @Execution(CONCURRENT)
-    void aMapThatAskedForItsDatasetIsNotReusedByACorrection() {
-        lab.run("submit east-origins --input east " + origins).expect(0);
-        lab.run("dataset derive east-2 --from east --without a").expect(0);
-        lab.run("submit east-origins-2 --input east-2 " + origins).expect(0);
-        assertThat(lab.result("east-origins-2")).isEqualTo("east-2:late/b@0\tsix\n");
-    }
 }

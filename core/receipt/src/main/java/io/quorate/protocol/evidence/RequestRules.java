@@ -189,6 +189,11 @@ public final class RequestRules {
             files += dataset.getFiles();
             wholeSplits = LongMath.saturatedAdd(wholeSplits, dataset.getTotalBytes() / specification.getSplitBytes());
         }
+        if (specification.getMapBytes() != 0) {
+            require(wholeSplits <= Limits.MAX_TASKS, "a job has at most %s splits; use larger ones", Limits.MAX_TASKS);
+            require(specification.getMaps() <= files + wholeSplits, "a job cannot have more maps than splits");
+            return;
+        }
         long splitsPerMap = Math.max(1, specification.getSplitsPerMap());
         require(
                 specification.getMaps() * splitsPerMap >= Math.max(files, wholeSplits)
@@ -246,6 +251,10 @@ public final class RequestRules {
 
     private static void checkTasks(Specification specification) throws Flaw {
         require(specification.getSplitBytes() > 0, "the split size must be at least one byte");
+        require(
+                specification.getMapBytes() == 0
+                        || (specification.getMapBytes() > 0 && specification.getSplitsPerMap() == 0),
+                "a map has a positive size or a number of splits, and not both");
         require(specification.getMaps() != 0, "a job has at least one map");
         require(
                 specification.getPartitionsCount() >= 1 && specification.getPartitionsCount() <= Limits.MAX_ROUNDS,

@@ -41,11 +41,13 @@ public final class Digests {
             hasher.add(specification.getStripeStartsCount());
             specification.getStripeStartsList().forEach(hasher::add);
         }
-        if (specification.getMoreInputsCount() == 0) {
+        if (specification.getMoreInputsCount() == 0 && specification.getMapBytes() == 0) {
             return hasher.finish();
         }
-        Hasher joined =
-                new Hasher("quorate specification inputs").add(hasher.finish()).add(specification.getMoreInputsCount());
+        Hasher joined = new Hasher("quorate specification inputs")
+                .add(hasher.finish())
+                .add(specification.getMapBytes())
+                .add(specification.getMoreInputsCount());
         specification
                 .getMoreInputsList()
                 .forEach(each -> joined.add(each.getDataset())

@@ -62,6 +62,17 @@ class GoldenDigestsTest {
     }
 
     @Test
+    void severalInputsInPackedMaps() {
+        Specification.Builder job = SPECIFICATION.toBuilder().setMapBytes(500);
+        job.addMoreInputsBuilder()
+                .setDataset("rates")
+                .setManifestDigest(digest("rates"))
+                .setFirstFile(3);
+        assertThat(Digests.hex(Digests.of(job.build())))
+                .isEqualTo("cb96782a59eacedba1db64b32149f59ef23a61a42db192014b306db184aa63ae");
+    }
+
+    @Test
     void lineage() {
         assertThat(Digests.hex(Digests.lineage(List.of(digest("one"), digest("three")))))
                 .isEqualTo("d6c928aad0bfb464e279303bdb7662cc45964f76638e9ab9b5236febd4f3708c");

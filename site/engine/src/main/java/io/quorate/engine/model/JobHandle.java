@@ -1,9 +1,9 @@
 package io.quorate.engine.model;
 
-import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.JobInputs;
 import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.model.MapPacking;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.JobInput;
@@ -110,8 +110,6 @@ public record JobHandle(
 
     /** For each map, the splits that it reads. */
     public List<List<Manifests.Split>> splitsByMap(Manifest manifest) {
-        return Lists.partition(
-                Manifests.splits(manifest, specification.getSplitBytes()),
-                Math.max(1, specification.getSplitsPerMap()));
+        return MapPacking.splitsByMap(manifest, specification);
     }
 }

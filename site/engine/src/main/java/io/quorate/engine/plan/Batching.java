@@ -57,7 +57,8 @@ public final class Batching {
     private int mostMaps;
 
     Batching(Specification job) {
-        mapBytes = job.getSplitBytes() * Math.max(1, job.getSplitsPerMap());
+        mapBytes =
+                job.getMapBytes() != 0 ? job.getMapBytes() : job.getSplitBytes() * Math.max(1, job.getSplitsPerMap());
         long wantedBytes = INPUT_BYTES_FOR_EACH_BLOCK * job.getPartitions(0) * Math.max(1, job.getStripes());
         mostMaps = (int) Math.min(MOST_MAPS, 1 + wantedBytes / Math.max(1, mapBytes));
     }

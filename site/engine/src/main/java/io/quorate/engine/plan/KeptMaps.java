@@ -93,6 +93,7 @@ public final class KeptMaps {
         return Digests.sha256(withoutDataset(specification)
                 .setStripes(Math.max(1, specification.getStripes()))
                 .clearSplitsPerMap()
+                .clearMapBytes()
                 .build()
                 .toByteString());
     }

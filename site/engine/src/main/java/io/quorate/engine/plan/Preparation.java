@@ -252,8 +252,9 @@ public final class Preparation {
             return answer;
         }
         KeptOutputs description = KeptOutputs.newBuilder()
-                .setSpecification(
-                        KeptMaps.withoutDataset(request.getSpecification()).clearSplitsPerMap())
+                .setSpecification(KeptMaps.withoutDataset(request.getSpecification())
+                        .clearSplitsPerMap()
+                        .clearMapBytes())
                 .setPreparedRoot(request.getRoot())
                 .setNote(request.getNote())
                 .build();

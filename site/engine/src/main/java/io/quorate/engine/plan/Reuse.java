@@ -11,7 +11,6 @@ import io.quorate.engine.model.JobHandle;
 import io.quorate.engine.model.MapBasis;
 import io.quorate.engine.model.ShuffleId;
 import io.quorate.protocol.evidence.Limits;
-import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.KeepOutputs;
 import io.quorate.protocol.wire.KeptOutputs;
 import io.quorate.protocol.wire.Manifest;
@@ -97,10 +96,9 @@ public final class Reuse {
     }
 
     public void setManifest(Manifest manifest) {
-        long splits = Manifests.countSplits(manifest, job.specification().getSplitBytes());
-        if ((splits - 1) / Math.max(1, job.specification().getSplitsPerMap()) + 1
-                == job.specification().getMaps()) {
-            maps = KeptMaps.digestsOfMaps(job, manifest);
+        List<ByteString> digests = KeptMaps.digestsOfMaps(job, manifest);
+        if (digests.size() == job.specification().getMaps()) {
+            maps = digests;
         }
     }
 

@@ -400,12 +400,12 @@ final class LocalJobs {
             synchronized (fetching) {
                 if (input == null) {
                     Manifest manifest = blobs.readManifest(job);
-                    long splits = Manifests.countSplits(manifest, specification.getSplitBytes());
-                    if ((splits - 1) / Math.max(1, specification.getSplitsPerMap()) + 1 != specification.getMaps()) {
+                    List<List<Manifests.Split>> maps = job.splitsByMap(manifest);
+                    if (maps.size() != specification.getMaps()) {
                         throw new IOException("the job claims " + specification.getMaps()
                                 + " maps, but its dataset has another number of splits");
                     }
-                    input = new Input(manifest, job.splitsByMap(manifest));
+                    input = new Input(manifest, maps);
                 }
                 return input;
             }

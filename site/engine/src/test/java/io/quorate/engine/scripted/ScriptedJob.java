@@ -36,7 +36,7 @@ public final class ScriptedJob implements Job {
         Round counting = Round.of(() -> ScriptedJob::count);
         Mapper mapper =
                 parameters.find("numbered").isPresent() ? (SplitMapper) ScriptedJob::mapNumbered : ScriptedJob::map;
-        Plan plan = Plan.map(() -> mapper)
+        Plan plan = Plan.map(() -> parameters.find("named").isPresent() ? ScriptedJob::mapNamed : mapper)
                 .reduce(parameters.find("sorted").isPresent() ? counting.partitionedByRange() : counting)
                 .reduce(Round.of(() -> ScriptedJob::copy).inPartitions(1));
         return parameters.find("striped").isPresent() ? plan.stripedBy(StripeKey.ITSELF) : plan;
@@ -46,6 +46,11 @@ public final class ScriptedJob implements Job {
         Bytes key = line.length() > 0 && line.byteAt(0) == '!' ? Bytes.of(misbehave(line.toString(), context)) : line;
         context.emit(key, Bytes.of("1"));
         context.counter("lines").add(1);
+    }
+
+    private static void mapNamed(Bytes line, Context context) throws Exception {
+        context.counter(context.inputDataset()).add(1);
+        map(line, context);
     }
 
     /** Counts the number of its task, as a Hadoop mapper could. Its lines have 32 bytes. */

@@ -220,7 +220,17 @@ record Receipt(
             digest.add(specification.repeated(12).size());
             specification.repeated(12).forEach(digest::add);
         }
-        return digest.finish();
+        if (specification.repeated(40).isEmpty() && specification.number(41) == 0) {
+            return digest.finish();
+        }
+        Digest whole = new Digest("quorate specification inputs")
+                .add(digest.finish())
+                .add(specification.number(41))
+                .add(specification.repeated(40).size());
+        specification
+                .messages(40)
+                .forEach(input -> whole.add(input.bytes(1)).add(input.bytes(2)).add(input.number(3)));
+        return whole.finish();
     }
 
     private static Wire decided(Wire decision, Federation federation) {
