@@ -4,6 +4,7 @@ import com.google.gson.JsonObject;
 import io.quorate.client.Client;
 import io.quorate.client.Outcome;
 import io.quorate.client.ResultFolder;
+import io.quorate.protocol.model.JobInputs;
 import io.quorate.protocol.wire.Part;
 import io.quorate.transport.Units;
 import java.nio.file.Path;
@@ -33,6 +34,7 @@ final class VerifyCommand implements Runnable {
         return Json.object(
                 "id", outcome.job().getId(),
                 "verified", true,
+                "inputs", JobInputs.names(outcome.job().getSpecification()),
                 "supersedes", outcome.job().getSupersedesList(),
                 "resultDigest", outcome.resultDigest(),
                 "parts", outcome.parts().size(),
@@ -46,6 +48,7 @@ final class VerifyCommand implements Runnable {
                 + Units.count(outcome.parts().size(), "part") + ", " + Units.describeBytes(bytesOf(outcome))
                 + ", certified by " + String.join(", ", outcome.witnesses()) + ", result "
                 + outcome.resultDigest().orElseThrow()
+                + " (input " + JobInputs.describe(outcome.job().getSpecification()) + ")"
                 + (superseded.isEmpty() ? "" : ", which supersedes job " + String.join(", ", superseded));
     }
 

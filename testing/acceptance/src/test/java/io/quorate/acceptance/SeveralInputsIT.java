@@ -38,7 +38,9 @@ class SeveralInputsIT {
     void aMapperKnowsTheDatasetFileAndOffsetOfEachLineAndTheResultCanBeAnInput() {
         lab.run("submit sides --input west --input east --split-size 3 " + origins)
                 .expect(0);
-        assertThat(lab.result("sides")).isEqualTo(BOTH);
+        Path result = lab.file("sides-result");
+        assertThat(lab.run("get sides %s", result).expect(0).out()).contains("(input west, east)");
+        assertThat(Lab.joinParts(result)).isEqualTo(BOTH);
         assertThat(lab.run("submit sides --input west " + origins).expect(3).err())
                 .contains("west, east");
 
