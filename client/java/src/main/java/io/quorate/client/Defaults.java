@@ -2,9 +2,13 @@ package io.quorate.client;
 
 import com.google.common.math.IntMath;
 import com.google.common.math.LongMath;
+import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.model.MapPacking;
 import io.quorate.protocol.model.StripeOrders;
+import io.quorate.protocol.wire.Manifest;
+import io.quorate.protocol.wire.Specification;
 import java.math.RoundingMode;
 import java.util.OptionalLong;
 import java.util.function.IntPredicate;
@@ -71,6 +75,20 @@ final class Defaults {
         return stripes > 1
                 && LongMath.saturatedMultiply(splits, stripes) > MOST_MAP_VOTES
                 && totalBytes / splits <= LARGEST_SMALL_SPLIT_BYTES;
+    }
+
+    /** The layout with a size for its maps, if that makes them fewer. */
+    static Specification packed(Specification layout, long totalBytes, Manifest manifest) {
+        // A job of too many splits is refused, and listing them could fill the heap first.
+        if (totalBytes / layout.getSplitBytes() > Limits.MAX_TASKS) {
+            return layout;
+        }
+        long splits = Manifests.countSplits(manifest, layout.getSplitBytes());
+        Specification packed = layout.toBuilder()
+                .setMapBytes(mapBytes(totalBytes, splits, Math.max(1, layout.getStripes()))
+                        .orElse(0))
+                .build();
+        return MapPacking.countMaps(manifest, packed) < splits ? packed : layout;
     }
 
     /** The size at which the number of votes follows the size of the input, and not its cutting. Empty if they are few as it is. */

@@ -7,11 +7,9 @@ import com.google.protobuf.ByteString;
 import io.quorate.api.Jobs;
 import io.quorate.api.Plan;
 import io.quorate.api.RejectLimit;
-import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Layouts;
 import io.quorate.protocol.model.Manifests;
-import io.quorate.protocol.model.MapPacking;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.transport.wire.BlobDigests;
@@ -122,14 +120,7 @@ final class Program {
             // Every stripe would run a user's mapper on all lines. One stripe keeps the votes few instead.
             return request.stripes.isPresent() ? layout : layoutFor(totalBytes, 1);
         }
-        // A job of too many splits is refused, and listing them could fill the heap first.
-        if (!mayJoinSplits() || totalBytes / splitBytes > Limits.MAX_TASKS) {
-            return layout;
-        }
-        Specification packed = layout.toBuilder()
-                .setMapBytes(Defaults.mapBytes(totalBytes, splits, stripes).orElse(0))
-                .build();
-        return MapPacking.countMaps(manifest, packed) < splits ? packed : layout;
+        return mayJoinSplits() ? Defaults.packed(layout, totalBytes, manifest) : layout;
     }
 
     /** A user's mapper could leave something for the next split: only the end of a task clears its files and its JVM. */

@@ -21,8 +21,7 @@ class JoinedSplitsTest extends WithFakeSites {
     @ParameterizedTest
     @CsvSource({"1040,262144,6", "266240,1024,1", "20000,10000,1", "20000,100000,6", "14649,4096,64"})
     void theVotesOnMapsFollowTheSizeOfTheInput(int files, long fileBytes, int stripes) {
-        long maps = pack(regroupable().stripes(stripes), equalFiles(files, fileBytes))
-                .size();
+        long maps = pack(stripes, equalFiles(files, fileBytes)).size();
 
         assertThat(maps * stripes * BYTES_PER_VOTE).isLessThan(files * fileBytes / 700);
     }
@@ -34,7 +33,7 @@ class JoinedSplitsTest extends WithFakeSites {
         Manifest.Builder files = equalFiles((int) (60_000_000 / fileMegabytes), fileMegabytes * 1_000_000);
         files.addFiles(ManifestFile.newBuilder().setPath("large").setLengthBytes(1_024 * MIB));
 
-        List<List<Manifests.Split>> maps = pack(regroupable().stripes(6), files);
+        List<List<Manifests.Split>> maps = pack(6, files);
 
         assertThat(maps.size()).isBetween(50_000, 110_000);
         assertThat(largestBytes(maps)).isLessThan(1_300_000_000);
@@ -42,9 +41,7 @@ class JoinedSplitsTest extends WithFakeSites {
 
     @Test
     void splitsStayApartIfTheyAreLargeOrFewOrTheJobIsTiny() {
-        assertThat(pack(regroupable().stripes(6), equalFiles(90_000, 666_000_000))
-                        .size())
-                .isEqualTo(90_000);
+        assertThat(pack(6, equalFiles(90_000, 666_000_000)).size()).isEqualTo(90_000);
         assertThat(Defaults.mapBytes(16_000 * 128 * MIB, 16_000, 6)).isEmpty();
         assertThat(Defaults.mapBytes(5 * MIB, 40, 1)).isEmpty();
         assertThat(Defaults.mapBytes(MIB, MIB / 16, 1)).isEmpty();
@@ -55,20 +52,16 @@ class JoinedSplitsTest extends WithFakeSites {
         Manifest.Builder files = equalFiles(900_000, 0);
         files.addFiles(ManifestFile.newBuilder().setPath("large").setLengthBytes(8_192 * MIB));
 
-        assertThat(largestBytes(pack(regroupable().stripes(1), files))).isEqualTo(128 * MIB);
+        assertThat(largestBytes(pack(1, files))).isEqualTo(128 * MIB);
     }
 
-    private JobRequest regroupable() {
-        return request("packed").parameter("striped", "").parameter("regroupable", "");
-    }
-
-    private List<List<Manifests.Split>> pack(JobRequest request, Manifest.Builder builder) {
+    private List<List<Manifests.Split>> pack(int stripes, Manifest.Builder builder) {
         Manifest files = builder.build();
         long bytes = files.getFilesList().stream()
                 .mapToLong(ManifestFile::getLengthBytes)
                 .sum();
-        return MapPacking.splitsByMap(
-                files, new Program(request, federation.notary.federation()).layoutFor(bytes, files));
+        Specification layout = new Program(request("packed"), federation.notary.federation()).layoutFor(bytes, stripes);
+        return MapPacking.splitsByMap(files, Defaults.packed(layout, bytes, files));
     }
 
     private static long largestBytes(List<List<Manifests.Split>> maps) {
