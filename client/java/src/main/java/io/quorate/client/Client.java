@@ -211,11 +211,22 @@ public final class Client implements AutoCloseable {
     /** Returns once the ID is proven to be bound to this job, now or earlier. */
     @CanIgnoreReturnValue
     public Accepted submit(JobRequest request, Duration timeout) {
+        return submit(request, Optional.of(Patience.after(timeout)));
+    }
+
+    /** The same without a timeout. A quorum gets 30 s to answer, and then 90 s each to take the code and to decide. */
+    @CanIgnoreReturnValue
+    public Accepted submit(JobRequest request) {
+        return submit(request, Optional.empty());
+    }
+
+    private Accepted submit(JobRequest request, Optional<Deadline> deadline) {
         jobId(request.id);
         datasetName(request.dataset);
-        Deadline deadline = Patience.after(timeout);
         List<String> superseded = request.options.getSupersedesList();
-        superseded.forEach(id -> jobs.find(jobId(id), deadline));
+        superseded.forEach(id -> jobs.find(
+                jobId(id),
+                deadline.orElseGet(() -> Patience.after(sites.patience().restart()))));
         Accepted accepted = new Submission(sites, register, datasets, signer, request, deadline).run();
         List<String> bound = accepted.job().getSupersedesList();
         if (!superseded.isEmpty() && !superseded.equals(bound)) {

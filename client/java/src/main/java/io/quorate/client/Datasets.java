@@ -331,8 +331,10 @@ final class Datasets {
                     QuorateException.Kind.CONFLICT,
                     "dataset " + name + " was removed, and a name is bound only once; choose another");
         }
-        return binding.map(
-                any -> register.awaitSaved(Names.DATASET + name, soon).value());
+        return binding.map(any -> register.awaitSaved(
+                        Names.DATASET + name,
+                        Patience.after(sites.patience().decision()).minimum(deadline))
+                .value());
     }
 
     private static BindDataset withFiles(BindDataset.Builder request, Surveys.Agreement agreement) {
@@ -355,8 +357,7 @@ final class Datasets {
                                 Request.newBuilder().setBindDataset(request).build()))
                         .addAllStatements(agreement.statements().values()))
                 .build();
-        Deadline soon =
-                Patience.after(sites.patience().answer().multipliedBy(2)).minimum(deadline);
+        Deadline soon = Patience.after(sites.patience().decision()).minimum(deadline);
         Dataset dataset = Dataset.of(register.offer(proposal, sites.federation().sites(), "dataset " + name, soon)
                 .value());
         requireSame(dataset, agreement.manifestDigest(), request.getRoot());

@@ -28,7 +28,7 @@ record DestructiveRequest(
         Optional<String> owner,
         String subject) {
 
-    /** Returns whatever the name is bound to. */
+    /** Returns whatever the name is bound to. The deadline is for reaching a quorum, which then gets its time to decide. */
     @CanIgnoreReturnValue
     Register.Proof send(Sites sites, Register register, Signer signer, Deadline deadline) {
         Signed plain = signer.sign(request);
@@ -53,7 +53,11 @@ record DestructiveRequest(
                 : signer.sign(request.toBuilder().setAsOperator(true).build());
         Proposal proposal =
                 field.apply(Proposal.newBuilder().setName(name), signed).build();
-        return register.offer(proposal, sites.federation().sites(), subject, deadline);
+        return register.offer(
+                proposal,
+                sites.federation().sites(),
+                subject,
+                Patience.after(sites.patience().decision()));
     }
 
     private static ClientRole requireRole(Site site, String client, ClientRole needed) {

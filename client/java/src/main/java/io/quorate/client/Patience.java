@@ -23,6 +23,19 @@ record Patience(Duration answer, Duration report, Duration grace, Duration strag
         return grace.multipliedBy(7);
     }
 
+    /**
+     * For a quorum that has just answered to bind a name. An answer waits for one sync of a journal. A decision waits for
+     * several in a row in each round, and slow sites need several rounds, until the rounds' timeouts have grown.
+     */
+    Duration decision() {
+        return answer.multipliedBy(6);
+    }
+
+    /** For a quorum to answer a submission that has no timeout: long enough for sites to restart. */
+    Duration restart() {
+        return answer.multipliedBy(2);
+    }
+
     static Deadline after(Duration time) {
         return Deadline.after(TimeUnit.NANOSECONDS.convert(time), TimeUnit.NANOSECONDS);
     }

@@ -45,18 +45,26 @@ final class Submission {
     private final Datasets datasets;
     private final Signer signer;
     private final JobRequest request;
+    private final Optional<Deadline> callersDeadline;
     private final Deadline deadline;
     private final List<String> warnings = new ArrayList<>();
     private final Set<String> uploading = ConcurrentHashMap.newKeySet();
 
     Submission(
-            Sites sites, Register register, Datasets datasets, Signer signer, JobRequest request, Deadline deadline) {
+            Sites sites,
+            Register register,
+            Datasets datasets,
+            Signer signer,
+            JobRequest request,
+            Optional<Deadline> callersDeadline) {
         this.sites = sites;
         this.register = register;
         this.datasets = datasets;
         this.signer = signer;
         this.request = request;
-        this.deadline = deadline;
+        this.callersDeadline = callersDeadline;
+        this.deadline =
+                callersDeadline.orElseGet(() -> Patience.after(sites.patience().restart()));
     }
 
     Accepted run() {
@@ -227,14 +235,21 @@ final class Submission {
                 WaitReporter unused =
                         WaitReporter.start(sites, "the code of job " + request.id, uploads, "still receiving it")) {
             Replies<Boolean> uploaded = uploads.await(so -> so.answers().size() >= quorum, deadline);
+            if (missing.replies().answers().size() >= quorum) {
+                uploaded = uploads.await(so -> so.answers().size() >= quorum, deadlineForLiveQuorum());
+            }
             if (uploaded.answers().size() < quorum) {
                 throw uploaded.shortfall("job " + request.id, quorum, sites.federation());
             }
             if (uploaded.answers().containsValue(true)) {
                 uploads.await(Replies::allHeard, Patience.after(sites.patience().grace()));
             }
-            return register.offer(proposal, through, "job " + request.id, deadline);
+            return register.offer(proposal, through, "job " + request.id, deadlineForLiveQuorum());
         }
+    }
+
+    private Deadline deadlineForLiveQuorum() {
+        return callersDeadline.orElseGet(() -> Patience.after(sites.patience().decision()));
     }
 
     /** Whether there were any. A site is asked again what it lacks only after an upload has broken. */
