@@ -24,7 +24,14 @@ import org.slf4j.LoggerFactory;
 public final class Main {
     private static final int EXIT_BROKEN = 1;
     private static final int EXIT_CANNOT_START = 2;
+
+    /**
+     * Lets {@code init} found a site whose store is not up yet. It is off because the look at the store is what stops a site
+     * that has lost its journal from passing for a new one, and binding names twice. Turn it on only for a store that no site
+     * has ever used. See journal/register-in-the-stores.md.
+     */
     private static final String NEW_STORE = "--new-store";
+
     private static final String USAGE = """
             Usage: quorate site COMMAND SITE.toml
             Runs one provider's site. docs/operating/operating.md has the steps.
