@@ -33,6 +33,9 @@ final class Consensus {
     /** Links that take longer than about this for a round trip decide nothing. */
     private static final long MAX_TIMEOUT_MILLIS = 60_000;
 
+    /** The further wait for a proposer that the quorum needs. It has an end, since a peer may only seem silent. */
+    private static final long NEEDED_PROPOSER_MILLIS = 8_000;
+
     private static final long NEVER = Long.MAX_VALUE;
 
     final Votes votes;
@@ -228,9 +231,19 @@ final class Consensus {
                 return proposal;
             }
         }
-        return nowMillis >= proposalDeadlineMillis || site.isSilent(proposer())
+        long extraMillis = proposal.isEmpty() && isProposerNeeded() ? NEEDED_PROPOSER_MILLIS : 0;
+        return nowMillis - extraMillis >= proposalDeadlineMillis || site.isSilent(proposer())
                 ? Optional.of(Vote.NIL)
                 : Optional.empty();
+    }
+
+    /** With just q sites up, no round ends before its proposer votes, and one early vote for no value spoils it. */
+    private boolean isProposerNeeded() {
+        long sitesUp = 1
+                + site.context().peers().stream()
+                        .filter(peer -> !site.isSilent(peer))
+                        .count();
+        return !proposer().equals(site.self()) && sitesUp == site.federation().quorum();
     }
 
     private Optional<ByteString> proposal() {

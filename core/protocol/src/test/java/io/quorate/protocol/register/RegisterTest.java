@@ -91,6 +91,15 @@ class RegisterTest {
     }
 
     @Test
+    void aBareQuorumOfSlowSitesDecidesInItsFirstRound() {
+        long slowMillis = 3_000;
+        d.crash();
+        network.delays = packet -> List.of(slowMillis);
+        network.nodes.forEach(node -> node.offer(name, node.site));
+        assertThat(network.millisToDecide(name)).isEqualTo(3 * slowMillis);
+    }
+
+    @Test
     void aLargeValueCrossesEachOfTheProposersLinksOnce() {
         network.nodes.forEach(node -> node.offer(name, node.site.repeat(LARGE_BYTES)));
         network.run(10_000);
