@@ -36,6 +36,22 @@ It took 23 minutes, and no test failed from the load. The cores are the limit, n
 
 Tier 1 took 5 minutes 30 s from a fresh clone, while other builds used about half of the machine. The labs started after 3 minutes 35 s. That is one run.
 
+## Who gets the processors
+
+A run failed at the start of tier 2: five clients heard no quorum in 30 s, from sites that were up. With `sched_autogroup_enabled`, Linux shares the
+processors among sessions first, and only then among threads. Each process of a lab has a session. All of Maven was one more, and in it every client competed
+with the simulation's five JVMs of up to 32 threads each. On one core, a loop with its own session got 1.52 s of 3, and four loops that shared one got 0.38 s each.
+That fits the failure, but we have no measurement of the machine that failed.
+
+| Option | Result |
+|---|---|
+| A session for each command that a test starts | **Chosen.** A client then weighs as much as a coordinator. Ctrl-C no longer reaches it; it ends by its own timeout |
+| `nice`, and eight threads for each of the simulation's JVMs | **Chosen too.** It acts only inside Maven's session, where the engine's tests run |
+| `nice` alone | Not tried. Maven's one share would still be split among all clients and the engine's tests |
+| Fewer labs at once | Not tried. It lengthens the run, and the shares stay unfair |
+
+The clients' 30 s were a bug as well: `hadoop` did not apply its `--timeout` of 4 minutes to the submission.
+
 ## Wrong guesses
 
 - **That the outside check, with its "90 seconds of faults", could show the promises in tier 1.** It took 958 s under load. The embedded fault suites took

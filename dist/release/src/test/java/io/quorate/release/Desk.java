@@ -18,7 +18,8 @@ record Desk(Path folder, Map<String, String> environment) {
     Finished run(String commands) {
         try {
             Path output = Files.createTempFile(Files.createDirectories(folder).getParent(), "output", ".txt");
-            ProcessBuilder builder = new ProcessBuilder("bash", "-euo", "pipefail", "-c", commands)
+            // Linux shares the processors among sessions. See journal/test-tiers.md.
+            ProcessBuilder builder = new ProcessBuilder("setsid", "bash", "-euo", "pipefail", "-c", commands)
                     .directory(folder.toFile())
                     .redirectInput(new File("/dev/null"))
                     .redirectErrorStream(true)

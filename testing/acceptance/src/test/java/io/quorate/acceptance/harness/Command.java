@@ -27,8 +27,9 @@ public final class Command {
         try {
             out = Files.createTempFile(transcripts, words.get(0) + "-", ".out");
             err = Path.of(out.toString().replaceFirst("out$", "err"));
+            // Linux shares the processors among sessions, and each process of a lab has one. See journal/test-tiers.md.
             ProcessBuilder builder = new ProcessBuilder(
-                            Checkout.ROOT.resolve("quorate").toString())
+                            "setsid", Checkout.ROOT.resolve("quorate").toString())
                     .directory(workingFolder.toFile())
                     .redirectOutput(out.toFile())
                     .redirectError(err.toFile());

@@ -169,6 +169,8 @@ final class IsolatedHosts implements AutoCloseable {
 
         private Finished run(String name, List<String> words, Object... arguments) {
             List<String> command = enter(holder);
+            // For a fair share of the processors, as in Command.
+            command.add(0, "setsid");
             command.addAll(words);
             Stream.of(arguments).map(Object::toString).forEach(command::add);
             try {

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -25,6 +26,11 @@ record CommandLine(Path launcher, Path home, Path scratch) {
     Result run(List<String> arguments, Duration limit, Ending atLimit) {
         List<String> command = new ArrayList<>(List.of(launcher.toString()));
         command.addAll(arguments);
+        // Linux shares the processors among sessions, and each process of a lab has one (journal/test-tiers.md).
+        // But Ctrl-C must still reach a lab that is starting.
+        if (Collections.indexOfSubList(arguments, List.of("lab", "up")) != 0) {
+            command.add(0, "setsid");
+        }
         try {
             Path out = Files.createTempFile(scratch, "out", "");
             Path err = Files.createTempFile(scratch, "err", "");
