@@ -142,6 +142,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [yarn-reference](yarn-reference.md) | What is the right answer of a Hadoop or streaming job? |
 | [zeros-at-a-lines-end](zeros-at-a-lines-end.md) | How is UTF-16 found anywhere in a file? |
 | [test-tiers](test-tiers.md) | How do half an hour of tests become six minutes for a newcomer, with none dropped? |
+| [a-slow-quorum](a-slow-quorum.md) | How long may a bare quorum of slow sites take to decide? |
 
 ## Bugs
 
