@@ -1,6 +1,5 @@
 package io.quorate.client;
 
-import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
@@ -10,7 +9,7 @@ import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.JobInputs;
-import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.model.MapPacking;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Signer;
 import io.quorate.protocol.model.Stripes;
@@ -23,7 +22,6 @@ import io.quorate.protocol.wire.SiteView;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.SubmitJob;
 import io.quorate.transport.wire.Nothing;
-import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -48,18 +46,26 @@ final class Submission {
     private final Datasets datasets;
     private final Signer signer;
     private final JobRequest request;
+    private final Optional<Deadline> callersDeadline;
     private final Deadline deadline;
     private final List<String> warnings = new ArrayList<>();
     private final Set<String> uploading = ConcurrentHashMap.newKeySet();
 
     Submission(
-            Sites sites, Register register, Datasets datasets, Signer signer, JobRequest request, Deadline deadline) {
+            Sites sites,
+            Register register,
+            Datasets datasets,
+            Signer signer,
+            JobRequest request,
+            Optional<Deadline> callersDeadline) {
         this.sites = sites;
         this.register = register;
         this.datasets = datasets;
         this.signer = signer;
         this.request = request;
-        this.deadline = deadline;
+        this.callersDeadline = callersDeadline;
+        this.deadline =
+                callersDeadline.orElseGet(() -> Patience.after(sites.patience().restart()));
     }
 
     Accepted run() {
@@ -194,13 +200,14 @@ final class Submission {
             return Optional.empty();
         }
         Specification layout = program.with(found.get().brief());
-        SubmitJob.Builder job = describe(layout, input);
         if (program.hasOutgrown(layout, input.totalBytes())
-                || (long) job.getSpecification().getMaps() * Math.max(1, layout.getStripes()) > MOST_REUSED_MAPS) {
+                || input.totalBytes() / layout.getSplitBytes() > Limits.MAX_TASKS
+                || MapPacking.countMaps(input.files(), layout) * Math.max(1, layout.getStripes()) > MOST_REUSED_MAPS) {
             warnings.add("the kept maps are not used, because they were laid out for far less input; next time, give"
                     + " `quorate prepare` the option --expect-size");
             return Optional.empty();
         }
+        SubmitJob.Builder job = describe(layout, input);
         found.get().assignment().ifPresent(kept -> {
             if (Assignments.agrees(kept, request.options)) {
                 job.setAssignment(kept);
@@ -214,8 +221,7 @@ final class Submission {
     }
 
     private SubmitJob.Builder describe(Specification layout, JoinedInput input) {
-        long splits = Manifests.countSplits(input.files(), layout.getSplitBytes());
-        long maps = LongMath.divide(splits, Math.max(1, layout.getSplitsPerMap()), RoundingMode.CEILING);
+        long maps = MapPacking.countMaps(input.files(), layout);
         return request.options
                 .clone()
                 .setId(request.id)
@@ -247,14 +253,21 @@ final class Submission {
                 WaitReporter unused =
                         WaitReporter.start(sites, "the code of job " + request.id, uploads, "still receiving it")) {
             Replies<Boolean> uploaded = uploads.await(so -> so.answers().size() >= quorum, deadline);
+            if (missing.replies().answers().size() >= quorum) {
+                uploaded = uploads.await(so -> so.answers().size() >= quorum, deadlineForLiveQuorum());
+            }
             if (uploaded.answers().size() < quorum) {
                 throw uploaded.shortfall("job " + request.id, quorum, sites.federation());
             }
             if (uploaded.answers().containsValue(true)) {
                 uploads.await(Replies::allHeard, Patience.after(sites.patience().grace()));
             }
-            return register.offer(proposal, through, "job " + request.id, deadline);
+            return register.offer(proposal, through, "job " + request.id, deadlineForLiveQuorum());
         }
+    }
+
+    private Deadline deadlineForLiveQuorum() {
+        return callersDeadline.orElseGet(() -> Patience.after(sites.patience().decision()));
     }
 
     /** Whether there were any. A site is asked again what it lacks only after an upload has broken. */
