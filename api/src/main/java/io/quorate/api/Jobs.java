@@ -1,31 +1,11 @@
 package io.quorate.api;
 
 import java.lang.reflect.InvocationTargetException;
-import java.util.List;
 import java.util.Optional;
 
 /** Finds a job by its class name, in the same way for the submitter and for every site. */
 public final class Jobs {
-    /** The packages of the built-in jobs, and of the engine's own. */
-    private static final List<String> OWN_PACKAGES = List.of("io.quorate.jobs.", "io.quorate.engine.");
-
     private Jobs() {}
-
-    /**
-     * Whether the class is one of this project's, which are tested to give the same result if each stripe's mapper sees
-     * only that stripe's lines. No job gets this by extending or calling such a class.
-     */
-    public static boolean isBuiltIn(String className) {
-        return OWN_PACKAGES.stream().anyMatch(className::startsWith);
-    }
-
-    /**
-     * Whether the job can run in several stripes. A user's job must have a single round: stripes change which keys meet in
-     * a task of an earlier round, and nothing can show that its reducer and the next combiner do not mind.
-     */
-    public static boolean mayHaveStripes(String className, Plan plan) {
-        return plan.stripeKey().isPresent() && (plan.rounds().size() == 1 || isBuiltIn(className));
-    }
 
     /** Runs the job's constructor and its {@link Job#plan}. The loader must share this API with the caller. */
     public static Plan plan(ClassLoader loader, String className, Parameters parameters) throws InvalidJobException {

@@ -16,6 +16,7 @@ import java.util.function.Supplier;
  * @param raw see {@link #rawInput}
  * @param hasByteLines see {@link #byteLines}
  * @param stripeKey see {@link #stripedBy}
+ * @param isRegroupable see {@link #regroupable}
  */
 public record Plan(
         Supplier<? extends Mapper> mapper,
@@ -24,7 +25,8 @@ public record Plan(
         Format format,
         boolean raw,
         boolean hasByteLines,
-        Optional<StripeKey> stripeKey) {
+        Optional<StripeKey> stripeKey,
+        boolean isRegroupable) {
     /** Far beyond ordinary text, yet small enough for every core of a machine to hold a few copies. */
     public static final int DEFAULT_LONGEST_LINE_BYTES = 16 << 20;
 
@@ -48,11 +50,18 @@ public record Plan(
 
     public static Plan map(Supplier<? extends Mapper> mapper) {
         return new Plan(
-                mapper, DEFAULT_LONGEST_LINE_BYTES, List.of(), Format.KEY_TAB_VALUE, false, false, Optional.empty());
+                mapper,
+                DEFAULT_LONGEST_LINE_BYTES,
+                List.of(),
+                Format.KEY_TAB_VALUE,
+                false,
+                false,
+                Optional.empty(),
+                false);
     }
 
     public Plan longestLine(int bytes) {
-        return new Plan(mapper, bytes, rounds, format, raw, hasByteLines, stripeKey);
+        return new Plan(mapper, bytes, rounds, format, raw, hasByteLines, stripeKey, isRegroupable);
     }
 
     /**
@@ -61,7 +70,7 @@ public record Plan(
      * is still dropped, and a file in a known format, such as tar or UTF-16, still fails the job.
      */
     public Plan byteLines() {
-        return new Plan(mapper, longestLineBytes, rounds, format, raw, true, stripeKey);
+        return new Plan(mapper, longestLineBytes, rounds, format, raw, true, stripeKey, isRegroupable);
     }
 
     /**
@@ -69,35 +78,53 @@ public record Plan(
      * file is refused. {@link HiddenFiles} are still left out.
      */
     public Plan rawInput() {
-        return new Plan(mapper, longestLineBytes, rounds, format, true, true, stripeKey);
+        return new Plan(mapper, longestLineBytes, rounds, format, true, true, stripeKey, isRegroupable);
     }
 
     /**
      * Declares that different keys of the last round never meet: a line contributes only to the one that {@code ofLine}
      * names. A large job is then cut into stripes, which are ranges of those keys, and the sites share the stripes.
      *
-     * <p>The function is asked about a sample of the lines, valid or not, to choose the ranges, so it must not throw. The
-     * mapper still sees every line. The last round gets a new reducer for each key, which may emit only while it reduces,
-     * and a job of one round a new combiner too. A job of several rounds has one stripe: see {@link Jobs#mayHaveStripes}.
+     * <p>The function is asked about a sample of the lines, valid or not, to choose the ranges, so it must not throw. An
+     * empty answer leaves the line out. The mapper still sees every line, and each pair goes to the stripe of its key. The
+     * last round gets a new reducer for each key, which may emit only while it reduces. Unless the job is {@link
+     * #regroupable}, its combiner is new for each key too, and with several rounds it has one stripe.
      */
     public Plan stripedBy(StripeKey ofLine) {
-        return new Plan(mapper, longestLineBytes, rounds, format, raw, hasByteLines, Optional.of(ofLine));
+        return new Plan(
+                mapper, longestLineBytes, rounds, format, raw, hasByteLines, Optional.of(ofLine), isRegroupable);
+    }
+
+    /**
+     * Declares that the result does not depend on which lines or keys share a task: no mapper needs an earlier line, and no
+     * reducer or combiner another key. Partial totals that a later round adds up are fine.
+     *
+     * <p>One mapper may then be given several splits, and a {@linkplain #stripedBy striped} job may have several rounds.
+     * All sites would share the error of a false declaration, so test it with {@code quorate try}.
+     */
+    public Plan regroupable() {
+        return new Plan(mapper, longestLineBytes, rounds, format, raw, hasByteLines, stripeKey, true);
+    }
+
+    /** Whether the job can run in several stripes, which change the keys that meet in a task of an earlier round. */
+    public boolean mayHaveStripes() {
+        return stripeKey.isPresent() && (rounds.size() == 1 || isRegroupable);
     }
 
     /** The same plan with another mapper. */
     public Plan mappedBy(Supplier<? extends Mapper> newMapper) {
-        return new Plan(newMapper, longestLineBytes, rounds, format, raw, hasByteLines, stripeKey);
+        return new Plan(newMapper, longestLineBytes, rounds, format, raw, hasByteLines, stripeKey, isRegroupable);
     }
 
     /** Adds a round, which reads what the map or the round before it emits. */
     public Plan reduce(Round round) {
         List<Round> longer = new ArrayList<>(rounds);
         longer.add(round);
-        return new Plan(mapper, longestLineBytes, longer, format, raw, hasByteLines, stripeKey);
+        return new Plan(mapper, longestLineBytes, longer, format, raw, hasByteLines, stripeKey, isRegroupable);
     }
 
     public Plan writtenAs(Format newFormat) {
-        return new Plan(mapper, longestLineBytes, rounds, newFormat, raw, hasByteLines, stripeKey);
+        return new Plan(mapper, longestLineBytes, rounds, newFormat, raw, hasByteLines, stripeKey, isRegroupable);
     }
 
     /** The plan that runs if the first round has so many partitions: see {@link Round#gathering}. */
@@ -113,8 +140,9 @@ public record Plan(
         return withRounds(sized);
     }
 
-    Plan withRounds(List<Round> newRounds) {
-        return new Plan(mapper, longestLineBytes, newRounds, format, raw, hasByteLines, stripeKey);
+    /** The same plan with other rounds. */
+    public Plan withRounds(List<Round> newRounds) {
+        return new Plan(mapper, longestLineBytes, newRounds, format, raw, hasByteLines, stripeKey, isRegroupable);
     }
 
     /** Whether some round is {@linkplain Round#judgingFiles judging files}. */

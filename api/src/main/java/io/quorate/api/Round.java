@@ -75,7 +75,10 @@ public record Round(
         return new Round(reducer, combiner, OptionalInt.empty(), partitioner, sorted, newFanIn, stripeKey, rejectLimit);
     }
 
-    /** Finds the stripe key in a key of this round, which must not be the last: see {@link Plan#stripedBy}. */
+    /**
+     * Finds the stripe key in a key of this round, which must not be the last: see {@link Plan#stripedBy}. A reducer that
+     * emits a key of another stripe than its own fails the job.
+     */
     public Round stripedBy(StripeKey ofKey) {
         return new Round(reducer, combiner, fixedPartitions, partitioner, sorted, fanIn, ofKey, rejectLimit);
     }

@@ -18,17 +18,17 @@ import java.time.Year;
  */
 final class ReportParser {
     private static final int REPORTER = 37;
-    static final int DEBTOR = 46;
-    static final int CREDITOR = 55;
-    static final int CURRENCY = 64;
-    static final int AMOUNT = 68;
+    private static final int DEBTOR = 46;
+    private static final int CREDITOR = 55;
+    private static final int CURRENCY = 64;
+    private static final int AMOUNT = 68;
     private static final int MAX_AMOUNT_DIGITS = 18;
     /** ",YYYY-MM-DD,NEW," */
-    static final int DATE_AND_STATUS_BYTES = 16;
+    private static final int DATE_AND_STATUS_BYTES = 16;
     /** The commas between the three unused fields. */
     private static final int LAST_COMMAS = 2;
 
-    static final int SHORTEST_LINE_BYTES = AMOUNT + 1 + DATE_AND_STATUS_BYTES + LAST_COMMAS;
+    private static final int SHORTEST_LINE_BYTES = AMOUNT + 1 + DATE_AND_STATUS_BYTES + LAST_COMMAS;
 
     // Compile-time constants, so that a machine may keep this class for the next job.
     private static final long NEW = (long) ',' << 32 | 'N' << 24 | 'E' << 16 | 'W' << 8 | ',';
@@ -43,7 +43,7 @@ final class ReportParser {
     private int date;
     private boolean cancelled;
 
-    // These are still text. The last stripe validates every line, and converts only its own.
+    // These are still text.
     private long reporter;
     private long debtor;
     private long textOfA;

@@ -50,7 +50,8 @@ public final class Settlement implements Job {
         return Plan.map(Parse::new)
                 .byteLines()
                 .longestLine(LONGEST_LINE_BYTES)
-                .stripedBy(new SetOfLine())
+                .regroupable()
+                .stripedBy(Settlement::setOfLine)
                 .reduce(Round.of(Match::new)
                         .judgingFiles()
                         .stripedBy(Settlement::setOfPayment)
@@ -59,6 +60,11 @@ public final class Settlement implements Job {
                 .reduce(Round.of(Subtotal::new).gathering(PARTITIONS_PER_SUBTOTAL))
                 .reduce(Round.of(Net::new).inPartitions(1))
                 .writtenAs(Format.KEY_LINES);
+    }
+
+    private static Bytes setOfLine(Bytes line, BytesBuilder set) {
+        ReportParser parser = new ReportParser();
+        return parser.parse(line) ? set.appendLong(parser.setHigh()).appendLong(parser.setLow()) : set;
     }
 
     private static Bytes setOfPayment(Bytes key, BytesBuilder set) {

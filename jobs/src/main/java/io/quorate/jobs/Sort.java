@@ -16,6 +16,7 @@ public final class Sort implements Job {
     @Override
     public Plan plan(Parameters parameters) {
         return TextPlans.map(Sort::counter, parameters)
+                .regroupable()
                 .stripedBy(StripeKey.ITSELF)
                 .reduce(Round.of(() -> Sort::repeat).combinedBy(Counts::new).partitionedByRange())
                 .writtenAs(Format.KEY_LINES);

@@ -14,6 +14,7 @@ public final class WordCount implements Job {
     @Override
     public Plan plan(Parameters parameters) {
         return TextPlans.map(WordCount::splitter, parameters)
+                .regroupable()
                 .reduce(Round.of(WordCount::adder).combinedBy(Counts::new));
     }
 

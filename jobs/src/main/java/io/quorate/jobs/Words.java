@@ -30,11 +30,6 @@ final class Words {
         return Long.numberOfLeadingZeros(markDigits(word) ^ ALL) >> 3;
     }
 
-    /** Like {@link #countLeadingDigits}, if a comma follows the digits: every digit has a bit that a comma lacks. */
-    static int countBeforeComma(long word) {
-        return Long.numberOfLeadingZeros(~word & (0x10 * ONES)) >> 3;
-    }
-
     /** Zero bytes count as the digit 0. */
     static long parseDecimal(long word) {
         return join(word & (0x0F * ONES), 10);

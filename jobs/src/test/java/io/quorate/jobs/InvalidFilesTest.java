@@ -239,8 +239,7 @@ class InvalidFilesTest {
             value = "a file that the kernel refuses fails the sample, so a first prepare maps and judges no other",
             withExceptions = AssertionError.class)
     void stripesAreCutBesideAFileInUtf16() throws Exception {
-        LoadedJob job =
-                new LoadedJob(Settlement.class.getName(), plan(Settlement.class, Map.of()), List.of(1, 1), 2, Map.of());
+        LoadedJob job = new LoadedJob(plan(Settlement.class, Map.of()), List.of(1, 1), 2, Map.of());
         LocalRun.MemoryDataset files = new LocalRun.MemoryDataset(
                 List.of(valid(900).getBytes(ISO_8859_1), valid(900).getBytes(UTF_16)));
         Resources resources =

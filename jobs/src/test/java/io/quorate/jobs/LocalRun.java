@@ -62,7 +62,7 @@ final class LocalRun {
         Plan plan = job.plan(new Parameters(Map.of()));
         List<Integer> sizes = plan.partitions(partitions);
         int stripes = scans.stream().mapToInt(List::size).sum();
-        LoadedJob loaded = new LoadedJob(job.getClass().getName(), plan, sizes, stripes, Map.of());
+        LoadedJob loaded = new LoadedJob(plan, sizes, stripes, Map.of());
         Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
         Resources resources = new Resources(memoryBytes, scratch, false, Tamper.NONE, () -> {});
         Dataset dataset = new MemoryDataset(files);

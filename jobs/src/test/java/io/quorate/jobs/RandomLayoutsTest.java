@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toList;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorate.api.Bytes;
 import io.quorate.api.BytesBuilder;
@@ -158,17 +157,18 @@ class RandomLayoutsTest {
                                 .count());
     }
 
-    /** No sample gives such a start. It leaves the last stripe no place for the count of rejected lines. */
+    /** No sample gives such a start. It moves the count of rejected lines out of the last stripe. */
     @Test
-    void aStartAboveTheCountOfRejectedLinesFailsTheJobAndDoesNotLoseTheCount() {
+    void aStartAboveTheCountOfRejectedLinesDoesNotLoseTheCount() throws Exception {
         random = new Random(0);
-        LoadedJob job = new LoadedJob(
-                        Settlement.class.getName(), new Settlement().plan(NONE), List.of(1, 1), 2, Map.of())
+        LoadedJob job = new LoadedJob(new Settlement().plan(NONE), List.of(1, 1), 2, Map.of())
                 .withStripeStarts(List.of(bytes("\u00ff".repeat(17))));
 
-        assertThatThrownBy(() -> run(job, 2, List.of(1, 1), List.of(validReport(), "invalid")))
-                .isInstanceOf(JobFailure.class)
-                .hasMessageContaining("belongs to stripe 0");
+        List<String> lines = List.of(validReport(), "");
+
+        assertThat(run(job, 2, List.of(1, 1), lines))
+                .isEqualTo(NaiveSettlement.settle(lines))
+                .endsWith("REJECTED,1\n");
     }
 
     private String validReport() {
@@ -212,7 +212,7 @@ class RandomLayoutsTest {
                 .sorted(Arrays::compareUnsigned)
                 .toList();
         return run(
-                new LoadedJob(Settlement.class.getName(), plan, partitions, stripes, Map.of()).withStripeStarts(starts),
+                new LoadedJob(plan, partitions, stripes, Map.of()).withStripeStarts(starts),
                 stripes,
                 partitions,
                 lines);

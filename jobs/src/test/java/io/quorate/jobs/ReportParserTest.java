@@ -5,14 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.api.Bytes;
 import io.quorate.api.BytesBuilder;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Random;
-import java.util.function.ToIntFunction;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -22,12 +18,6 @@ class ReportParserTest {
     private static final String START = "3f2b8c1e-9a47-4d06-b5e1-0c7d2a96f3b8,BK07DEFF,BK07DEFF,BK21GB2L,EUR,";
 
     private final ReportParser parser = new ReportParser();
-    private final List<Bytes> starts = List.of(
-            setOf(START + "1,0001-01-01,CXL,,,"),
-            setOf(START + "1,2027-01-05,NEW,,,"),
-            setOf(START + "1,2028-02-29,NEW,,,"));
-    private final ToIntFunction<Bytes> search =
-            new SetOfLine().searchAmong(starts).orElseThrow();
 
     @Test
     void agreesOnEveryByteInEveryPlace() {
@@ -115,55 +105,6 @@ class ReportParserTest {
         }
     }
 
-    /** The lines differ from each other in a character or two, so that every word of the search has to break ties. */
-    @Property(tries = 300)
-    void theSearchOfTheTextFindsTheStripeThatHoldsTheSet(@ForAll long seed) {
-        Random random = new Random(seed);
-        List<String> lines = new ArrayList<>(List.of(START + "1,2027-01-05,NEW,,,"));
-        while (lines.size() < 200) {
-            StringBuilder line = new StringBuilder(lines.get(random.nextInt(lines.size())));
-            line.setCharAt(random.nextInt(46, line.length()), "0129AMZ".charAt(random.nextInt(7)));
-            String[] fields = line.toString().split(",", -1);
-            if (fields.length == 11) {
-                int debtor = 2 + random.nextInt(2);
-                String amount = "7".repeat(1 + random.nextInt(18));
-                String next = START.substring(0, 37)
-                        + String.join(",", fields[2], fields[debtor], fields[5 - debtor], fields[4], amount, fields[6])
-                        + ",NEW,,,";
-                if (NaiveSettlement.parse(next).isPresent()) {
-                    lines.add(next);
-                }
-            }
-        }
-        List<Bytes> cuts = random.ints(1 + random.nextInt(20), 0, lines.size())
-                .mapToObj(index -> setOf(lines.get(index)))
-                .sorted()
-                .toList();
-        ToIntFunction<Bytes> quick = new SetOfLine().searchAmong(cuts).orElseThrow();
-        for (String line : lines) {
-            assertThat(quick.applyAsInt(Bytes.of(line))).as(line).isEqualTo(countAtOrBelow(cuts, setOf(line)));
-        }
-    }
-
-    /** A submitter can give any bytes as a stripe's start. */
-    @Test
-    void aStartThatIsNoSetIsLeftToThePlainSearchOrSearchedRightly() {
-        Bytes line = Bytes.of(START + "1,2027-01-05,NEW,,,");
-        Bytes set = setOf(line.toString());
-        for (int length : new int[] {0, 1, 15, 17}) {
-            assertThat(new SetOfLine().searchAmong(List.of(Bytes.of(Arrays.copyOf(set.toArray(), length)))))
-                    .isEmpty();
-        }
-        for (int change = 0; change < 256 * set.length(); change++) {
-            byte[] start = set.toArray();
-            start[change / 256] = (byte) change;
-            List<Bytes> cuts = List.of(Bytes.of(start));
-            new SetOfLine()
-                    .searchAmong(cuts)
-                    .ifPresent(quick -> assertThat(quick.applyAsInt(line)).isEqualTo(countAtOrBelow(cuts, set)));
-        }
-    }
-
     private static String validLine(Random random) {
         String hex = "0123456789abcdef";
         String capitals = "ABCDEFGHIJKLMNOPQRSTUVWXYZ";
@@ -213,22 +154,6 @@ class ReportParserTest {
         assertThat(parser.parse(line) ? Optional.of(parsed()) : Optional.<String>empty())
                 .as(text)
                 .isEqualTo(expected);
-        // The search for a stripe sees every line, and for a valid one it must agree with comparing the sets.
-        int stripe = search.applyAsInt(line);
-        if (expected.isPresent()) {
-            Bytes set = new BytesBuilder().appendLong(parser.setHigh()).appendLong(parser.setLow());
-            assertThat(stripe).as(text).isEqualTo(countAtOrBelow(starts, set));
-        } else {
-            assertThat(stripe).as(text).isBetween(0, starts.size());
-        }
-    }
-
-    private static Bytes setOf(String line) {
-        return new SetOfLine().of(Bytes.of(line.getBytes(ISO_8859_1)), new BytesBuilder());
-    }
-
-    private static long countAtOrBelow(List<Bytes> starts, Bytes set) {
-        return starts.stream().filter(start -> start.compareTo(set) <= 0).count();
     }
 
     private static String digitsInOrder(long alternating) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorate.api.Bytes;
-import io.quorate.api.BytesBuilder;
 import io.quorate.api.Context;
 import io.quorate.api.Format;
 import io.quorate.api.InvalidJobException;
@@ -26,9 +25,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
@@ -36,7 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A built-in job gives the result that it gives in one stripe, or else it fails. This package makes every job here one. */
+/** A regroupable job gives the result that it gives in one stripe, or else it fails. */
 class StripesTest {
     private static final List<List<Integer>> THREE = List.of(List.of(0, 2), List.of(1));
     private static final byte[] LINES = IntStream.range(0, 3000)
@@ -50,6 +47,7 @@ class StripesTest {
 
     private static Plan plan(Supplier<Mapper> mapper, Supplier<Reducer> middle, Supplier<Reducer> last) {
         return Plan.map(mapper)
+                .regroupable()
                 .stripedBy(StripeKey.ITSELF)
                 .reduce(Round.of(middle))
                 .reduce(Round.of(last).inPartitions(1))
@@ -103,31 +101,39 @@ class StripesTest {
     }
 
     @Test
-    void failsIfAMapEmitsAKeyOfAnotherStripeEvenIfItSwallowsTheError() {
-        Mapper swallowing = (line, context) -> {
+    void failsIfAReduceEmitsAKeyOfAnotherStripeEvenIfItSwallowsTheError() {
+        Reducer swallowing = (key, values, context) -> {
             try {
-                context.emit(FIRST, line);
+                context.emit(FIRST, key);
             } catch (RuntimeException e) {
                 context.counter("lost").add(1);
             }
         };
-        assertFails(plan(() -> swallowing, () -> COPY_KEY, () -> COPY_KEY), "declared wrongly: stripe 2 emitted");
+        assertFails(plan(() -> COPY_LINE, () -> swallowing, () -> COPY_KEY), "declared wrongly: stripe 1 emitted");
     }
 
     @Test
-    void failsIfTheJobsOwnSearchNamesAnotherStripe() {
-        StripeKey wrong = new StripeKey() {
-            @Override
-            public Bytes of(Bytes line, BytesBuilder scratch) {
-                return line;
-            }
-
-            @Override
-            public Optional<ToIntFunction<Bytes>> searchAmong(List<Bytes> starts) {
-                return Optional.of(line -> starts.size());
-            }
+    void aMapMayEmitKeysOfAnyStripe() throws Exception {
+        Mapper twice = (line, context) -> {
+            context.emit(FIRST, line);
+            context.emit(line, line);
         };
-        assertFails(plan(() -> COPY_LINE, () -> COPY_KEY, () -> COPY_KEY).stripedBy(wrong), "stripe 2 emitted");
+        assertAsInOneStripe(unused -> plan(() -> twice, () -> COPY_KEY, () -> COPY_KEY), LINES);
+        assertAsInOneStripe(unused -> plan(Total::new, () -> COPY_KEY, () -> COPY_KEY), LINES);
+    }
+
+    @Test
+    void aRoundsStripeKeyMayMoveTheViewThatItIsGiven() throws Exception {
+        Round narrowing = Round.of(() -> COPY_KEY).stripedBy((key, scratch) -> {
+            scratch.append(key);
+            key.viewPart(key, 0, 1);
+            return scratch;
+        });
+        Plan plan = plan(() -> COPY_LINE, () -> COPY_KEY, () -> COPY_KEY);
+        assertAsInOneStripe(
+                unused -> plan.withRounds(
+                        List.of(narrowing, narrowing, plan.rounds().get(1))),
+                LINES);
     }
 
     /** Emits a total at the end of a task. */
@@ -146,7 +152,6 @@ class StripesTest {
 
     @Test
     void failsIfAnyRoundEmitsATotalOverItsKeys() {
-        assertFails(plan(Total::new, () -> COPY_KEY, () -> COPY_KEY), "to round 1, but that key belongs to stripe 0");
         assertFails(plan(() -> COPY_LINE, Total::new, () -> COPY_KEY), "to round 2, but that key belongs to stripe 0");
         assertFails(plan(() -> COPY_LINE, () -> COPY_KEY, Total::new), "cannot emit from start or finish");
     }

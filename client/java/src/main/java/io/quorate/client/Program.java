@@ -4,7 +4,6 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.math.IntMath;
 import com.google.protobuf.ByteString;
-import io.quorate.api.Jobs;
 import io.quorate.api.Plan;
 import io.quorate.api.RejectLimit;
 import io.quorate.protocol.model.Federation;
@@ -69,10 +68,8 @@ final class Program {
         }
         if (stripes > 1 && !mayHaveStripes()) {
             throw QuorateException.refused(request.code.className()
-                    + (Jobs.isBuiltIn(request.code.className())
-                            ? " has a name that is kept for the built-in jobs, but is not in their jar"
-                            : " has several rounds, whose result stripes could change")
-                    + ", so it has one stripe: leave out --stripes");
+                    + " has several rounds, whose result stripes could change, so it has one stripe:"
+                    + " leave out --stripes, or see Plan.regroupable");
         }
         if (!allowsStripes(stripes)) {
             throw QuorateException.refused(
@@ -80,10 +77,8 @@ final class Program {
         }
     }
 
-    /** The sites know a built-in job by its name, so an edited copy that has kept the name must not get stripes. */
     private boolean mayHaveStripes() {
-        return Jobs.mayHaveStripes(code.getClassName(), plan.get())
-                && (!Jobs.isBuiltIn(code.getClassName()) || request.code.isSameAsOnClassPath());
+        return plan.get().mayHaveStripes();
     }
 
     /** Whoever names the number of parts gets exactly so many. */
@@ -117,8 +112,8 @@ final class Program {
         long splitBytes = layout.getSplitBytes();
         long splits = Manifests.countSplits(manifest, splitBytes);
         int forMemory = Defaults.splitsPerMap(splits, splitBytes, Math.max(1, layout.getStripes()));
-        if (forMemory > 1 && !Jobs.isBuiltIn(code.getClassName())) {
-            // Every stripe would run a user's mapper on all lines. One stripe keeps the votes few instead.
+        if (forMemory > 1 && !plan.get().isRegroupable()) {
+            // Its splits cannot be joined. One stripe keeps the votes few instead.
             return request.stripes.isPresent() ? layout : layoutFor(totalBytes, 1);
         }
         long largestFileBytes = manifest.getFilesList().stream()
@@ -133,9 +128,9 @@ final class Program {
                 .build();
     }
 
-    /** A user's mapper could leave something for the next split: only the end of a task clears its files and its JVM. */
+    /** Any other mapper could leave something for the next split: only the end of a task clears its files and its JVM. */
     private boolean mayJoinSplits() {
-        return !request.separateSplits && Jobs.isBuiltIn(code.getClassName()) && request.code.isSameAsOnClassPath();
+        return !request.separateSplits && plan.get().isRegroupable();
     }
 
     private List<Integer> partitions(long totalBytes, int stripes) {

@@ -16,6 +16,9 @@ public final class ExampleJob implements Job {
         if (parameters.find("twice").isPresent()) {
             plan = plan.reduce(plan.rounds().get(0));
         }
+        if (parameters.find("regroupable").isPresent()) {
+            plan = plan.regroupable();
+        }
         return parameters.find("striped").isPresent() ? plan.stripedBy(StripeKey.ITSELF) : plan;
     }
 }

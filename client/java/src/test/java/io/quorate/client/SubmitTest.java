@@ -86,6 +86,11 @@ class SubmitTest extends WithFakeSites {
                 QuorateException.Kind.REFUSED,
                 "has several rounds",
                 () -> federation.client().submit(twoRounds.stripes(2), AMPLE));
+
+        JobRequest declared = twoRounds.stripes(6).splitBytes(1 << 20).parameter("regroupable", "");
+        assertThat(new Program(declared, sites).layoutFor(bytes, manySplits))
+                .extracting(Specification::getStripes, Specification::getSplitsPerMap)
+                .containsExactly(6, 6);
     }
 
     @Test

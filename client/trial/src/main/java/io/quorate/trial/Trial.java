@@ -292,7 +292,10 @@ public final class Trial {
                 writeParts(first, output.get());
             }
             Set<Variation> variations = EnumSet.allOf(Variation.class);
-            if (!Jobs.mayHaveStripes(className, first.plan())) {
+            if (!first.plan().isRegroupable()) {
+                variations.remove(Variation.GROUPING);
+            }
+            if (!first.plan().mayHaveStripes()) {
                 variations.remove(Variation.STRIPES);
             }
             for (Variation variation : variations) {
@@ -318,12 +321,12 @@ public final class Trial {
                 Verdict.Fails failure = later.failure().get();
                 return Optional.of(new Verdict.Differs(variation, failure.task(), "(no failure)", failure.detail()));
             }
-            if (variation == Variation.STRIPES) {
-                TaskRecord whole = joinedParts(first);
-                TaskRecord striped = joinedParts(later);
-                return whole.part().equals(striped.part())
+            if (variation == Variation.STRIPES || variation == Variation.GROUPING) {
+                TaskRecord usual = joinedParts(first);
+                TaskRecord varied = joinedParts(later);
+                return usual.part().equals(varied.part())
                         ? Optional.empty()
-                        : Optional.of(whole.firstDifference(striped, variation, resources(Variation.NONE)));
+                        : Optional.of(usual.firstDifference(varied, variation, resources(Variation.NONE)));
             }
             if (later.tasks().size() != first.tasks().size()) {
                 return Optional.of(new Verdict.Differs(
@@ -360,19 +363,16 @@ public final class Trial {
         }
 
         private Ending runPlan(Plan plan, Program program, Variation variation) throws IOException {
-            List<Integer> sizes = plan.partitions(partitions);
+            boolean regroups = variation == Variation.GROUPING;
+            List<Integer> sizes = regroups ? Regrouping.partitions(plan, partitions) : plan.partitions(partitions);
+            List<List<Split>> maps = regroups
+                    ? Regrouping.maps(splits)
+                    : splits.stream().map(List::of).toList();
             int count = variation == Variation.STRIPES ? stripes : 1;
             TrialRun run = new TrialRun(
-                    className,
-                    plan,
-                    sizes,
-                    count,
-                    program.files(),
-                    resources(variation),
-                    variation == Variation.ORDER,
-                    afterTask);
+                    plan, sizes, count, program.files(), resources(variation), variation == Variation.ORDER, afterTask);
             try {
-                return new Ending(run.run(sample, splits), count * sizes.get(sizes.size() - 1), plan, Optional.empty());
+                return new Ending(run.run(sample, maps), count * sizes.get(sizes.size() - 1), plan, Optional.empty());
             } catch (JobFailure failure) {
                 String caveat = failure.blamesInput()
                                 && splits.stream().mapToLong(Split::lengthBytes).sum() < sample.readableBytes()

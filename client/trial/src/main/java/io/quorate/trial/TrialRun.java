@@ -34,7 +34,6 @@ final class TrialRun {
     private String current = "the plan";
 
     TrialRun(
-            String className,
             Plan plan,
             List<Integer> partitions,
             int stripes,
@@ -45,7 +44,7 @@ final class TrialRun {
         this.afterTask = afterTask;
         Plan varied =
                 reversed ? plan.mappedBy(() -> ReversedMapper.of(plan.mapper().get())) : plan;
-        this.job = new LoadedJob(className, varied, partitions, stripes, files);
+        this.job = new LoadedJob(varied, partitions, stripes, files);
         this.partitions = partitions;
         this.stripes = stripes;
         this.resources = resources;
@@ -57,14 +56,14 @@ final class TrialRun {
     }
 
     /** Returns the tasks in their usual order. */
-    List<TaskRecord> run(Sample sample, List<Split> splits) throws IOException, JobFailure {
-        List<TaskRecord> upstream = round(splits.size(), index -> {
-            Split split = splits.get(index);
+    List<TaskRecord> run(Sample sample, List<List<Split>> maps) throws IOException, JobFailure {
+        List<TaskRecord> upstream = round(maps.size(), index -> {
+            Split split = maps.get(index).get(0);
             current = "the map of " + sample.path(split.file()) + " from byte " + split.offsetBytes();
             return drain(job.map(
                     index,
                     sample,
-                    List.of(split),
+                    maps.get(index),
                     IntStream.range(0, stripes).boxed().toList(),
                     resources));
         });

@@ -15,7 +15,10 @@ public enum Variation {
                     + " so those alone cause no dispute)"),
     STRIPES(
             "it ran in several stripes",
-            "a stripe key that the pairs do not keep, and state that joins different keys");
+            "a stripe key that the pairs do not keep, and state that joins different keys"),
+    GROUPING(
+            "other lines and keys shared its tasks, as Plan.regroupable allows",
+            "state that a mapper carries from line to line, or a reducer or combiner from key to key");
 
     final String change;
     final String suspects;

@@ -9,6 +9,7 @@ import io.quorate.api.Context;
 import io.quorate.api.Job;
 import io.quorate.api.Parameters;
 import io.quorate.api.Plan;
+import io.quorate.api.Reducer;
 import io.quorate.api.Round;
 import io.quorate.api.StripeKey;
 import java.io.IOException;
@@ -129,6 +130,39 @@ class TrialTest {
                         .run()
                         .describe())
                 .contains("it ran in several stripes", "a\\t1");
+    }
+
+    /** Declares that it is regroupable, which the parameter "flaw" makes false. */
+    public static final class Regrouped implements Job {
+        @Override
+        public Plan plan(Parameters parameters) {
+            String flaw = parameters.require("flaw");
+            return Plan.map(() -> {
+                        AtomicInteger lines = new AtomicInteger();
+                        return (line, context) ->
+                                context.emit(line, STRING.encode("" + lines.addAndGet(flaw.equals("mapper") ? 1 : 0)));
+                    })
+                    .regroupable()
+                    .reduce(Round.of(() -> numbering(flaw.equals("reducer") ? 1 : 0)))
+                    .reduce(Round.of(() -> numbering(1)));
+        }
+
+        private static Reducer numbering(int step) {
+            AtomicInteger keys = new AtomicInteger();
+            return (key, values, context) -> {
+                values.next();
+                context.emit(key, STRING.encode(values.value() + " " + keys.addAndGet(step)));
+            };
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"mapper", "reducer"})
+    void findsThatAJobIsNotAsRegroupableAsItSays(String flaw) throws Exception {
+        Trial trial = Trial.of(Regrouped.class).input(Files.writeString(folder.resolve("lines"), "a\nb\nc\nd\ne\nf\n"));
+        trial.parameter("flaw", "none").assertRepeats();
+
+        assertThat(trial.parameter("flaw", flaw).run().describe()).contains("Plan.regroupable");
     }
 
     @Test

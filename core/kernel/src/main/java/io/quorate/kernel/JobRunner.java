@@ -109,9 +109,6 @@ final class JobRunner {
                 } else {
                     mapper.map(lines.line(), context);
                 }
-                if (mapper instanceof StripedMapper striped) {
-                    striped.mapBufferedLines(lines, tally, blame);
-                }
             } catch (Throwable thrown) {
                 throw blame.onJob(thrown, lines.describePlace());
             }

@@ -8,7 +8,6 @@ import io.quorate.api.Partitioner;
 import io.quorate.api.Plan;
 import io.quorate.api.Round;
 import io.quorate.api.StripeKey;
-import io.quorate.api.ValidatingMapper;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,14 +19,10 @@ import java.util.List;
  * @param cutsPartitions whether the sample has chosen where the partitions are cut, too
  */
 record JobSample(List<byte[]> starts, StripeRanges ranges, List<Partitioner> partitioners, boolean cutsPartitions) {
-    /** What validating a line costs, in percent of all work on it after the scan. It is from the settlement job's profile. */
-    private static final int VALIDATION_PERCENT = 15;
-
     /** Reads nothing for a job that does not sort, if it has one stripe or the starts of its stripes are given. */
-    static JobSample take(
-            Task task, Plan plan, boolean builtIn, Dataset dataset, int stripes, List<byte[]> given, int partitions)
+    static JobSample take(Task task, Plan plan, Dataset dataset, int stripes, List<byte[]> given, int partitions)
             throws IOException, JobFailure {
-        List<byte[]> starts = given.size() == stripes - 1 ? given : cut(task, plan, builtIn, dataset, stripes);
+        List<byte[]> starts = given.size() == stripes - 1 ? given : cut(task, plan, dataset, stripes);
         StripeRanges ranges = new StripeRanges(starts);
         Round first = plan.rounds().get(0);
         boolean cutsPartitions = first.sorted() && partitions > 1;
@@ -43,51 +38,29 @@ record JobSample(List<byte[]> starts, StripeRanges ranges, List<Partitioner> par
         return new JobSample(starts, ranges, partitioners, cutsPartitions);
     }
 
-    private static List<byte[]> cut(Task task, Plan plan, boolean builtIn, Dataset dataset, int stripes)
-            throws IOException, JobFailure {
-        Mapper mapper = task.blame().call(() -> StripedMapper.newMapper(plan));
-        // A user's mapper may need the lines before a window to judge those in it, so it is not asked.
-        ValidatingMapper validator = builtIn && mapper instanceof ValidatingMapper validating ? validating : null;
-        LineKeys lineKeys = new LineKeys(plan.stripeKey().orElseThrow(), validator);
-        List<byte[]> keys = KeySample.takeByCount(task, plan.mappedBy(() -> lineKeys), dataset, stripes);
-        return StripeCuts.of(keys, stripes, validator != null ? VALIDATION_PERCENT : 0);
+    private static List<byte[]> cut(Task task, Plan plan, Dataset dataset, int stripes) throws IOException, JobFailure {
+        LineKeys lineKeys = new LineKeys(plan.stripeKey().orElseThrow());
+        return StripeCuts.of(KeySample.takeByCount(task, plan.mappedBy(() -> lineKeys), dataset, stripes), stripes);
     }
 
-    /** Emits the stripe key of each valid line. The job's mapper is only asked which those are. */
+    /** Emits the stripe key of each line that has one. The job's mapper may need the lines before a window, so it is not asked. */
     private static final class LineKeys implements Mapper {
         private final StripeKey stripeKey;
-        /** Null if all lines are valid. */
-        private final ValidatingMapper validator;
-
         private final BytesBuilder scratch = new BytesBuilder();
 
-        LineKeys(StripeKey stripeKey, ValidatingMapper validator) {
+        LineKeys(StripeKey stripeKey) {
             this.stripeKey = stripeKey;
-            this.validator = validator;
         }
 
         @Override
-        public void start(Context context) throws Exception {
-            if (validator != null) {
-                validator.start(context);
-            }
-        }
-
-        @Override
-        public void map(Bytes line, Context context) throws Exception {
-            if (validator == null || validator.isValid(line)) {
-                context.emit(stripeKey.of(line, scratch.clear()), scratch);
+        public void map(Bytes line, Context context) {
+            Bytes key = stripeKey.of(line, scratch.clear());
+            if (key.length() > 0) {
+                context.emit(key, scratch);
             }
         }
 
         @Override
         public void skipLongLine(Context context) {}
-
-        @Override
-        public void close() throws Exception {
-            if (validator != null) {
-                validator.close();
-            }
-        }
     }
 }

@@ -6,11 +6,13 @@ import io.quorate.api.BytesBuilder;
 import io.quorate.api.Combiner;
 import io.quorate.api.InvalidJobException;
 import io.quorate.api.Jobs;
+import io.quorate.api.Mapper;
 import io.quorate.api.Parameters;
 import io.quorate.api.Partitioner;
 import io.quorate.api.Plan;
 import io.quorate.api.Reducer;
 import io.quorate.api.Round;
+import io.quorate.api.SplitMapper;
 import io.quorate.api.StripeKey;
 import io.quorate.kernel.input.LineReader;
 import java.io.IOException;
@@ -36,7 +38,7 @@ import java.util.function.Supplier;
  * <p>A round's partitions are numbered through the whole job, stripe by stripe.
  */
 public final class LoadedJob {
-    private final String className;
+
     private final Plan plan;
     private final List<Integer> partitions;
     private final int stripes;
@@ -54,18 +56,12 @@ public final class LoadedJob {
         this(plan, partitions, 1, files);
     }
 
-    /** A user's job. */
-    public LoadedJob(Plan plan, List<Integer> partitions, int stripes, Map<String, Path> files) {
-        this("", plan, partitions, stripes, files);
-    }
-
     /** See {@link #load}. There is a number of partitions for each round that runs. */
-    public LoadedJob(String className, Plan plan, List<Integer> partitions, int stripes, Map<String, Path> files) {
-        if (!fits(className, plan, partitions, stripes)) {
+    public LoadedJob(Plan plan, List<Integer> partitions, int stripes, Map<String, Path> files) {
+        if (!fits(plan, partitions, stripes)) {
             throw new IllegalArgumentException("the plan's rounds cannot have the partitions " + partitions
                     + (stripes > 1 ? " in several stripes" : ""));
         }
-        this.className = className;
         this.plan = plan.sizedFor(partitions.get(0));
         this.partitions = List.copyOf(partitions);
         this.stripes = stripes;
@@ -93,18 +89,18 @@ public final class LoadedJob {
             Blame.throwIfOutOfMemory(e);
             throw new JobFailure(e, "");
         }
-        if (!fits(className, plan, partitions, stripes)) {
+        if (!fits(plan, partitions, stripes)) {
             throw new JobFailure(
                     new IllegalArgumentException(className + " cannot run with the partitions " + partitions
                             + (stripes > 1 ? " in several stripes" : "")),
                     "");
         }
-        return new LoadedJob(className, plan, partitions, stripes, files);
+        return new LoadedJob(plan, partitions, stripes, files);
     }
 
     /** The same job, with its stripes cut at these keys and not by a sample. With no keys, a sample still cuts them. */
     public LoadedJob withStripeStarts(List<byte[]> starts) {
-        LoadedJob fixed = new LoadedJob(className, plan, partitions, stripes, files);
+        LoadedJob fixed = new LoadedJob(plan, partitions, stripes, files);
         fixed.givenStarts = List.copyOf(starts);
         return fixed;
     }
@@ -143,20 +139,15 @@ public final class LoadedJob {
         try {
             SortMemory memory = new SortMemory(resources.memoryBytes() - task.mergeBytes(), scanned.size());
             SortedMap<Integer, Collector> collectors = new TreeMap<>();
-            boolean dealsPairs = stripes > 1 && !Jobs.isBuiltIn(className);
             for (int stripe : scanned) {
-                Partitioner own = sample.partitioners().get(stripe);
-                collectors.put(
-                        stripe, collector(task, 1, dealsPairs ? own : checked(task, sample, stripe, 1, own), memory));
+                collectors.put(stripe, collector(task, 1, sample.partitioners().get(stripe), memory));
             }
-            if (dealsPairs) {
-                DealingContext dealing = new DealingContext(task, sample.ranges(), collectors);
-                mapWhole(plan.mappedBy(() -> StripedMapper.newMapper(plan)), taskNumber, dataset, splits, dealing);
-                dealing.giveCountersToLastStripe();
+            if (stripes == 1) {
+                mapWhole(plan, taskNumber, dataset, splits, collectors.get(0));
             } else {
-                Plan dealingLines =
-                        stripes == 1 ? plan : plan.mappedBy(() -> new StripedMapper(plan, sample.ranges(), collectors));
-                mapWhole(dealingLines, taskNumber, dataset, splits, collectors.get(scanned.get(0)));
+                DealingContext dealing = new DealingContext(task, plan.rounds().get(0), sample.ranges(), collectors);
+                mapWhole(plan.mappedBy(this::newMapperOfLines), taskNumber, dataset, splits, dealing);
+                dealing.giveCountersToLastStripe();
             }
             return new CollectedOutput(task, taskNumber, Tamper.Point.MAP_OUTPUT, firstRound(), collectors, stripe -> {
                 Slicer slicer = slicer(task, collectors.get(stripe), 1);
@@ -183,10 +174,18 @@ public final class LoadedJob {
                 new AdapterRun.Place(taskNumber, partitions.get(0)));
     }
 
-    /** Like its reducer, the combiner of a user's job that can have stripes is new for each key, however many it has. */
+    private Mapper newMapperOfLines() {
+        Mapper mapper = plan.mapper().get();
+        if (mapper instanceof SplitMapper) {
+            throw new IllegalArgumentException("a SplitMapper has no lines to stripe: leave out Plan.stripedBy");
+        }
+        return mapper;
+    }
+
+    /** Stripes change which keys a combiner sees. If the job may mind that, each key gets a new one, even in one stripe. */
     private Round firstRound() {
         Round round = plan.rounds().get(0);
-        if (round.combiner().isEmpty() || Jobs.isBuiltIn(className) || !Jobs.mayHaveStripes(className, plan)) {
+        if (round.combiner().isEmpty() || plan.isRegroupable() || !plan.mayHaveStripes()) {
             return round;
         }
         Supplier<? extends Combiner> combiners = round.combiner().get();
@@ -294,8 +293,7 @@ public final class LoadedJob {
         synchronized (sample) {
             if (sample.get() == null) {
                 try (Task task = new Task(resources, files)) {
-                    sample.set(JobSample.take(
-                            task, plan, Jobs.isBuiltIn(className), dataset, stripes, givenStarts, partitions.get(0)));
+                    sample.set(JobSample.take(task, plan, dataset, stripes, givenStarts, partitions.get(0)));
                 }
             }
             return sample.get();
@@ -315,8 +313,8 @@ public final class LoadedJob {
         return new Collector(task, partitioner, partitions.get(round - 1), combined, memory);
     }
 
-    private static boolean fits(String className, Plan plan, List<Integer> partitions, int stripes) {
-        if (partitions.isEmpty() || (stripes > 1 && !Jobs.mayHaveStripes(className, plan))) {
+    private static boolean fits(Plan plan, List<Integer> partitions, int stripes) {
+        if (partitions.isEmpty() || (stripes > 1 && !plan.mayHaveStripes())) {
             return false;
         }
         List<Round> rounds = plan.sizedFor(partitions.get(0)).rounds();

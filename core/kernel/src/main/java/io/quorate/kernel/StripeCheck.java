@@ -7,7 +7,7 @@ import io.quorate.api.StripeKey;
 import java.util.HexFormat;
 
 /**
- * Stands before the partitioner of one task, and fails the job if a key leaves the task's stripe. Equal keys are
+ * Stands before the partitioner of a reduce, and fails the job if a key leaves the task's stripe. Equal keys are
  * therefore always in one stripe, and a reducer sees the values that it would see if the job had no other.
  */
 final class StripeCheck implements Partitioner {
@@ -20,6 +20,7 @@ final class StripeCheck implements Partitioner {
     private final StripeKey stripeKey;
     private final Partitioner partitioner;
     private final BytesBuilder scratch = new BytesBuilder();
+    private final Bytes keyView = new Bytes();
 
     /** @param round the one that the keys go to */
     StripeCheck(Blame blame, StripeRanges ranges, int stripe, int round, StripeKey stripeKey, Partitioner partitioner) {
@@ -34,7 +35,7 @@ final class StripeCheck implements Partitioner {
     @Override
     public int partition(Bytes key, int partitions) {
         try {
-            if (!ranges.holds(stripe, stripeKey.of(key, scratch.clear()))) {
+            if (!ranges.holds(stripe, stripeKeyOf(key))) {
                 throw leaves(key);
             }
         } catch (RuntimeException e) {
@@ -43,12 +44,17 @@ final class StripeCheck implements Partitioner {
         return partitioner.partition(key, partitions);
     }
 
+    /** The job's function may move the view that it is given. */
+    private Bytes stripeKeyOf(Bytes key) {
+        return stripeKey.of(keyView.viewPart(key, 0, key.length()), scratch.clear());
+    }
+
     private RuntimeException leaves(Bytes key) {
         String shown = HexFormat.of().formatHex(key.toArray(), 0, Math.min(SHOWN_BYTES, key.length()));
         return new IllegalStateException(
                 "the job's stripes are declared wrongly: stripe " + stripe + " emitted the key 0x"
                         + shown + " to round " + round + ", but that key belongs to stripe "
-                        + ranges.stripeOf(stripeKey.of(key, scratch.clear()))
-                        + ". A pair must keep the stripe key of its line: correct stripedBy, or leave it out");
+                        + ranges.stripeOf(stripeKeyOf(key))
+                        + ". A reducer must keep the stripe key of what it reads: correct stripedBy, or leave it out");
     }
 }

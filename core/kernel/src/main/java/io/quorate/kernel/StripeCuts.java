@@ -15,12 +15,8 @@ final class StripeCuts {
 
     private StripeCuts() {}
 
-    /**
-     * Returns the smallest key of each stripe but the first. Each is a key of the sample, or else empty.
-     *
-     * @param lastPercent what a line of another stripe costs the last stripe, in percent of what one of its own does
-     */
-    static List<byte[]> of(List<byte[]> sortedSample, int stripes, int lastPercent) {
+    /** Returns the smallest key of each stripe but the first. Each is a key of the sample, or else empty. */
+    static List<byte[]> of(List<byte[]> sortedSample, int stripes) {
         int size = sortedSample.size();
         if (size == 0) {
             return Collections.nCopies(stripes - 1, new byte[0]);
@@ -40,8 +36,7 @@ final class StripeCuts {
         long[] totals = new long[places.length];
         int cut = 0;
         for (int place = 0; place < places.length; place++) {
-            long lastWork = size - places[place] + (long) places[place] * lastPercent / 100;
-            totals[place] = costs[stripes - 1][place] + square(lastWork);
+            totals[place] = costs[stripes - 1][place] + square(size - places[place]);
             cut = totals[place] < totals[cut] ? place : cut;
         }
         List<byte[]> starts = new ArrayList<>();

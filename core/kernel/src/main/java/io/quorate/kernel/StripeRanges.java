@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * The ranges of stripe keys that are a job's stripes. Every line of the input is looked up here, so a key's first
+ * The ranges of stripe keys that are a job's stripes. Every pair of a map is looked up here, so a key's first
  * sixteen bytes and its length are compared without a branch, as three numbers whose differences cannot overflow:
  *
  * <pre>| bytes 0 to 6 | bytes 7 to 13 | bytes 14 and 15, then the length up to 17 |</pre>
@@ -51,11 +51,6 @@ final class StripeRanges {
 
     int count() {
         return count;
-    }
-
-    /** Copies, since they are for the job's code. */
-    List<Bytes> starts() {
-        return Arrays.stream(bounds, 1, count).map(bound -> bound.key().copy()).toList();
     }
 
     int stripeOf(Bytes key) {

@@ -29,7 +29,7 @@ public interface TaskOutput extends Closeable {
      */
     Optional<List<byte[]>> reusableWith();
 
-    /** If this is a map that has read lines, the tally of its last split. It is whole only if the job's last stripe was mapped. */
+    /** If this is a map that has read lines, the tally of its last split. */
     Optional<LineTally> lines();
 
     /** Deletes the spills and gives the memory back. May be called again. */

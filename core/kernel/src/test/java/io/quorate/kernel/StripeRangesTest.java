@@ -49,14 +49,14 @@ class StripeRangesTest {
     }
 
     /** In percent of 10,000 keys, of which one repeats. */
-    private static int[] shares(int hotPercent, int hotFrom, int lastPercent) {
+    private static int[] shares(int hotPercent, int hotFrom) {
         List<byte[]> sample = new ArrayList<>();
         for (int index = 0; index < 10_000; index++) {
             boolean hot = index >= 100 * hotFrom && index < 100 * (hotFrom + hotPercent);
             sample.add(
                     new BytesBuilder().appendLong(hot ? 100 * hotFrom : index).toArray());
         }
-        StripeRanges ranges = new StripeRanges(StripeCuts.of(sample, 6, lastPercent));
+        StripeRanges ranges = new StripeRanges(StripeCuts.of(sample, 6));
         int[] keys = new int[6];
         sample.forEach(key -> keys[ranges.stripeOf(Bytes.of(key))]++);
         return Arrays.stream(keys).map(count -> (count + 50) / 100).toArray();
@@ -65,16 +65,14 @@ class StripeRangesTest {
     @ParameterizedTest
     @CsvSource({"30, 0, 15", "30, 28, 15", "30, 42, 15", "30, 70, 15", "20, 33, 17"})
     void givesAHotKeyAStripeToItselfAndSharesTheRestEvenly(int hotPercent, int hotFrom, int largestOther) {
-        int[] shares = shares(hotPercent, hotFrom, 0);
+        int[] shares = shares(hotPercent, hotFrom);
         Arrays.sort(shares);
         assertThat(shares[5]).isEqualTo(hotPercent);
         assertThat(shares[4]).isLessThanOrEqualTo(largestOther);
     }
 
     @Test
-    void givesFewerKeysToTheStripeThatValidatesEveryLine() {
-        int[] shares = shares(0, 0, 10);
-        assertThat(shares[5]).isBetween(8, 11);
-        assertThat(Arrays.stream(shares).limit(5)).allMatch(share -> share >= 17 && share <= 19);
+    void withoutAHotKeyAllStripesAreEqual() {
+        assertThat(Arrays.stream(shares(0, 0))).allMatch(share -> share == 16 || share == 17);
     }
 }

@@ -43,7 +43,7 @@ public final class WarmUpJob implements Job, ValidatingMapper {
             case 1 -> Plan.map(WarmUpJob::words).reduce(sums.combinedBy(() -> WarmUpJob::combine));
             default -> Plan.map(WarmUpJob::lines).reduce(sums.partitionedByRange());
         };
-        return first.reduce(sums);
+        return first.reduce(sums).regroupable();
     }
 
     private static long setOf(Bytes line) {

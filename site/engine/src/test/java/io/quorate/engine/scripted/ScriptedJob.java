@@ -39,7 +39,7 @@ public final class ScriptedJob implements Job {
         Plan plan = Plan.map(() -> mapper)
                 .reduce(parameters.find("sorted").isPresent() ? counting.partitionedByRange() : counting)
                 .reduce(Round.of(() -> ScriptedJob::copy).inPartitions(1));
-        return parameters.find("striped").isPresent() ? plan.stripedBy(StripeKey.ITSELF) : plan;
+        return parameters.find("striped").isPresent() ? plan.regroupable().stripedBy(StripeKey.ITSELF) : plan;
     }
 
     private static void map(Bytes line, Context context) throws Exception {

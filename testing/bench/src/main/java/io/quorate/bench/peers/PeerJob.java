@@ -72,14 +72,7 @@ record PeerJob(String name, boolean bySet, int partitions, List<byte[]> boundari
     }
 
     private static Plan withRounds(Plan plan, Round... rounds) {
-        return new Plan(
-                plan.mapper(),
-                plan.longestLineBytes(),
-                List.of(rounds),
-                plan.format(),
-                plan.raw(),
-                plan.hasByteLines(),
-                plan.stripeKey());
+        return plan.withRounds(List.of(rounds));
     }
 
     private Partitioner ranges() {
