@@ -137,7 +137,7 @@ class StripedEngineTest {
     @Test
     void reportsAFailureOnlyForTheStripeThatCausesIt() throws Exception {
         List<String> files = new ArrayList<>(FILES);
-        files.set(0, files.get(0) + "!throw\n");
+        files.set(0, files.get(0) + "!misplace\n");
         TestJob shared = striped(rig, "failing", files);
         shared.ask(tasksOf(shared, 0, 1, 2), false);
         shared.await(tasksOf(shared, 1, 2));

@@ -6,6 +6,7 @@ import io.quorate.api.Context;
 import io.quorate.api.Job;
 import io.quorate.api.Mapper;
 import io.quorate.api.Parameters;
+import io.quorate.api.Partitioner;
 import io.quorate.api.Plan;
 import io.quorate.api.RawSplit;
 import io.quorate.api.Round;
@@ -33,13 +34,17 @@ public final class ScriptedJob implements Job {
         if (firstParameter == null) {
             firstParameter = parameters.find("word").orElse("");
         }
-        Round counting = Round.of(() -> ScriptedJob::count);
+        Round counting = Round.of(() -> ScriptedJob::count).partitionedBy((Partitioner.Spreading) ScriptedJob::place);
         Mapper mapper =
                 parameters.find("numbered").isPresent() ? (SplitMapper) ScriptedJob::mapNumbered : ScriptedJob::map;
         Plan plan = Plan.map(() -> mapper)
                 .reduce(parameters.find("sorted").isPresent() ? counting.partitionedByRange() : counting)
                 .reduce(Round.of(() -> ScriptedJob::copy).inPartitions(1));
         return parameters.find("striped").isPresent() ? plan.regroupable().stripedBy(StripeKey.ITSELF) : plan;
+    }
+
+    private static int place(Bytes key, int partitions) {
+        return key.equals(Bytes.of("!misplace")) ? partitions : Partitioner.HASH.partition(key, partitions);
     }
 
     private static void map(Bytes line, Context context) throws Exception {
@@ -61,6 +66,7 @@ public final class ScriptedJob implements Job {
     private static String misbehave(String command, Context context) throws Exception {
         switch (command) {
             case "!throw" -> throw new IllegalStateException("as scripted");
+            case "!misplace" -> {}
             case "!exit" -> System.exit(7);
             case "!halt" -> Runtime.getRuntime().halt(0);
             case "!spin" -> {
