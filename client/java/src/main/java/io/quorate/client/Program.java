@@ -10,7 +10,6 @@ import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Layouts;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.Manifest;
-import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.transport.wire.BlobDigests;
 import io.quorate.transport.wire.UploadPiece;
@@ -111,21 +110,13 @@ final class Program {
         Specification layout = layoutFor(totalBytes);
         long splitBytes = layout.getSplitBytes();
         long splits = Manifests.countSplits(manifest, splitBytes);
-        int forMemory = Defaults.splitsPerMap(splits, splitBytes, Math.max(1, layout.getStripes()));
-        if (forMemory > 1 && !plan.get().isRegroupable()) {
+        int stripes = Math.max(1, layout.getStripes());
+        if (Defaults.needsPackingForStripes(totalBytes, splits, stripes)
+                && !plan.get().isRegroupable()) {
             // Its splits cannot be joined. One stripe keeps the votes few instead.
             return request.stripes.isPresent() ? layout : layoutFor(totalBytes, 1);
         }
-        long largestFileBytes = manifest.getFilesList().stream()
-                .mapToLong(ManifestFile::getLengthBytes)
-                .max()
-                .orElse(0);
-        int forTraffic = Defaults.splitsPerMapForTraffic(
-                totalBytes, splits, Math.min(splitBytes, largestFileBytes), Math.max(1, layout.getStripes()));
-        int splitsPerMap = mayJoinSplits() ? Math.max(forMemory, forTraffic) : 1;
-        return layout.toBuilder()
-                .setSplitsPerMap(splitsPerMap == 1 ? 0 : splitsPerMap)
-                .build();
+        return mayJoinSplits() ? Defaults.packed(layout, totalBytes, manifest) : layout;
     }
 
     /** Any other mapper could leave something for the next split: only the end of a task clears its files and its JVM. */
@@ -178,7 +169,7 @@ final class Program {
     boolean canRunIn(Specification layout) {
         List<Integer> partitions = layout.getPartitionsList();
         return (layout.getStripes() < 2 || mayHaveStripes())
-                && (layout.getSplitsPerMap() < 2 || mayJoinSplits())
+                && ((layout.getSplitsPerMap() < 2 && layout.getMapBytes() == 0) || mayJoinSplits())
                 && partitions.stream()
                         .anyMatch(count -> plan.get().partitions(count).equals(partitions));
     }

@@ -32,6 +32,8 @@ final class Task implements AutoCloseable {
     /** See {@link TaskOutput#setAside}. */
     List<Integer> setAside = List.of();
 
+    /** Null unless a split is being mapped. */
+    InputPosition position;
     /** Only in a reduce of a round that judges files. */
     Optional<RejectLimit> rejectLimit = Optional.empty();
 
