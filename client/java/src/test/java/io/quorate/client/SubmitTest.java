@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.Status;
 import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.MapPacking;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.Proposal;
@@ -89,8 +90,8 @@ class SubmitTest extends WithFakeSites {
 
         JobRequest declared = twoRounds.stripes(6).splitBytes(1 << 20).parameter("regroupable", "");
         assertThat(new Program(declared, sites).layoutFor(bytes, manySplits))
-                .extracting(Specification::getStripes, Specification::getSplitsPerMap)
-                .containsExactly(6, 6);
+                .extracting(Specification::getStripes, Specification::getMapBytes)
+                .containsExactly(6, 6 * ((1L << 20) + MapPacking.BYTES_PER_SPLIT));
     }
 
     @Test
