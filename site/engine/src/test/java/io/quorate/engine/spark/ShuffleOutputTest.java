@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.quorate.engine.model.OutputSnapshot;
 import io.quorate.kernel.Piece;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -51,6 +52,43 @@ class ShuffleOutputTest {
             }
             assertThat(read).as("seed %s", seed).isEqualTo(tasks.get());
         }
+    }
+
+    @Test
+    void aSharedFileHasNoBlockForAnEmptySliceAndItsReaderMissesAnyOther() throws IOException {
+        PiecePipe pipe = new PiecePipe();
+        ShuffleOutput left = ShuffleOutput.open(RUN, 0, 4, 1_000, pipe);
+        ShuffleOutput writer = ShuffleOutput.open(RUN, 1, 4, 1_000, pipe);
+        List.of(left, writer).forEach(output -> output.shareWriting(1));
+        left.add(new Piece(0, 0, 0, new byte[1], 0, 1));
+        left.add(new Piece(0, 0, 2, new byte[1], 0, 1));
+        writer.add(new Piece(1, 0, 0, new byte[1], 0, 1));
+        pipe.end();
+        writer.takeOver(left);
+        List<byte[]> blocks = new ArrayList<>();
+        for (int slice = 0; slice < 4; slice++) {
+            ByteArrayOutputStream block = new ByteArrayOutputStream();
+            writer.writeBlock(slice, block);
+            blocks.add(block.toByteArray());
+        }
+        assertThat(blocks).map(block -> block.length > 0).containsExactly(true, false, true, false);
+        assertThat(writer.heldBytes()).isZero();
+
+        List<Integer> tasks = new ArrayList<>();
+        ShuffleInput input = new ShuffleInput(
+                new OutputSnapshot(0, ByteString.EMPTY, List.of(new OutputSnapshot.Source(RUN, List.of(0, 1)))),
+                0,
+                0,
+                4);
+        input.read(new ByteArrayInputStream(blocks.get(0)), 1, piece -> tasks.add(piece.task()));
+        assertThat(input.nextSlice()).isEqualTo(2);
+        input.moveTo(1);
+        assertThat(input.incompleteRuns()).isEmpty();
+        input.moveTo(2);
+        assertThat(input.incompleteRuns()).containsExactly(RUN);
+        input.read(new ByteArrayInputStream(blocks.get(2)), 1, piece -> tasks.add(piece.task()));
+        assertThat(input.incompleteRuns()).isEmpty();
+        assertThat(tasks).containsExactly(1, 0, 0);
     }
 
     @Test
