@@ -43,7 +43,8 @@ class ShuffleServiceTest {
         job.ask(job.round(0), false, "a2");
         job.await(job.round(0));
         mapFiles = rig.files(".data");
-        assertThat(mapFiles).hasSize(4);
+        // A run that has left its output to another writes only an index.
+        assertThat(rig.files(".index")).hasSize(4);
         // An executor tells Spark of an output just after it has told the engine. A reduce shows that both know.
         job.run(List.of(job.layout.end(1) - 1));
     }
