@@ -189,7 +189,7 @@ final class Consensus {
         do {
             learnPolkas();
             enteredAtMillis = Math.min(enteredAtMillis, nowMillis);
-            proposalDeadlineMillis = Math.min(proposalDeadlineMillis, nowMillis + timeoutMillis());
+            proposalDeadlineMillis = Math.min(proposalDeadlineMillis, nowMillis + proposalMillis());
             if (!hasPassed(Vote.Step.PREVOTE)) {
                 Optional<ByteString> prevote = choosePrevote(nowMillis);
                 if (prevote.isPresent()) {
@@ -316,6 +316,11 @@ final class Consensus {
     /** After two turns of every proposer, shortcuts would only make a hopeless instance spin. */
     private boolean mayHurry() {
         return round.number() < 2 * site.federation().size() || site.isSilent(proposer());
+    }
+
+    /** A takeover can end before the dark site counts as silent. Only one round is given up for so weak a sign. */
+    private long proposalMillis() {
+        return round.number() == 0 && site.host().isQuiet(proposer()) ? 0 : timeoutMillis();
     }
 
     /** How long to wait for the remaining votes, once q are in. */

@@ -43,6 +43,9 @@ public final class Register {
         /** A hint that shortens waits. A wrong one costs only time. */
         boolean isSilent(String site);
 
+        /** An earlier and less certain hint of the same: the site's heartbeat is overdue. */
+        boolean isQuiet(String site);
+
         /**
          * Once for each decision that was not in the journal at the start, in no set order. It may
          * call the register.

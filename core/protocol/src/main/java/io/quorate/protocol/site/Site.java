@@ -374,6 +374,11 @@ public final class Site implements SiteCore {
         }
 
         @Override
+        public boolean isQuiet(String site) {
+            return presence.isQuiet(site);
+        }
+
+        @Override
         public boolean isStoreChecked() {
             return mirror.isChecked();
         }

@@ -35,16 +35,15 @@ final class Findings {
     void takeover(String self, Suspicion suspicion, String absences) {
         String suspects = "site " + Texts.list(suspicion.suspects());
         String reason = switch (suspicion.sign()) {
-            case ABSENCE -> suspicion.isFirm() ? absences : suspects + " has gone quiet";
+            case ABSENCE -> absences.isEmpty() ? suspects + " has gone quiet" : absences;
             case DISPUTE ->
                 suspicion.suspects().isEmpty()
-                        ? "a disputed task was run again, and is still open"
+                        ? "a disputed reduce was run again in vain, or most reduces of a round are disputed"
                         : suspects + " is in the disputes of several stripes";
             case LAG ->
-                !suspicion.isFirm()
-                        ? suspects + " is behind, and finishes no tasks"
-                        : "a site finished its run an allowance ago"
-                                + (suspicion.suspects().isEmpty() ? "" : ", and still waits for " + suspects);
+                suspicion.suspects().isEmpty()
+                        ? "a site finished its run an allowance ago"
+                        : suspects + " is too far behind";
             case DEADLINE -> "there is only just time left to meet the deadline if another site fails";
         };
         String sentence = "Site " + self + " takes over" + job.inWords() + " from its own input: " + reason + ".";

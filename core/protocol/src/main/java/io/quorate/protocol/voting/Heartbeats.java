@@ -1,5 +1,6 @@
 package io.quorate.protocol.voting;
 
+import com.google.common.primitives.Ints;
 import io.quorate.protocol.core.Checksums;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.wire.Deferral;
@@ -27,6 +28,9 @@ public final class Heartbeats {
 
     /** A heartbeat may overtake other messages, so a single one that does not match shows no loss. */
     private static final int MISMATCHES_THAT_SHOW_A_LOSS = 4;
+
+    /** By default ten a second, which is under 1 KB/s on each link. */
+    private static final int QUICK_BEATS_PER_BEAT = 5;
 
     public interface LossListener {
         /** The lost messages were the peer's if {@code isIncoming}, and otherwise this site's. */
@@ -91,6 +95,7 @@ public final class Heartbeats {
             peer.beatsToTellOfLoss = BEATS_PER_REPEAT;
             listener.onLoss(from, true);
         }
+        presence.promised(from, heartbeat.getNextWithinMillis());
         peer.asksForRepeat = heartbeat.getAsksForRepeat();
         peer.hasMissedMessages |= heartbeat.getMissedMessages();
         peer.hasSpokenEarly |= heartbeat.getJobsList().stream()
@@ -119,8 +124,13 @@ public final class Heartbeats {
         if (impediment.isEmpty()) {
             ableAtMillis = nowMillis;
         }
-        dueAtMillis = nowMillis + context.timing().heartbeatMillis();
         Heartbeat.Builder heartbeat = Heartbeat.newBuilder();
+        long beatMillis = context.timing().heartbeatMillis();
+        if (jobs.needQuickHeartbeats()) {
+            beatMillis /= QUICK_BEATS_PER_BEAT;
+            heartbeat.setNextWithinMillis(Ints.saturatedCast(beatMillis));
+        }
+        dueAtMillis = nowMillis + beatMillis;
         if (nowMillis - ableAtMillis > context.timing().silenceMillis() / 2) {
             heartbeat.setImpediment(Texts.fromPeer(impediment.orElseThrow()));
         }

@@ -395,6 +395,10 @@ final class Job {
         return claims;
     }
 
+    boolean needsQuickHeartbeats() {
+        return takeovers.needQuickHeartbeats();
+    }
+
     void blameTheSilent() {
         stripes.forEach(Stripe::blameTheSilent);
     }

@@ -418,6 +418,10 @@ public final class Jobs {
         return open.values().stream().flatMap(job -> job.claims().stream()).anyMatch(Claims::areUrgent);
     }
 
+    boolean needQuickHeartbeats() {
+        return open.values().stream().anyMatch(Job::needsQuickHeartbeats);
+    }
+
     List<Deferral> deferrals() {
         return order.requests();
     }

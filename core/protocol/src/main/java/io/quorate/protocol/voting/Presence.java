@@ -11,17 +11,16 @@ public final class Presence {
     /** A longer step means that this site was held up itself, and may not have read what was sent. */
     private static final long LONGEST_LISTENING_STEP_MILLIS = 250;
 
-    /** A gap between a peer's messages counts for one such period at least, and two at most. */
-    private static final long GAP_MEMORY_MILLIS = 60_000;
+    /** By default 0.4 s, which is more than TCP takes to repeat a lost packet on a link of 80 ms. */
+    private static final int QUIETS_PER_SILENCE = 10;
 
     private final Context context;
     private final SortedMap<String, Long> heardAtMillis = new TreeMap<>();
     private final SortedMap<String, String> impediments = new TreeMap<>();
     private final SortedMap<String, Long> heardAtListenedMillis = new TreeMap<>();
+    private final SortedMap<String, Long> beatMillis = new TreeMap<>();
     private long nowMillis;
     private long listenedMillis;
-    private long longestGapMillis;
-    private long earlierLongestGapMillis;
 
     public Presence(Context context, long nowMillis) {
         this.context = context;
@@ -30,22 +29,19 @@ public final class Presence {
     }
 
     public void advanceTo(long nowMillis) {
-        long period = listenedMillis / GAP_MEMORY_MILLIS;
         listenedMillis += Math.min(LONGEST_LISTENING_STEP_MILLIS, nowMillis - this.nowMillis);
-        if (listenedMillis / GAP_MEMORY_MILLIS != period) {
-            earlierLongestGapMillis = longestGapMillis;
-            longestGapMillis = 0;
-        }
         this.nowMillis = nowMillis;
     }
 
     public void heard(String peer) {
-        // An outage says nothing about how late a working site can be.
-        if (!isSilent(peer)) {
-            longestGapMillis = Math.max(longestGapMillis, quietMillis(peer));
-        }
         heardAtListenedMillis.put(peer, listenedMillis);
         heardAtMillis.put(peer, nowMillis);
+    }
+
+    /** The peer says how soon its next heartbeat follows. Zero means at the usual time. */
+    void promised(String peer, long withinMillis) {
+        long usualMillis = context.timing().heartbeatMillis();
+        beatMillis.put(peer, withinMillis > 0 ? Math.min(withinMillis, usualMillis) : usualMillis);
     }
 
     public void claimed(String peer, String impediment) {
@@ -57,18 +53,16 @@ public final class Presence {
                 > context.timing().silenceMillis();
     }
 
-    /**
-     * Whether the site has sent nothing for twice as long as any peer has lately, and for the given time.
-     * That is too little to blame it, and enough for a {@link HeadStart}.
-     */
-    boolean isQuiet(String site, long leastMillis) {
-        long usualMillis =
-                Math.max(context.timing().heartbeatMillis(), Math.max(longestGapMillis, earlierLongestGapMillis));
-        return quietMillis(site) > Math.max(leastMillis, 2 * usualMillis);
+    /** Whether the site's heartbeat is well overdue. That happens on a busy host too, so only what is cheap may follow from it. */
+    public boolean isQuiet(String site) {
+        return overdueMillis(site) > context.timing().silenceMillis() / QUIETS_PER_SILENCE;
     }
 
-    private long quietMillis(String site) {
-        return listenedMillis - heardAtListenedMillis.getOrDefault(site, listenedMillis);
+    long overdueMillis(String site) {
+        long unheardMillis = listenedMillis - heardAtListenedMillis.getOrDefault(site, listenedMillis);
+        return Math.max(
+                0,
+                unheardMillis - beatMillis.getOrDefault(site, context.timing().heartbeatMillis()));
     }
 
     public List<String> silent() {

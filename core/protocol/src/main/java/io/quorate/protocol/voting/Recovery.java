@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 
 /**
@@ -237,7 +238,8 @@ final class Recovery {
         toReview.or(wanted);
     }
 
-    void askEngine() {
+    /** @param isHelpUnderWay whether a standby will soon break the ties, so that no disputed task needs a probe */
+    void askEngine(BooleanSupplier isHelpUnderWay) {
         while (!reminders.isEmpty() && reminders.peek().atMillis() <= clock.millis()) {
             int task = reminders.poll().task();
             paused.clear(task);
@@ -252,6 +254,9 @@ final class Recovery {
         }
         if (!stuck.isEmpty() && probes.isDue(clock.millis()) && !isDone()) {
             probes.startWait(clock.millis());
+            if (disputed.get(stuck.nextSetBit(0)) && isHelpUnderWay.getAsBoolean()) {
+                return;
+            }
             probe(stuck.nextSetBit(0));
             stuck.stream()
                     .filter(task -> tally.settled(task).isEmpty())

@@ -12,10 +12,7 @@ import java.util.function.Predicate;
  *
  * <pre>
  * ACTIVE       from the binding on, and never anything else
- * WAITING      to HEAD_START   on a first sign of trouble at a site ahead
- *              to TAKEN_OVER   on a firm sign
- * HEAD_START   to WAITING      when the sign has passed
- *              to TAKEN_OVER   on a firm sign, or when the head start is used up
+ * WAITING      to TAKEN_OVER on a sign of trouble at a site ahead
  * TAKEN_OVER   is journaled, and never left
  * </pre>
  *
@@ -25,7 +22,6 @@ final class Standby {
     enum State {
         ACTIVE,
         WAITING,
-        HEAD_START,
         TAKEN_OVER
     }
 
@@ -34,6 +30,7 @@ final class Standby {
 
     private final String self;
     private final BoundJob job;
+    private final JobClock clock;
     private final Tally tally;
     private final Lineup lineup;
     private final Progress progress;
@@ -42,8 +39,8 @@ final class Standby {
     private final Findings findings;
     private final Forecast forecast;
     private final Milestones milestones;
-    private final HeadStart headStart;
     private final BitSet disputedMaps = new BitSet();
+    private final BitSet disputedReduces = new BitSet();
     private final BitSet openTies = new BitSet();
     private State state;
 
@@ -59,6 +56,7 @@ final class Standby {
             Findings findings) {
         self = context.self();
         this.job = job;
+        this.clock = clock;
         this.tally = tally;
         this.lineup = lineup;
         this.statements = statements;
@@ -67,7 +65,6 @@ final class Standby {
         this.findings = findings;
         forecast = new Forecast(job, clock);
         milestones = new Milestones(job, clock);
-        headStart = new HeadStart(clock, job.layout().maps(), context.timing().heartbeatMillis());
         state = job.active().contains(self) ? State.ACTIVE : wasRunning ? State.TAKEN_OVER : State.WAITING;
     }
 
@@ -76,13 +73,14 @@ final class Standby {
             progress.moved();
         }
         if (lineup.heeds(site) && progress.begin(task)) {
-            headStart.firstVote(task);
             forecast.firstVote(task);
         }
     }
 
     void dispute(int task) {
-        if (task < job.layout().maps() && !disputedMaps.get(task)) {
+        if (task >= job.layout().maps()) {
+            disputedReduces.set(task);
+        } else if (!disputedMaps.get(task)) {
             disputedMaps.set(task);
             openTies.set(task);
         }
@@ -93,7 +91,17 @@ final class Standby {
         return lineup.hasRedone() || hasManyTies();
     }
 
-    boolean hasManyTies() {
+    /** Whether most reduces of a round are in open disputes. Another machine is then unlikely to mend them. */
+    boolean isARoundDisputed() {
+        if (disputedReduces.isEmpty()) {
+            return false;
+        }
+        disputedReduces.and(tally.unagreed());
+        int open = disputedReduces.cardinality();
+        return open > 1 && 2 * open > job.layout().size(job.layout().roundOf(disputedReduces.nextSetBit(0)));
+    }
+
+    private boolean hasManyTies() {
         return disputedMaps.cardinality() > FEW_TIES + job.layout().maps() / FEW_TIES;
     }
 
@@ -113,25 +121,6 @@ final class Standby {
         recovery.want(turn);
     }
 
-    void keepWaiting() {
-        transitionTo(State.WAITING);
-    }
-
-    /**
-     * Returns whether the head start is used up. Stripes share a scan only if most of their maps are asked for at once,
-     * so a head start that stands for several stripes ends early.
-     */
-    boolean startEarly(int stripes) {
-        transitionTo(State.HEAD_START);
-        int limit = job.layout().maps() / (stripes == 1 ? 1 : 4);
-        BitSet maps = headStart.next(progress.votesOf(self), limit);
-        if (maps.get(0)) {
-            findings.ofJob("Site " + self + " begins a few tasks, in case it has to take over" + job.inWords() + ".");
-        }
-        recovery.want(maps);
-        return headStart.isUsedUp(progress.votesOf(self), limit);
-    }
-
     void takeOver(Suspicion suspicion, boolean mayBlame) {
         checkState(
                 job.order().containsAll(suspicion.suspects())
@@ -139,17 +128,13 @@ final class Standby {
                 "site %s cannot replace %s",
                 self,
                 suspicion.suspects());
-        transitionTo(State.TAKEN_OVER);
+        checkState(isStandingBy(), "stripe %s of %s has ended or is %s", job.stripe(), job.id(), state);
+        state = State.TAKEN_OVER;
         milestones.takenOver(suspicion.sign());
         findings.takeover(self, suspicion, lineup.describeAbsences(suspicion.suspects()));
         if (mayBlame) {
             suspicion.suspects().forEach(suspect -> findings.demerit(suspect, "had to be replaced"));
         }
-    }
-
-    private void transitionTo(State next) {
-        checkState(isStandingBy(), "stripe %s of %s cannot go from %s to %s", job.stripe(), job.id(), state, next);
-        state = next;
     }
 
     boolean isStandingBy() {
@@ -166,6 +151,19 @@ final class Standby {
         return job.active().stream()
                 .filter(site -> tally.isAllAgreed() ? !statements.hasStated(site) : progress.isBehind(site))
                 .toList();
+    }
+
+    /** Whether an active site says that it has run its share. */
+    boolean hasBeenRun() {
+        return job.active().stream().anyMatch(lineup::hasRun);
+    }
+
+    /** Whether another site has taken over, and may still be at it. A liar would say so for ever, so it has one run's time. */
+    boolean isHelpUnderWay() {
+        return lineup.present(lineup.running()).stream()
+                .filter(site -> !site.equals(self) && !job.active().contains(site) && !lineup.hasRun(site))
+                .map(site -> lineup.runningSinceMillis(site).orElseThrow())
+                .anyMatch(since -> clock.millis() - since < since + clock.allowanceMillisAt(since));
     }
 
     boolean hasOwnWork() {

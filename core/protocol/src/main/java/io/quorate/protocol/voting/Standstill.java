@@ -85,7 +85,7 @@ final class Standstill {
     private long patienceMillis(long movedAtMillis) {
         long allowanceMillis = clock.allowanceMillisAt(movedAtMillis);
         boolean isAStandbyToCome =
-                stripes.stream().filter(each -> !each.progress().hasEnded()).allMatch(Standstill::hasBeenRun)
+                stripes.stream().filter(each -> !each.progress().hasEnded()).allMatch(Standby::hasBeenRun)
                         && hasAStandbyLeft();
         return Math.max(
                 LEAST_MILLIS,
@@ -94,10 +94,6 @@ final class Standstill {
 
     boolean hasAStandbyLeft() {
         return stripes.stream().anyMatch(stripe -> hasAStandbyLeft(stripe));
-    }
-
-    private static boolean hasBeenRun(Standby stripe) {
-        return stripe.job().active().stream().anyMatch(stripe.lineup()::hasRun);
     }
 
     private static boolean hasAStandbyLeft(Standby stripe) {

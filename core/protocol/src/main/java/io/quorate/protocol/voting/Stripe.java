@@ -386,7 +386,7 @@ final class Stripe {
 
     void act(boolean mayAskEngine) {
         if (mayAskEngine && wantsAnything()) {
-            recovery.askEngine();
+            recovery.askEngine(standby::isHelpUnderWay);
         }
         tally.compact();
         results.compact();

@@ -3,12 +3,11 @@ package io.quorate.protocol.voting;
 import java.util.List;
 
 /**
- * Why a standby should work on a stripe: one cell of the table in {@link Takeovers}. {@link Findings} words it.
+ * Why a standby should take over a stripe: one row of the table in {@link Takeovers}. {@link Findings} words it.
  *
- * @param isFirm whether it calls for a takeover, and not only for a head start
- * @param suspects the sites that are to blame if it ends in a takeover
+ * @param suspects the sites that are to blame
  */
-record Suspicion(Sign sign, boolean isFirm, List<String> suspects) {
+record Suspicion(Sign sign, List<String> suspects) {
     enum Sign {
         ABSENCE,
         DISPUTE,

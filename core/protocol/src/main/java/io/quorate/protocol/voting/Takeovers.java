@@ -1,9 +1,9 @@
 package io.quorate.protocol.voting;
 
 import io.quorate.protocol.core.Context;
-import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.voting.Suspicion.Sign;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,29 +14,24 @@ import java.util.stream.Stream;
 
 /**
  * Decides when this site begins the stripes of one job for which it stands by. Each standby decides alone, and the worst
- * that a wrong decision does is add work. A first sign of trouble starts a {@link HeadStart}; a firm one, a takeover.
+ * that a wrong decision does is add work.
  *
  * <pre>
- * Sign      First sign: a head start                        Firm sign: a takeover
- * --------  ----------------------------------------------  ------------------------------------------------------
- * ABSENCE   a site has been quiet for twice the longest     a site is silent, has stepped aside or cannot compute
- *           gap between any peer's messages
- * DISPUTE   a site has been redoing a disputed task for     all sites ahead have redone the same reduce in vain,
- *           two heartbeats                                  or a site is in lasting disputes in several stripes
- * LAG       a site is behind, and has finished no task for  every stripe was run an allowance ago, and this one is
- *           twice the longest gap between any site's tasks  not certified; the k-th standby waits k times as long
- * DEADLINE                                                  a later start could miss the job's deadline
+ * ABSENCE   a site is silent, has stepped aside or cannot compute; or it goes quiet at the end of a large job
+ * DISPUTE   a site is in the disputes of several stripes; or the sites ahead cannot settle a reduce among themselves
+ * LAG       a site is behind and finishes no tasks; or this stripe is overdue, an allowance after every stripe was run
+ * DEADLINE  a later start could miss the job's deadline
  * </pre>
  *
  * A site runs its own stripes first. Its cores are busy until then anyway, and if a takeover slowed those stripes, it
  * would start further takeovers and put off the moment at which a liar is overdue.
  *
  * <p>The signs are about sites, not stripes, so a faulty site is replaced in all its stripes in one step, and those that
- * fall to one standby share a scan. A liar can avoid every sign but the firm one of LAG, which needs only the word of
+ * fall to one standby share a scan. A liar can avoid every sign but an overdue stripe, which needs only the word of
  * one correct site. That one bounds what a liar costs, and makes every job complete: see {@link Watchdog}.
  */
 final class Takeovers {
-    /** On less input a false alarm would run the whole job, so a first sign must last as long as a silence. */
+    /** On less input a false alarm would run the whole job, and a busy host delays a site by more than the job takes. */
     private static final long LEAST_BYTES_FOR_HASTE = 2_000_000_000;
 
     private final Context context;
@@ -45,6 +40,10 @@ final class Takeovers {
     private final List<Standby> stripes;
     private final Watchdog watchdog;
     private final boolean isLarge;
+    private final Map<String, Long> overdueMillis = new HashMap<>();
+
+    /** The longest that any heartbeat was overdue during this job, and then came. */
+    private long longestDelayMillis;
 
     /** @param jobsAt the number of other running jobs in which a site is active */
     Takeovers(Surroundings site, JobClock clock, List<Standby> stripes, ToIntFunction<String> jobsAt) {
@@ -52,33 +51,48 @@ final class Takeovers {
         presence = site.presence();
         this.clock = clock;
         this.stripes = stripes;
-        watchdog = new Watchdog(clock, stripes, jobsAt);
         isLarge = site.host().inputBytes(stripes.get(0).job().id()) >= LEAST_BYTES_FOR_HASTE;
+        // A site that shares the job has the other stripes' records from its own scan, so it risks little by waiting
+        // less.
+        LagAllowance allowance = isLarge && stripes.stream().anyMatch(Standby::isActive)
+                ? LagAllowance.shortened(context.timing())
+                : LagAllowance.of(context.timing());
+        watchdog = new Watchdog(clock, allowance, stripes, jobsAt);
     }
 
-    /** Only one stripe gets a head start, since a few maps at a time cannot share a scan. The others follow at its end. */
+    /** Whether the wait for two usual heartbeats would be a noticeable part of the job, and of a takeover. */
+    boolean needQuickHeartbeats() {
+        return isLarge
+                && stripes.size() > 1
+                && clock.negligibleMillis() < 2 * context.timing().heartbeatMillis();
+    }
+
     void advance() {
         List<Standby> waiting = stripes.stream().filter(Standby::isStandingBy).toList();
         if (waiting.isEmpty()) {
             return;
         }
         watchdog.advance();
+        context.peers().forEach(this::watchHeartbeats);
         boolean hasOwnWork = stripes.stream().anyMatch(Standby::hasOwnWork);
         waiting.forEach(stripe -> stripe.breakTies(stripe.orderWithout(isFaulty(stripe)), hasOwnWork));
         // A site that hears nobody is cut off itself, and would otherwise run every stripe for nothing.
-        if (hasOwnWork || context.peers().stream().allMatch(peer -> presence.isQuiet(peer, 0))) {
+        if (hasOwnWork || context.peers().stream().allMatch(presence::isQuiet)) {
             return;
         }
         Map<Standby, Suspicion> suspected = new LinkedHashMap<>();
-        waiting.forEach(stripe ->
-                suspicion(stripe).ifPresentOrElse(suspicion -> suspected.put(stripe, suspicion), stripe::keepWaiting));
-        List<Standby> doubtful = suspected.keySet().stream()
-                .filter(stripe -> !suspected.get(stripe).isFirm())
-                .toList();
-        if (!doubtful.isEmpty() && !doubtful.get(0).startEarly(doubtful.size())) {
-            doubtful.forEach(suspected::remove);
-        }
+        waiting.forEach(stripe -> suspicion(stripe).ifPresent(suspicion -> suspected.put(stripe, suspicion)));
         suspected.forEach((stripe, suspicion) -> stripe.takeOver(suspicion, !presence.seemsCutOff()));
+    }
+
+    private void watchHeartbeats(String peer) {
+        long earlierMillis = overdueMillis.getOrDefault(peer, 0L);
+        overdueMillis.put(peer, presence.overdueMillis(peer));
+        // An outage says nothing about how late a working site can be.
+        if (presence.overdueMillis(peer) < earlierMillis
+                && earlierMillis < context.timing().silenceMillis()) {
+            longestDelayMillis = Math.max(longestDelayMillis, earlierMillis);
+        }
     }
 
     private Optional<Suspicion> suspicion(Standby stripe) {
@@ -89,36 +103,37 @@ final class Takeovers {
         boolean isDeadlocked = isNext
                 ? twins(stripe).anyMatch(Takeovers::isDeadlocked)
                 : stripe.lineup().doAllInsist(stripe.ahead(order));
-        return replace(stripe, Sign.ABSENCE, true, isAbsent)
-                .or(() -> replace(stripe, Sign.DISPUTE, true, isFaulty).filter(any -> doesADisputeLast()))
-                .or(() -> when(isDeadlocked, Sign.DISPUTE, true))
+        return replace(stripe, Sign.ABSENCE, isAbsent.or(this::hasGoneQuiet))
+                .or(() -> replace(stripe, Sign.DISPUTE, isFaulty))
+                .or(() -> when(isDeadlocked, Sign.DISPUTE))
+                .or(() -> replace(stripe, Sign.LAG, isAbsent.or(watchdog::isIdle)))
                 .or(() -> overdue(stripe))
-                .or(() -> when(isNext && isLastMoment(), Sign.DEADLINE, true))
-                .or(() -> replace(stripe, Sign.ABSENCE, false, isAbsent.or(this::isQuiet)))
-                .or(() -> when(isNext && twins(stripe).anyMatch(this::isRedoingTooLong), Sign.DISPUTE, false))
-                .or(() -> replace(stripe, Sign.LAG, false, isAbsent.or(watchdog::isIdle)));
+                .or(() -> when(isNext && isLastMoment(), Sign.DEADLINE));
     }
 
     /** A suspicion if fewer than f+1 sites ahead are left without the lost ones. */
-    private Optional<Suspicion> replace(Standby stripe, Sign sign, boolean isFirm, Predicate<String> isLost) {
+    private Optional<Suspicion> replace(Standby stripe, Sign sign, Predicate<String> isLost) {
         List<String> ahead = stripe.ahead(stripe.orderWithout(isLost));
         List<String> lost = ahead.stream().filter(isLost).toList();
         return ahead.size() - lost.size() < context.federation().witnesses()
-                ? Optional.of(new Suspicion(sign, isFirm, lost))
+                ? Optional.of(new Suspicion(sign, lost))
                 : Optional.empty();
     }
 
-    private static Optional<Suspicion> when(boolean holds, Sign sign, boolean isFirm) {
-        return holds ? Optional.of(new Suspicion(sign, isFirm, List.of())) : Optional.empty();
+    private static Optional<Suspicion> when(boolean holds, Sign sign) {
+        return holds ? Optional.of(new Suspicion(sign, List.of())) : Optional.empty();
     }
 
-    /** The job's load must first have shown in the gaps. If more than f peers are quiet, the fault is more likely here. */
-    private boolean isQuiet(String site) {
-        Predicate<String> isQuiet = peer -> presence.isQuiet(peer, clock.negligibleMillis());
+    /**
+     * It counts only once another site has run its share. Until then no vote is missing, and the job's load has not
+     * shown in the delays. If more than f peers are quiet, the fault is more likely here.
+     */
+    private boolean hasGoneQuiet(String site) {
         return isLarge
-                && clock.millis() >= context.timing().silenceMillis()
-                && isQuiet.test(site)
-                && context.peers().stream().filter(isQuiet).count()
+                && presence.isQuiet(site)
+                && presence.overdueMillis(site) > Math.max(2 * longestDelayMillis, clock.negligibleMillis())
+                && stripes.stream().anyMatch(Standby::hasBeenRun)
+                && context.peers().stream().filter(presence::isQuiet).count()
                         <= context.federation().faults();
     }
 
@@ -136,32 +151,21 @@ final class Takeovers {
         return parties.size() == 1 ? parties : List.of();
     }
 
-    private boolean doesADisputeLast() {
-        return open().anyMatch(each -> each.hasManyTies() || isRedoingTooLong(each) || isDeadlocked(each));
-    }
-
     private static boolean isDeadlocked(Standby stripe) {
-        return stripe.lineup().doAllInsist(stripe.job().active());
-    }
-
-    private boolean isRedoingTooLong(Standby stripe) {
-        Timing timing = context.timing();
-        long graceMillis = isLarge ? 2 * timing.heartbeatMillis() : timing.silenceMillis();
-        return stripe.lineup().millisOfRedoing(clock.millis()) > graceMillis;
+        return stripe.isARoundDisputed()
+                || stripe.lineup().doAllInsist(stripe.job().active());
     }
 
     /** The open stripes with the same active sites as this one, itself included. */
     private Stream<Standby> twins(Standby stripe) {
-        return open().filter(each -> each.job().active().equals(stripe.job().active()));
-    }
-
-    private Stream<Standby> open() {
-        return stripes.stream().filter(each -> !each.progress().hasEnded());
+        return stripes.stream()
+                .filter(each -> !each.progress().hasEnded())
+                .filter(each -> each.job().active().equals(stripe.job().active()));
     }
 
     private Optional<Suspicion> overdue(Standby stripe) {
         return watchdog.isOverdue(stripe)
-                ? Optional.of(new Suspicion(Sign.LAG, true, stripe.sitesThatHoldItUp()))
+                ? Optional.of(new Suspicion(Sign.LAG, stripe.sitesThatHoldItUp()))
                 : Optional.empty();
     }
 

@@ -32,6 +32,7 @@ final class Watchdog {
     }
 
     private final JobClock clock;
+    private final LagAllowance allowance;
     private final List<Standby> stripes;
     private final ToIntFunction<String> jobsAt;
     private final SortedMap<String, Watch> watches = new TreeMap<>();
@@ -41,8 +42,9 @@ final class Watchdog {
     private long advancedAtMillis;
     private long longestGapMillis;
 
-    Watchdog(JobClock clock, List<Standby> stripes, ToIntFunction<String> jobsAt) {
+    Watchdog(JobClock clock, LagAllowance allowance, List<Standby> stripes, ToIntFunction<String> jobsAt) {
         this.clock = clock;
+        this.allowance = allowance;
         this.stripes = stripes;
         this.jobsAt = jobsAt;
         stripes.get(0).job().order().forEach(site -> watches.put(site, new Watch()));
@@ -139,17 +141,18 @@ final class Watchdog {
             longest = Math.max(
                     longest, runMillisOf(other, other.job().active(), 1).orElse(unclaimed));
         }
-        long allowanceMillis = clock.allowanceMillisAt(longest);
+        long allowanceMillis = allowance.millisAfter(longest);
         long dueMillis = rank * (longest + allowanceMillis)
-                + (doVotesKeepComing() ? clock.longestAllowanceMillisAt(longest) - allowanceMillis : 0);
+                + (doVotesKeepComing() ? allowance.longestMillisAfter(longest) - allowanceMillis : 0);
         return before.stream().allMatch(site -> watches.get(site).workedMillis > dueMillis);
     }
 
     /** Then no digest differs or is missing, and a site is only slow. Redone tasks have used up the time for that. */
     private boolean doVotesKeepComing() {
+        long pauseMillis = Math.max(allowance.leastMillis(), clock.negligibleMillis());
         return stripes.stream().noneMatch(Standby::isContested)
                 && stripes.stream()
-                        .anyMatch(each -> clock.millis() - each.progress().votedAtMillis() < patienceMillis());
+                        .anyMatch(each -> clock.millis() - each.progress().votedAtMillis() < pauseMillis);
     }
 
     private Optional<Long> runMillisOf(Standby stripe, List<String> sites, int rank) {

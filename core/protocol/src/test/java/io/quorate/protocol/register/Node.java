@@ -146,6 +146,11 @@ final class Node implements Register.Host {
     }
 
     @Override
+    public boolean isQuiet(String peer) {
+        return false;
+    }
+
+    @Override
     public boolean isSilent(String peer) {
         return network.silence.test(this, peer);
     }

@@ -27,6 +27,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -38,6 +39,9 @@ final class FakeEngine {
     private static final long COLLUDED_ERROR = 666;
     private static final long WAVERED_ERROR = 7;
     private static final long LOOK_AT_WORK_MILLIS = 30_000;
+
+    /** Sorting what was set aside for a sixth of the job took a prototype 0.27 core-s a GB, and the scan 3.39. */
+    private static final double SET_ASIDE_MAP_COST = 0.3;
 
     private final World world;
     private final Node node;
@@ -155,6 +159,7 @@ final class FakeEngine {
         machine.life++;
         machine.running = 0;
         for (OpenedJob open : jobs.values()) {
+            open.loseSetAside(machine);
             for (int task = 0; task < open.outputs.length; task++) {
                 if (open.outputs[task] != null && open.outputs[task].machine() == machine && !open.job.isLast(task)) {
                     open.lose(task);
@@ -236,6 +241,7 @@ final class FakeEngine {
                 : outputOf(open.job, task, machine, error, 0);
         machine.spoiledATask |= error != 0;
         open.waiting.clear(task);
+        open.scanned(task, machine);
         open.keep(task, output);
         report(attempt(open, task, machine)
                 .setResult(output.result())
@@ -340,16 +346,22 @@ final class FakeEngine {
 
     private void start(OpenedJob open, int task, Machine machine) {
         List<Integer> tasks = open.computedWith(task);
+        Optional<Machine> scanner = open.takeSetAside(tasks).filter(each -> !quarantined.contains(each.name));
+        // Records that were set aside are an attempt by the machine that scanned them, wherever they are sorted.
+        Machine author = scanner.orElse(machine);
         List<Runnable> ends = new ArrayList<>();
+        if (open.job.roundOf(task) == 0) {
+            ends.add(() -> open.scanned(task, machine));
+        }
         boolean hangs = false;
         for (int each : tasks) {
             open.waiting.clear(each);
             open.running.set(each);
-            Defect defect = machine.strike(each);
+            Defect defect = author.strike(each);
             hangs |= defect == Defect.NEVER_FINISHES;
             long inputError = open.inputError(each);
-            Attempt.Builder attempt = attempt(open, each, machine);
-            ends.add(() -> finish(open, attempt, machine, defect, inputError));
+            Attempt.Builder attempt = attempt(open, each, author);
+            ends.add(() -> finish(open, attempt, author, defect, inputError));
         }
         machine.running++;
         if (hangs) {
@@ -359,8 +371,9 @@ final class FakeEngine {
         lookAtWorkLater();
         int life = machine.life;
         int stripes = open.job.stripes().count();
+        DoubleUnaryOperator cost = scanner.isPresent() ? part -> part * SET_ASIDE_MAP_COST : mapCost;
         double share =
-                stripes == 1 || open.job.roundOf(task) > 0 ? 1 : mapCost.applyAsDouble((double) tasks.size() / stripes);
+                stripes == 1 || open.job.roundOf(task) > 0 ? 1 : cost.applyAsDouble((double) tasks.size() / stripes);
         long millis = ((long) (taskMillis.applyAsLong(open, task) * share))
                 * pacePercent
                 * (100 + world.dice().between(0, jitterPercent))

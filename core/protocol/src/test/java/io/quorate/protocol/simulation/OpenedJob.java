@@ -10,6 +10,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** A job's tasks and outputs inside one {@link FakeEngine}, under the rules that engine.proto gives for RunTasks. */
@@ -38,6 +39,11 @@ final class OpenedJob {
     /** For a stripe whose maps were asked for in bulk, the stripes that share its scan, itself included. */
     private final Map<Integer, List<Integer>> scans = new HashMap<>();
 
+    /** The maps whose records a scan has set aside, each with the machine that scanned. */
+    private final Map<Integer, Machine> setAside = new HashMap<>();
+
+    private final BitSet scannedSplits = new BitSet();
+
     OpenedJob(String id, FakeJob job) {
         this.id = id;
         this.job = job;
@@ -60,7 +66,37 @@ final class OpenedJob {
                 again.set(task, command.getAgain());
                 avoided.put(task, command.getAvoidMachinesList());
             }
+            if (command.getAgain() && job.roundOf(task) == 0) {
+                inEveryStripe(task).forEach(setAside::remove);
+            }
         }
+    }
+
+    /** The first scan of a split sets aside the records of the stripes that it does not compute. */
+    void scanned(int map, Machine machine) {
+        List<Integer> scan = scans.get(stripes.stripeOf(map));
+        if (scan != null && !scannedSplits.get(stripes.taskInStripe(map))) {
+            scannedSplits.set(stripes.taskInStripe(map));
+            inEveryStripe(map)
+                    .filter(each -> !scan.contains(stripes.stripeOf(each)))
+                    .forEach(each -> setAside.put(each, machine));
+        }
+    }
+
+    /** The machine that has set aside the records of all these maps. They are used only once. */
+    Optional<Machine> takeSetAside(List<Integer> maps) {
+        Optional<Machine> scanner = Optional.ofNullable(setAside.get(maps.get(0)))
+                .filter(any -> setAside.keySet().containsAll(maps));
+        maps.forEach(setAside::remove);
+        return scanner;
+    }
+
+    void loseSetAside(Machine machine) {
+        setAside.values().removeIf(machine::equals);
+    }
+
+    private IntStream inEveryStripe(int map) {
+        return IntStream.range(0, stripes.count()).map(stripe -> stripes.jobTask(stripe, stripes.taskInStripe(map)));
     }
 
     /** The tasks that one run of this task computes: for a map, the same map of every stripe that shares its scan. */

@@ -67,7 +67,7 @@ final class SeededRun {
         return this;
     }
 
-    /** Most inputs are then large enough for a standby's head start. */
+    /** Most inputs are then large enough for early takeovers. */
     SeededRun withLargeInput() {
         world.sizeFactor = 250;
         return this;

@@ -38,7 +38,7 @@ class SeededRunTest {
     }
 
     @Test
-    void everyPromiseHoldsWithJobsLargeEnoughForAHeadStart() {
+    void everyPromiseHoldsWithJobsLargeEnoughForEarlyTakeovers() {
         LongStream.range(0, Long.getLong("quorate.largeSeeds", 300)).parallel().forEach(seed -> {
             SeededRun run = new SeededRun(seed).withLargeInput();
             assertThatCode(run::run).as("seed %d", seed).doesNotThrowAnyException();

@@ -42,7 +42,7 @@ public final class Seeds {
         this.runs = runs;
     }
 
-    /** With a queue, a removal of output, and on every other seed an input large enough for a head start. */
+    /** With a queue, a removal of output, and on every other seed an input large enough for early takeovers. */
     static SeededRun fullRun(long seed) {
         SeededRun run = new SeededRun(seed).withHousekeeping();
         return seed % 2 == 0 ? run : run.withLargeInput();

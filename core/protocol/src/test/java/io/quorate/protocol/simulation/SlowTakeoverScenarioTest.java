@@ -7,7 +7,6 @@ import io.quorate.protocol.simulation.Machine.Defect;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Site a spoils its last round, and the standby's maps take four minutes, as where disks set the pace. */
 class SlowTakeoverScenarioTest {
@@ -28,15 +27,12 @@ class SlowTakeoverScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a disputed task is probed every 30 s, also while a standby is on its way to break the tie",
-            withExceptions = AssertionError.class)
     void theCorrectSiteStopsRepeatingTheDisputedReduce() {
         scenario.awaitCommit(job);
 
         assertThat(scenario.tasksRerunAt("b"))
                 .filteredOn(task -> task == FIRST_FINAL)
-                .hasSizeLessThan(5);
+                .hasSize(1);
     }
 
     @Test

@@ -72,9 +72,6 @@ class StandbyScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a standby that begins two stripes apart scans the input twice",
-            withExceptions = AssertionError.class)
     void aSiteThatHangsCostsTwoAndAHalfRunsWhereDisksSetThePace() {
         long runMillis = TakeoverTable.faultFreeMillis(Setting.TARGET_SHAPED, Sharing.QUARTER_END);
 
@@ -84,9 +81,6 @@ class StandbyScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "stripes break their ties and are taken over apart, each time with a scan",
-            withExceptions = AssertionError.class)
     void aLiarThatDisputesEveryMapOfManyStripesCostsTwoAndAHalfRuns() {
         for (int maps : List.of(40, 12)) {
             assertThat(millisOfManyStripes(maps, Mishap.SPOILS_EVERY_MAP_ONCE))

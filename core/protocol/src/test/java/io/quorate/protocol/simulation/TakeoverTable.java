@@ -77,7 +77,7 @@ final class TakeoverTable {
                 .filter(each ->
                         scenario.site(each).core().jobView(job.id(), false).isPresent())
                 .map(each -> scenario.explanation(each, job))
-                .anyMatch(story -> story.contains("takes over") || story.contains("take over"));
+                .anyMatch(story -> story.contains("takes over"));
         return new Cost(millis, attempts - 2 * job.stripes().tasks(), started, site, atMillis);
     }
 }

@@ -18,7 +18,7 @@ class TakeoverTimingScenarioTest {
     private final Scenario scenario = newScenario();
 
     @ParameterizedTest
-    @ValueSource(ints = {MAPS / 2, MAPS, LAST_TASK})
+    @ValueSource(ints = {MAPS, LAST_TASK})
     void aDarkSiteCostsOneMoreRunAndLittleOverASecond(int afterAttempts) {
         long faultFreeMillis = faultFreeMillis(TASK_MILLIS);
         long startMillis = scenario.nowMillis();
@@ -28,6 +28,19 @@ class TakeoverTimingScenarioTest {
         long darkAfterMillis = scenario.nowMillis() - startMillis;
 
         assertThat(scenario.awaitCommit(job)).isLessThan(darkAfterMillis + 1_300 + faultFreeMillis);
+        assertThat(scenario.tasksRunAt("c")).hasSize(LAST_TASK + 1);
+        assertThat(scenario.tasksRunAt("d")).isEmpty();
+    }
+
+    /** A standby that has not scanned cannot tell this from a pause that must cost nothing. */
+    @Test
+    void aSiteThatGoesDarkHalfwayCostsOneMoreRunAndNoMoreThanASilence() {
+        long faultFreeMillis = faultFreeMillis(TASK_MILLIS);
+        FakeJob job = scenario.submit(job(scenario, TASK_MILLIS));
+        scenario.awaitAttempts("a", MAPS / 2);
+        scenario.world.network().cut(scenario.site("a"));
+
+        assertThat(scenario.awaitCommit(job)).isLessThan(2 * faultFreeMillis);
         assertThat(scenario.tasksRunAt("c")).hasSize(LAST_TASK + 1);
         assertThat(scenario.tasksRunAt("d")).isEmpty();
     }
@@ -42,16 +55,14 @@ class TakeoverTimingScenarioTest {
     }
 
     @Test
-    void aLongerPauseCostsAFewTasksOnceAndIsHeldAgainstNobody() {
+    void longerPausesCostNoWorkEitherAndAreHeldAgainstNobody() {
         FakeJob job = scenario.submit(job(scenario, TASK_MILLIS));
         pauseA(MAPS * 2 / 5, 1_500);
-        scenario.await(() -> !scenario.engine("c").isBusy());
-        List<Integer> begun = scenario.tasksRunAt("c");
+        scenario.pass(500);
         pauseA(0, 1_500);
         scenario.awaitCommit(job);
 
-        assertThat(begun).hasSizeBetween(1, MAPS / 3);
-        assertThat(scenario.tasksRunAt("c")).isEqualTo(begun);
+        assertThat(scenario.tasksRunAt("c")).isEmpty();
         assertThat(scenario.view("c", job).getActiveSitesList()).containsExactly("a", "b");
         assertThat(scenario.distrustedBy("c")).isEmpty();
     }

@@ -1,0 +1,93 @@
+package io.quorate.protocol.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.protocol.simulation.Setting.Sharing;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a fault costs when all four sites share a job, so that a takeover reads no input. Times are simulated. */
+class SharedNightScenarioTest {
+    private static final List<String> SITES = List.of("a", "b", "c", "d");
+
+    /** Without a fault the standard night takes 5.2 s, and the target-shaped one 260 s. */
+    @ParameterizedTest
+    @CsvSource({
+        "STANDARD, DARK, 6700",
+        "STANDARD, GARBAGE, 6500",
+        "STANDARD, HANGS, 11000",
+        "STANDARD, WITHHOLDS_STATEMENTS, 11500",
+        "TARGET_SHAPED, DARK, 310000",
+        "TARGET_SHAPED, GARBAGE, 320000"
+    })
+    void aFaultAddsLittleAtAnyMoment(Setting setting, Mishap mishap, long mostMillis) {
+        long runMillis = TakeoverTable.faultFreeMillis(setting, Sharing.FOUR_OWNERS);
+        List<Integer> percents = List.of(10, 91, 70, 96);
+        for (int index = 0; index < SITES.size(); index++) {
+            long atMillis = runMillis * percents.get(index) / 100;
+            assertThat(TakeoverTable.run(setting, Sharing.FOUR_OWNERS, mishap, SITES.get(index), atMillis)
+                            .millis())
+                    .isLessThan(mostMillis);
+        }
+    }
+
+    /** The sites take turns as the outcome's first proposer too. */
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b", "c", "d"})
+    void aShortNightDoesNotWaitForADarkSiteToFallSilent(String dark) {
+        Scenario scenario = Setting.STANDARD.newScenario(Sharing.FOUR_OWNERS);
+        SITES.forEach(site -> scenario.engine(site).pacePercent = 25);
+        FakeJob job = scenario.submit(Setting.STANDARD.job(scenario, Sharing.FOUR_OWNERS));
+        scenario.awaitAttempts(dark, job.stripes().tasks() / 2);
+        scenario.world.network().cut(scenario.site(dark));
+
+        assertThat(scenario.awaitCommit(job)).isLessThan(2_700);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {125, 150, 200, 250, 300})
+    void aLiarThatCrawlsAndSignsNothingCostsUnderFifteenSeconds(int pacePercent) {
+        Scenario scenario = Setting.STANDARD.newScenario(Sharing.FOUR_OWNERS);
+        FakeJob job = scenario.submit(Setting.STANDARD.job(scenario, Sharing.FOUR_OWNERS));
+        Mishap.WITHHOLDS_STATEMENTS.befall(scenario, job, "a");
+        scenario.engine("a").pacePercent = pacePercent;
+
+        assertThat(scenario.awaitCommit(job)).isLessThan(15_000);
+    }
+
+    @Test
+    void aSiteOnABusyHostMayBeTwiceAsLateAtTheEndAsItWasBefore() {
+        Scenario scenario = Setting.STANDARD.newScenario(Sharing.FOUR_OWNERS);
+        FakeJob job = scenario.submit(Setting.STANDARD.job(scenario, Sharing.FOUR_OWNERS));
+        pauseA(scenario, 100, 1_000);
+        pauseA(scenario, job.stripes().tasks() / 2 - 3, 1_600);
+
+        assertNoExtraWork(scenario, job);
+    }
+
+    @Test
+    void aSmallJobStartsNoStandbyForASiteThatIsUnheardForThreeSeconds() {
+        Scenario scenario = new Scenario();
+        FakeJob job =
+                scenario.submit(scenario.stripedJob("night", 6, List.of(2, 1)).taking(50));
+        pauseA(scenario, 10, 3_000);
+
+        assertNoExtraWork(scenario, job);
+    }
+
+    private static void pauseA(Scenario scenario, int afterAttempts, long millis) {
+        scenario.awaitAttempts("a", afterAttempts);
+        scenario.site("a").pause();
+        scenario.pass(millis);
+        scenario.site("a").resume();
+    }
+
+    private static void assertNoExtraWork(Scenario scenario, FakeJob job) {
+        scenario.awaitCommit(job);
+        SITES.forEach(site -> assertThat(scenario.attempts(site).size())
+                .isEqualTo(job.stripes().tasks() / 2));
+    }
+}
