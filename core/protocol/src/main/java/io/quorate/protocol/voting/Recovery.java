@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * Decides which tasks this site's engine runs. One rule: redo any task whose result, or whose
@@ -169,7 +170,10 @@ final class Recovery {
     }
 
     void agreed(int task) {
-        disputed.clear(task);
+        if (disputed.get(task)) {
+            disputed.clear(task);
+            firstDisputedReduces().forEach(this::review);
+        }
         redone.set(task, redone.get(task) && engine.isUnanswered(task));
         if (stuck.get(task) && results.matches(task)) {
             if (changedByProbe.get(task)) {
@@ -293,13 +297,21 @@ final class Recovery {
     }
 
     private void settleDoubt(int task, TaskState state) {
-        if (disputed.get(task)) {
+        if (disputed.get(task)
+                && (task < layout.maps() || firstDisputedReduces().anyMatch(first -> first == task))) {
             // After the same result twice, it is the other site's turn to change its mind,
             // unless a probe has just shown that this site is mended.
             // A third site's confirmation comes just before the agreement that it leads to, so that run is no sign yet.
             redone.set(task, !awaitingTieBreak.get(task) || state.redos() > 0);
             redo(task, state.timesAlike() < 2 || state.redos() == 0);
         }
+    }
+
+    /** The others wait until these are agreed. If a site spoils every reduce, a standby settles them all before that. */
+    private IntStream firstDisputedReduces() {
+        int first = disputed.nextSetBit(layout.maps());
+        return IntStream.iterate(first, task -> task >= 0, task -> disputed.nextSetBit(task + 1))
+                .limit(Math.max(2, layout.reduces() / Standby.FEW_TIES));
     }
 
     private void followUpstream(int task) {

@@ -59,6 +59,21 @@ class SharedNightScenarioTest {
     }
 
     @Test
+    void thePartnersOfASiteThatSpoilsEveryReduceRepeatOnlyAFew() {
+        Scenario scenario = Setting.STANDARD.newScenario(Sharing.FOUR_OWNERS);
+        FakeJob job = Setting.STANDARD.job(scenario, Sharing.FOUR_OWNERS);
+        Setting.afflict(scenario, "a", Machine.Defect.REPEATS_ERROR, task -> job.roundOf(task) > 0);
+        scenario.run(job);
+
+        for (String site : List.of("b", "c", "d")) {
+            List<Integer> tasks = scenario.tasksRunAt(site);
+            assertThat(tasks.size() - tasks.stream().distinct().count())
+                    .as("of 16 at site " + site)
+                    .isLessThan(7);
+        }
+    }
+
+    @Test
     void aSiteOnABusyHostMayBeTwiceAsLateAtTheEndAsItWasBefore() {
         Scenario scenario = Setting.STANDARD.newScenario(Sharing.FOUR_OWNERS);
         FakeJob job = scenario.submit(Setting.STANDARD.job(scenario, Sharing.FOUR_OWNERS));
