@@ -45,6 +45,7 @@ final class Announcer {
     private final NavigableMap<Integer, VotingMessage.Builder> statements = new TreeMap<>();
     private final JobProgress.Builder announced = JobProgress.newBuilder();
     private boolean urgent;
+    private boolean concernsDispute;
     private long certifiedStripes;
     private long sentBytes;
 
@@ -89,7 +90,7 @@ final class Announcer {
 
     void dispute(int task) {
         disputes.add(task);
-        hurry();
+        hurryForDispute();
     }
 
     /** The message has nothing but a result statement and its counters. */
@@ -118,7 +119,13 @@ final class Announcer {
         urgent = true;
     }
 
+    /** The same for a disputed task, of which a faulty site can cause any number. */
+    void hurryForDispute() {
+        concernsDispute = true;
+    }
+
     void flush() {
+        urgent = urgent || (concernsDispute && waiting() > 0 && pacer.admitDispute());
         if (waiting() > 0
                 && pacer.isDue(earning(), mostConfirmations(), urgent, tallies.sum(Tally::intermediateBytes))) {
             pacer.sent(earning());
@@ -128,6 +135,7 @@ final class Announcer {
         }
         if (waiting() == 0) {
             urgent = false;
+            concernsDispute = false;
             announced
                     .setSettled(tallies.settlements())
                     .setSettledFingerprint(tallies.fingerprint())

@@ -30,10 +30,14 @@ final class Pacer {
 
     private static final long UNEARNED_URGENT_MILLIS = 500;
 
+    /** So many messages on disputes go at once. A flood of them would leave no credit for the takeover that ends it. */
+    private static final int PROMPT_DISPUTE_MESSAGES = 8;
+
     private final JobClock clock;
     private long sentAtMillis = -INTERVAL_MILLIS;
     private long messages;
     private long items;
+    private int promptDisputeMessages;
 
     Pacer(JobClock clock) {
         this.clock = clock;
@@ -52,6 +56,16 @@ final class Pacer {
             waitMillis = credit + URGENT_MESSAGES > 0 ? 0 : UNEARNED_URGENT_MILLIS;
         }
         return clock.millis() - sentAtMillis >= waitMillis;
+    }
+
+    /** Whether a message on a dispute counts as urgent now. */
+    boolean admitDispute() {
+        if (clock.millis() - sentAtMillis >= INTERVAL_MILLIS) {
+            return true;
+        }
+        boolean isPrompt = promptDisputeMessages < PROMPT_DISPUTE_MESSAGES;
+        promptDisputeMessages += isPrompt ? 1 : 0;
+        return isPrompt;
     }
 
     void sent(int sentItems) {

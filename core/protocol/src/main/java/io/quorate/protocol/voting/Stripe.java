@@ -235,9 +235,10 @@ final class Stripe {
             return;
         }
         Voter.Said said = voter.vote(task);
-        if ((said == Voter.Said.THE_LAST_OF_A_ROUND && engine.isRoundAnswered(layout.roundOf(task)))
-                || (said != Voter.Said.NOTHING && findings.disputed().get(task))) {
+        if (said == Voter.Said.THE_LAST_OF_A_ROUND && engine.isRoundAnswered(layout.roundOf(task))) {
             announcer.hurry();
+        } else if (said != Voter.Said.NOTHING && findings.disputed().get(task)) {
+            announcer.hurryForDispute();
         }
     }
 
@@ -309,7 +310,7 @@ final class Stripe {
             return;
         }
         if (findings.disputed().get(task)) {
-            announcer.hurry();
+            announcer.hurryForDispute();
         }
         blameLosers(task, result);
         voter.agreed(task, result);

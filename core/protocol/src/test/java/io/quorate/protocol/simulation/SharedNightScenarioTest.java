@@ -3,6 +3,7 @@ package io.quorate.protocol.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.protocol.simulation.Setting.Sharing;
+import io.quorate.protocol.wire.JobTimes;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,6 +72,21 @@ class SharedNightScenarioTest {
                     .as("of 16 at site " + site)
                     .isLessThan(7);
         }
+    }
+
+    /** Tasks end one by one, as on real machines, and their output earns few messages. */
+    @Test
+    void disputesOverEveryMapLeaveCreditForTheTakeoversMessages() {
+        Scenario scenario = Setting.STANDARD.newScenario(Sharing.FOUR_OWNERS);
+        SITES.forEach(site -> scenario.engine(site).jitterPercent = 100);
+        SITES.forEach(site -> scenario.engine(site).pacePercent = 40);
+        FakeJob job = Setting.STANDARD.job(scenario, Sharing.FOUR_OWNERS).writing(400_000, 2_000);
+        scenario.afflictAll("a", Machine.Defect.REPEATS_ERROR);
+        scenario.run(job);
+
+        JobTimes times = scenario.view("c", job).getTimes();
+        assertThat(times.getDecidedMillis() - times.getStripes(0).getRounds(2).getLastTaskMillis())
+                .isLessThan(800);
     }
 
     @Test
