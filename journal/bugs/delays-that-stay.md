@@ -1,6 +1,6 @@
 # Three delays that stay
 
-The review of commit 4742309 found them by reading this journal. Each costs only time, and has a test that is expected to fail. None was mended.
+The review of commit 4742309 found them by reading this journal. Each costs only time, and has a test that is expected to fail. The first [has since been mended](../takeovers-without-waiting.md).
 
 ## A liar can cost a striped job more than 2.5 runs
 

@@ -43,7 +43,7 @@ Test: `UnprobedChildTest`.
 
 [On separate machines](../reading-ahead.md#what-is-still-slow) the correct site ran it about 13 times, and the simulation gives 12 in a takeover of four minutes. These runs are the probes of a stuck task, after 2, 4, 8, 16 and then every 30 s.
 Why a disk then idled for up to 30 s is still unknown. To stop probing while a standby works would let a lying standby keep a mended site from being heard, and both sites of a dispute take themselves for correct.
-Test: `SlowTakeoverScenarioTest.theCorrectSiteStopsRepeatingTheDisputedReduce`.
+[Since mended](../takeovers-without-waiting.md) by a pause that lasts one run at most. Test: `SlowTakeoverScenarioTest.theCorrectSiteStopsRepeatingTheDisputedReduce`.
 
 ### Jobs that share a JVM can lock the same object
 

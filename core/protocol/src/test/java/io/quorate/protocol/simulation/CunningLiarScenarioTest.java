@@ -82,7 +82,8 @@ class CunningLiarScenarioTest {
         });
 
         assertThat(scenario.awaitCommit(job)).isLessThanOrEqualTo((faultFreeMillis + 2L * millisPerTask) * 5 / 2);
-        assertThat(scenario.tasksRunAt("b")).hasSize(job.layout().tasks() + 8);
+        // Two of each wave.
+        assertThat(scenario.tasksRunAt("b")).hasSize(job.layout().tasks() + 4);
     }
 
     /** A pledge is the first that a liar hears of a task. */
