@@ -12,6 +12,10 @@
   <artifactId>quorate-jobs</artifactId>
   <description>Settlement, word count and sort, written against the API like anyone's job.</description>
 
+  <properties>
+    <argLine>--add-modules=jdk.incubator.vector</argLine>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.quorate</groupId>

@@ -13,6 +13,10 @@
   <artifactId>quorate-kernel</artifactId>
   <description>One task: read, sort, combine, spill, merge, digest.</description>
 
+  <properties>
+    <argLine>--add-modules=jdk.incubator.vector</argLine>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.quorate</groupId>

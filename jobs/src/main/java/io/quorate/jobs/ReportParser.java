@@ -26,14 +26,14 @@ final class ReportParser {
     /** ",YYYY-MM-DD,NEW," */
     private static final int DATE_AND_STATUS_BYTES = 16;
     /** The commas between the three unused fields. */
-    private static final int LAST_COMMAS = 2;
+    static final int LAST_COMMAS = 2;
 
     private static final int SHORTEST_LINE_BYTES = AMOUNT + 1 + DATE_AND_STATUS_BYTES + LAST_COMMAS;
 
     // Compile-time constants, so that a machine may keep this class for the next job.
     private static final long NEW = (long) ',' << 32 | 'N' << 24 | 'E' << 16 | 'W' << 8 | ',';
     private static final long CXL = (long) ',' << 32 | 'C' << 24 | 'X' << 16 | 'L' << 8 | ',';
-    private static final int INVALID = -1;
+    static final int INVALID = -1;
 
     /** Not static: sites keep a job's compiled classes for the next night only if all static fields are constants. */
     private final long[] powersOfTen = {1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000};
@@ -96,7 +96,7 @@ final class ReportParser {
         if (amountDigits > 2 * Long.BYTES) {
             amount = appendDigits(amount, thirdOfAmount, amountDigits - 2 * Long.BYTES);
         }
-        return cancelled ? Reports.CANCELLED : Reports.of(reporter == textOfA, debtor == textOfA, amount);
+        return cancelled ? Reports.CANCELLED : Reports.of(textOfA, reporter, debtor, amount);
     }
 
     private static boolean hasSeparators(Bytes line) {
@@ -177,7 +177,11 @@ final class ReportParser {
         long pairs = Words.parseDecimalPairs(digits);
         int year = (int) (pairs >>> 48) * 100 + (short) (pairs >>> 32);
         int month = (short) (pairs >>> 16);
-        int day = (short) pairs;
+        return date(year, month, (short) pairs);
+    }
+
+    /** {@link #INVALID} if the calendar has no such day. */
+    static int date(int year, int month, int day) {
         if (year == 0
                 || month == 0
                 || month > 12
@@ -188,15 +192,20 @@ final class ReportParser {
         return NettingSet.date(year, month, day);
     }
 
+    /** Whether the two parties differ, and the reporter is one of them. */
+    static boolean isOneOfTwo(long reporter, long debtor, long creditor) {
+        return Words.oneIfNotZero(reporter ^ debtor) != Words.oneIfNotZero(reporter ^ creditor);
+    }
+
     private boolean parseParties(Bytes line) {
         long creditor = line.longAt(CREDITOR);
         reporter = line.longAt(REPORTER);
         debtor = line.longAt(DEBTOR);
         currency = line.longAt(CURRENCY) >>> 40;
         // Who reports and who pays are coin tosses, so these are computed without branches to mispredict.
-        textOfA = creditor ^ ((debtor ^ creditor) & ((debtor - creditor) >> 63));
+        textOfA = Words.lesser(debtor, creditor);
         textOfB = debtor ^ creditor ^ textOfA;
-        return Words.oneIfNotZero(reporter ^ debtor) != Words.oneIfNotZero(reporter ^ creditor)
+        return isOneOfTwo(reporter, debtor, creditor)
                 && (Words.base36Faults(textOfA) | Words.base36Faults(textOfB)) == 0
                 && Words.markBetween(currency, 'A', 'Z') == 0x808080;
     }

@@ -21,8 +21,11 @@ final class Reports {
 
     private Reports() {}
 
-    static long of(boolean fromA, boolean aPays, long amount) {
-        return (fromA ? FROM_A : FROM_B) | (aPays ? A_PAYS : 0) | amount;
+    /** Without a branch, since who reports and who pays are coin tosses. */
+    static long of(long bankA, long reporter, long debtor, long amount) {
+        return FROM_A << Words.oneIfNotZero(reporter ^ bankA)
+                | (A_PAYS & (Words.oneIfNotZero(debtor ^ bankA) - 1))
+                | amount;
     }
 
     /** There is one value at least. */

@@ -58,6 +58,11 @@ final class Words {
         return (word | -word) >>> 63;
     }
 
+    /** Without a branch. Neither may be negative. */
+    static long lesser(long first, long second) {
+        return second + ((first - second) & ((first - second) >> 63));
+    }
+
     static long parseBase36(long word) {
         return join(base36Digits(word), 36);
     }

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.api.Bytes;
 import io.quorate.api.BytesBuilder;
+import io.quorate.api.simd.LoopChoice;
+import io.quorate.api.simd.TextLoops;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Optional;
@@ -18,6 +21,11 @@ class ReportParserTest {
     private static final String START = "3f2b8c1e-9a47-4d06-b5e1-0c7d2a96f3b8,BK07DEFF,BK07DEFF,BK21GB2L,EUR,";
 
     private final ReportParser parser = new ReportParser();
+    private final ReportBatch batch = new ReportBatch();
+
+    ReportParserTest() {
+        LoopChoice.choose();
+    }
 
     @Test
     void agreesOnEveryByteInEveryPlace() {
@@ -150,10 +158,34 @@ class ReportParserTest {
                 .map(naive -> naive.uetr().replace("-", "") + " " + naive.set() + " "
                         + (naive.cancels()
                                 ? Reports.CANCELLED
-                                : Reports.of(naive.fromA(), naive.aPays(), naive.amount())));
+                                : (naive.fromA() ? 1L << 61 : 1L << 62)
+                                        | (naive.aPays() ? 1L << 60 : 0)
+                                        | naive.amount()));
         assertThat(parser.parse(line) ? Optional.of(parsed()) : Optional.<String>empty())
                 .as(text)
                 .isEqualTo(expected);
+        checkInBatch(
+                text,
+                expected.isPresent()
+                        ? new long[] {
+                            parser.uetrHigh(), parser.uetrLow(), parser.setHigh(), parser.setLow(), parser.report()
+                        }
+                        : new long[0]);
+    }
+
+    /** The vector path alone must accept every valid line too, or the parser would hide that it does nothing. */
+    private void checkInBatch(String line, long[] expected) {
+        String before = START + "1,0001-01-01,NEW,,,\n";
+        byte[] array = (",,," + before + line + ",".repeat(TextLoops.SLACK_BYTES)).getBytes(ISO_8859_1);
+        Bytes text = new Bytes().view(array, 3, before.length() + line.length());
+        int[] starts = {0, before.length(), text.length() + 1};
+        assertThat(secondLineOf(batch.scan(text, starts, 2))).as(line).isEqualTo(expected);
+        assertThat(secondLineOf(batch.parse(text, starts, 2))).as(line).isEqualTo(expected);
+    }
+
+    private static long[] secondLineOf(long[] words) {
+        int end = 2 * ReportBatch.WORDS;
+        return words[end - 1] == ReportBatch.REJECTED ? new long[0] : Arrays.copyOfRange(words, ReportBatch.WORDS, end);
     }
 
     private static String digitsInOrder(long alternating) {

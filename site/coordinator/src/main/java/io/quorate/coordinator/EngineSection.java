@@ -11,6 +11,7 @@ import io.quorate.transport.Units;
 import io.quorate.transport.Versions;
 import java.io.File;
 import java.io.IOException;
+import java.lang.module.ModuleFinder;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -128,6 +129,13 @@ final class EngineSection {
         }
         // Sorting jumps all over the heap. The operator's options come later, and so can take this back.
         arguments.add("-XX:+UseTransparentHugePages");
+        // For an embedded engine's tasks, on the JDKs where it pays. Spark adds it for its executors.
+        if (Runtime.version().feature() >= 25) {
+            ModuleFinder.ofSystem()
+                    .find("jdk.incubator.vector")
+                    .ifPresent(module ->
+                            arguments.add("--add-modules=" + module.descriptor().name()));
+        }
         OPENED.forEach(name -> arguments.add("--add-opens=java.base/" + name + "=ALL-UNNAMED"));
         engine.optional("heap", EngineSection::heap).ifPresent(heap -> arguments.add("-Xmx" + heap));
         return Stream.of(arguments, options, List.of("-cp", ownClasspath(engine), MAIN_CLASS))

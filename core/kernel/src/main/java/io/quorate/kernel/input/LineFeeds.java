@@ -1,13 +1,16 @@
 package io.quorate.kernel.input;
 
+import io.quorate.api.simd.LoopChoice;
+import io.quorate.api.simd.TextLoops;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.Optional;
 
 /**
- * Finds the LFs in a buffer, a stretch at a time. Java 17 has no vector search for a byte, and a search for each line
- * would end with a mispredicted branch. So a loop that the compiler turns into vector instructions marks them, and the
+ * Finds the LFs in a buffer, a stretch at a time. A search for each line would end with a mispredicted branch. Without
+ * the Vector API, a loop that the compiler turns into vector instructions marks the LFs, and the
  * marks of each 64 bytes are gathered into the bits of one word.
  */
 final class LineFeeds {
@@ -79,6 +82,19 @@ final class LineFeeds {
     }
 
     private void addStretch(byte[] buffer, int length) {
+        int windows = length / TextLoops.WINDOW_BYTES;
+        Optional<TextLoops> vectors = LoopChoice.forLineFeeds(length);
+        next = 0;
+        if (vectors.isPresent() && windows > 0) {
+            count = vectors.get().findLineFeeds(buffer, end, windows, positions);
+            end += windows * TextLoops.WINDOW_BYTES;
+        } else {
+            count = findByMarks(buffer, length);
+            end += length;
+        }
+    }
+
+    private int findByMarks(byte[] buffer, int length) {
         mark(buffer, length);
         byte[] bytes = marks;
         int found = 0;
@@ -94,9 +110,7 @@ final class LineFeeds {
                 }
             }
         }
-        next = 0;
-        count = found;
-        end += length;
+        return found;
     }
 
     /** An LF becomes 0x80, and all else zero. */

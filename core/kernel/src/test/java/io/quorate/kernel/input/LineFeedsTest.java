@@ -3,6 +3,7 @@ package io.quorate.kernel.input;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.api.Bytes;
+import io.quorate.api.simd.LoopChoice;
 import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -11,6 +12,7 @@ class LineFeedsTest {
     /** One finder serves several buffers, so that the marks of a longer one lie beyond a shorter one's end. */
     @Property(tries = 200)
     void findsWhatASearchByteByByteFinds(@ForAll long seed) {
+        LoopChoice.choose();
         Random random = new Random(seed);
         LineFeeds lineFeeds = new LineFeeds();
         for (int turn = 0; turn < 4; turn++) {

@@ -1,0 +1,116 @@
+package io.quorate.api.simd;
+
+import static io.quorate.api.simd.TextLoops.NUMBERS;
+import static io.quorate.api.simd.TextLoops.WINDOW_BYTES;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** A {@link io.quorate.api.Picture}, and the constants that the vector loops need for it. */
+public final class PictureTables {
+    record Digits(int radix, List<Integer> places) {}
+
+    final String form;
+    final List<Digits> numbers;
+    final int runStart;
+    /** Zero if there is no run. */
+    final int runLength;
+
+    /** Made when first needed. Its fields are final, so threads may race for it. */
+    private Lookup lookup;
+
+    public PictureTables(String form) {
+        this(form, List.of());
+    }
+
+    private PictureTables(String form, List<Digits> numbers) {
+        this.form = form;
+        this.numbers = numbers;
+        runStart = Math.max(0, form.indexOf('#'));
+        runLength = form.lastIndexOf('#') + 1 - runStart;
+        require(form.length() <= WINDOW_BYTES, "has over 64 characters; cut it in two");
+        for (int place = 0; place < form.length(); place++) {
+            require(form.charAt(place) < 0x80, "may have only ASCII characters");
+            require(!isInRun(place) || form.charAt(place) == '#', "has several runs of #; cut it between them");
+        }
+    }
+
+    public PictureTables with(int radix, int[] places) {
+        require(numbers.size() < NUMBERS, "may have eight numbers at most; cut it in two");
+        require(radix >= 2 && radix <= 36, "needs a radix from 2 to 36");
+        require(places.length <= Long.BYTES, "may have eight digits in a number at most; read it in parts");
+        List<Integer> checked = new ArrayList<>();
+        for (int place : places) {
+            require(
+                    place >= 0 && place < form.length() && "9xAZ#".indexOf(form.charAt(place)) >= 0,
+                    "must have one of 9, x, A, Z and # at each place of a number");
+            checked.add(place);
+        }
+        List<Digits> more = new ArrayList<>(numbers);
+        more.add(new Digits(radix, checked));
+        return new PictureTables(form, more);
+    }
+
+    private void require(boolean condition, String otherwise) {
+        if (!condition) {
+            throw new IllegalArgumentException("the picture \"" + form + "\" " + otherwise);
+        }
+    }
+
+    private boolean isInRun(int place) {
+        return place >= runStart && place < runStart + runLength;
+    }
+
+    Lookup lookup() {
+        Lookup known = lookup;
+        if (known == null) {
+            known = new Lookup();
+            lookup = known;
+        }
+        return known;
+    }
+
+    /** Each array fills one vector. */
+    final class Lookup {
+        // A byte matches if it lies between the lowest and the highest, or is one of so many letters from the first on.
+        final byte[] lowest = new byte[WINDOW_BYTES];
+        final byte[] highest = new byte[WINDOW_BYTES];
+        final byte[] firstLetters = new byte[WINDOW_BYTES];
+        final byte[] letterCounts = new byte[WINDOW_BYTES];
+
+        /** For each number, the places of its eight digits. */
+        final byte[] sources = new byte[WINDOW_BYTES];
+        /** All ones, but for the leading digits that a shorter number lacks. */
+        final byte[] used = new byte[WINDOW_BYTES];
+
+        final short[] radixes = new short[4 * NUMBERS];
+        final int[] squares = new int[2 * NUMBERS];
+        final long[] fourthPowers = new long[NUMBERS];
+
+        private Lookup() {
+            Arrays.fill(lowest, Byte.MIN_VALUE);
+            Arrays.fill(highest, Byte.MAX_VALUE);
+            for (int place = 0; place < form.length(); place++) {
+                char symbol = form.charAt(place);
+                boolean allowsDigit = "9#xZ".indexOf(symbol) >= 0;
+                lowest[place] = (byte) (allowsDigit ? '0' : symbol);
+                highest[place] = (byte) (allowsDigit ? '9' : symbol);
+                firstLetters[place] = (byte) (symbol == 'x' ? 'a' : 'A');
+                letterCounts[place] = (byte) (symbol == 'x' ? 6 : symbol == 'A' || symbol == 'Z' ? 26 : 0);
+            }
+            for (int number = 0; number < numbers.size(); number++) {
+                int radix = numbers.get(number).radix();
+                Arrays.fill(radixes, 4 * number, 4 * number + 4, (short) radix);
+                Arrays.fill(squares, 2 * number, 2 * number + 2, radix * radix);
+                fourthPowers[number] = (long) radix * radix * radix * radix;
+                List<Integer> places = numbers.get(number).places();
+                int at = (number + 1) * Long.BYTES - places.size();
+                for (int place : places) {
+                    used[at] = -1;
+                    sources[at++] = (byte) place;
+                }
+            }
+        }
+    }
+}

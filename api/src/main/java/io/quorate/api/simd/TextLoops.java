@@ -1,0 +1,28 @@
+package io.quorate.api.simd;
+
+/** {@link PlainLoops} defines the results. Cursors and ends are indexes into the text, which the caller has checked. */
+public interface TextLoops {
+    /** One vector of AVX-512, and the bits of a long. */
+    int WINDOW_BYTES = 64;
+
+    int NUMBERS = WINDOW_BYTES / Long.BYTES;
+
+    /** The array must go on for so long after the last line's end, since whole windows are loaded. */
+    int SLACK_BYTES = 2 * WINDOW_BYTES;
+
+    /** The cursor of a line that did not match. */
+    int DROPPED = -1;
+
+    /** How many bytes an instruction takes on this processor. */
+    int widthBytes();
+
+    /**
+     * Writes the indexes of the LFs in so many whole windows, and returns how many. The entry after those may be
+     * overwritten too.
+     */
+    int findLineFeeds(byte[] text, int from, int windows, int[] positions);
+
+    void read(PictureTables picture, byte[] text, int[] cursors, int[] ends, int count, long[] numbers);
+
+    void requireInRest(byte wanted, int times, byte[] text, int[] cursors, int[] ends, int count);
+}

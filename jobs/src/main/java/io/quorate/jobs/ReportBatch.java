@@ -1,0 +1,127 @@
+package io.quorate.jobs;
+
+import static io.quorate.api.LineScanner.NUMBERS;
+
+import io.quorate.api.Bytes;
+import io.quorate.api.LineScanner;
+import io.quorate.api.Picture;
+
+/**
+ * Parses many lines at once, with vector instructions where the machine has them. Those only ever accept a line: {@link
+ * ReportParser} decides on every other.
+ */
+final class ReportBatch {
+    /** For each line: uetrHigh, uetrLow, setHigh, setLow and report, as {@link ReportParser} gives them. */
+    static final int WORDS = 5;
+
+    /** In place of a report. A valid line has a reporter, or is cancelled. */
+    static final long REJECTED = 0;
+
+    // A picture counts letters from A = 10.
+    private static final int A = 'A' - 10;
+    private static final int NEW = (('N' - A) * 36 + 'E' - A) * 36 + 'W' - A;
+    private static final int CXL = (('C' - A) * 36 + 'X' - A) * 36 + 'L' - A;
+    /** A {@link NettingSet} counts them from 1. */
+    private static final int CURRENCY_EXCESS = (9 * 32 + 9) * 32 + 9;
+
+    private static final long EIGHT_DIGITS = 100_000_000;
+
+    // Not static: sites keep a job's compiled classes for the next night only if all static fields are constants.
+    private final Picture uetrAndBanks = Picture.of("xxxxxxxx-xxxx-xxxx-xxxx-xxxxxxxxxxxx,ZZZZZZZZ,ZZZZZZZZ,ZZZZZZZZ,")
+            .number(16, 0, 9, 1, 10, 2, 11, 3, 12)
+            .number(16, 4, 14, 5, 15, 6, 16, 7, 17)
+            .number(16, 19, 28, 20, 29, 21, 30, 22, 31)
+            .number(16, 24, 32, 25, 33, 26, 34, 27, 35)
+            .number(36, 37, 38, 39, 40, 41, 42, 43, 44)
+            .number(36, 46, 47, 48, 49, 50, 51, 52, 53)
+            .number(36, 55, 56, 57, 58, 59, 60, 61, 62);
+    private final Picture terms = Picture.of("AAA,##################,9999-99-99,AAA,")
+            .number(32, 0, 1, 2)
+            .number(10, 4, 5)
+            .number(10, 6, 7, 8, 9, 10, 11, 12, 13)
+            .number(10, 14, 15, 16, 17, 18, 19, 20, 21)
+            .number(10, 23, 24, 25, 26)
+            .number(10, 28, 29)
+            .number(10, 31, 32)
+            .number(36, 34, 35, 36);
+
+    private final LineScanner scanner = new LineScanner();
+    private final ReportParser parser = new ReportParser();
+    private final Bytes view = new Bytes();
+    private long[] heads = {};
+    private long[] tails = {};
+    private long[] words = {};
+
+    /** The lines are given as to {@link LineScanner#start}. The result lasts until the next call. */
+    long[] parse(Bytes text, int[] starts, int count) {
+        boolean isScanned = LineScanner.isVectorised();
+        if (isScanned) {
+            scan(text, starts, count);
+        } else {
+            words = atLeast(words, WORDS * count);
+        }
+        for (int line = 0; line < count; line++) {
+            if (!isScanned || words[WORDS * line + 4] == REJECTED) {
+                parseAlone(view.viewPart(text, starts[line], starts[line + 1] - 1), WORDS * line);
+            }
+        }
+        return words;
+    }
+
+    private void parseAlone(Bytes line, int at) {
+        if (parser.parse(line)) {
+            words[at] = parser.uetrHigh();
+            words[at + 1] = parser.uetrLow();
+            words[at + 2] = parser.setHigh();
+            words[at + 3] = parser.setLow();
+            words[at + 4] = parser.report();
+        } else {
+            words[at + 4] = REJECTED;
+        }
+    }
+
+    /** The vector path alone. */
+    long[] scan(Bytes text, int[] starts, int count) {
+        words = atLeast(words, WORDS * count);
+        heads = atLeast(heads, NUMBERS * count);
+        tails = atLeast(tails, NUMBERS * count);
+        scanner.start(text, starts, count);
+        scanner.read(uetrAndBanks, heads);
+        scanner.read(terms, tails);
+        scanner.requireInRest((byte) ',', ReportParser.LAST_COMMAS);
+        assemble(heads, tails, count, words);
+        for (int line = 0; line < count; line++) {
+            if (!scanner.matches(line)) {
+                words[WORDS * line + 4] = REJECTED;
+            }
+        }
+        return words;
+    }
+
+    private static void assemble(long[] heads, long[] tails, int count, long[] words) {
+        for (int line = 0; line < count; line++) {
+            int from = NUMBERS * line;
+            int at = WORDS * line;
+            words[at] = heads[from] << 32 | heads[from + 1];
+            words[at + 1] = heads[from + 2] << 32 | heads[from + 3];
+            long reporter = heads[from + 4];
+            long debtor = heads[from + 5];
+            long creditor = heads[from + 6];
+            long bankA = Words.lesser(debtor, creditor);
+            int date = ReportParser.date((int) tails[from + 4], (int) tails[from + 5], (int) tails[from + 6]);
+            words[at + 2] = NettingSet.high(date, (int) tails[from] - CURRENCY_EXCESS, bankA);
+            words[at + 3] = NettingSet.low(bankA, debtor ^ creditor ^ bankA);
+            long amount = (tails[from + 1] * EIGHT_DIGITS + tails[from + 2]) * EIGHT_DIGITS + tails[from + 3];
+            long status = tails[from + 7];
+            long report = status == NEW
+                    ? Reports.of(bankA, reporter, debtor, amount)
+                    : status == CXL ? Reports.CANCELLED : REJECTED;
+            boolean isValid = date != ReportParser.INVALID && ReportParser.isOneOfTwo(reporter, debtor, creditor);
+            words[at + 4] = isValid ? report : REJECTED;
+        }
+    }
+
+    private static long[] atLeast(long[] array, int length) {
+        return array.length >= length ? array : new long[length];
+    }
+}
