@@ -24,6 +24,7 @@
     <module>jobs</module>
     <module>client/trial</module>
     <module>adapters/hadoop</module>
+    <module>adapters/sql</module>
     <module>core/receipt</module>
     <module>core/protocol</module>
     <module>testing/powercut</module>
@@ -93,6 +94,18 @@
         <groupId>io.quorate</groupId>
         <artifactId>quorate-hadoop</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.quorate</groupId>
+        <artifactId>quorate-sql</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <!-- Pinned: DuckDb.VERSION names the same one, and a query's digests depend on it. -->
+      <dependency>
+        <groupId>org.duckdb</groupId>
+        <artifactId>duckdb_jdbc</artifactId>
+        <version>1.5.6.0</version>
+        <scope>runtime</scope>
       </dependency>
       <dependency>
         <groupId>io.quorate</groupId>

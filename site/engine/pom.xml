@@ -20,7 +20,7 @@
       The libraries that touch a task's bytes or the store, with those that they need. They stand ahead of any Spark's
       jars, so that a provider's versions of them can change no result. All else belongs to the Spark in use.
     -->
-    <own.libraries>quorate-api,quorate-kernel,quorate-receipt,quorate-sandbox,quorate-store,asm,bcprov-jdk18on,commons-codec,commons-compress,commons-io,commons-lang3,failureaccess,guava,hadoop-client-api,hadoop-client-runtime,hash4j,lz4-java,protobuf-java,xz,zstd-jni</own.libraries>
+    <own.libraries>quorate-api,quorate-kernel,quorate-receipt,quorate-sandbox,quorate-store,asm,bcprov-jdk18on,commons-codec,commons-compress,commons-io,commons-lang3,duckdb_jdbc,failureaccess,guava,hadoop-client-api,hadoop-client-runtime,hash4j,lz4-java,protobuf-java,xz,zstd-jni</own.libraries>
   </properties>
 
   <dependencies>
@@ -43,6 +43,11 @@
     <dependency>
       <groupId>org.ow2.asm</groupId>
       <artifactId>asm</artifactId>
+    </dependency>
+    <!-- SQL jobs take it from here, so that it never travels with them. -->
+    <dependency>
+      <groupId>org.duckdb</groupId>
+      <artifactId>duckdb_jdbc</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.spark</groupId>

@@ -10,6 +10,9 @@ public interface AdapterContext extends Context {
     /** The parameter of any job that says how many MiB one of its tasks may hold in files. */
     String SCRATCH_MIB = "quorate.task.scratch.mib";
 
+    /** The parameter by which a job declares, with {@code true}, that a task holds as much native memory as its largest heap. */
+    String NATIVE_MEMORY = "quorate.task.native.memory";
+
     /** A file of the dataset, by its path there and its length as stored. */
     record InputFile(String path, long lengthBytes) {}
 

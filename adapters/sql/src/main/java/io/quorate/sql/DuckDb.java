@@ -1,0 +1,163 @@
+package io.quorate.sql;
+
+import java.util.ArrayList;
+import java.util.concurrent.CancellationException;
+import java.sql.Connection;
+import java.sql.Driver;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.io.IOException;
+import io.quorate.api.Job;
+import java.util.List;
+import java.nio.file.Path;
+import java.util.Properties;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import static io.quorate.sql.SqlText.literal;
+
+/** An empty DuckDB with one thread, which can open no address, no extension, and no file outside one folder. */
+public final class DuckDb implements AutoCloseable {
+    /** Plans, hashes and Parquet's bytes all differ between versions. The pom names the same one. */
+    public static final String VERSION = "v1.5.6";
+
+    /** DuckDB recurses over a plan on its caller's stack, and counts on a C program's 8 MiB. */
+    private static final long STACK_BYTES = 32 << 20;
+
+    private static final long HEARTBEAT_MILLIS = 200;
+
+    private final Connection connection;
+    private final Path folder;
+    private final Runnable heartbeat;
+    private final ExecutorService worker = Executors.newSingleThreadExecutor(work -> {
+        Thread thread = new Thread(null, work, "duckdb", STACK_BYTES);
+        thread.setDaemon(true);
+        return thread;
+    });
+
+    /**
+     * @param heartbeat is called while a statement runs, on the caller's thread. It stops the statement by throwing
+     * @throws IOException if this machine cannot start the pinned version
+     */
+    public DuckDb(Path folder, long memoryBytes, Runnable heartbeat) throws IOException {
+        this.folder = folder;
+        this.heartbeat = heartbeat;
+        this.connection = connect(folder, memoryBytes);
+        try {
+            execute("SET TimeZone = 'UTC'; SET Calendar = 'gregorian'; SET allowed_directories = [" + literal(folder)
+                    + "]; SET enable_external_access = false");
+            String version = value("SELECT version()");
+            if (!version.equals(VERSION)) {
+                throw new SQLException("this machine has " + version);
+            }
+        } catch (SQLException e) {
+            close();
+            throw cannotStart(e);
+        }
+    }
+
+    private static Connection connect(Path folder, long memoryBytes) throws IOException {
+        Properties settings = new Properties();
+        settings.put("threads", "1");
+        settings.put("memory_limit", memoryBytes + "B");
+        settings.put("temp_directory", folder.resolve("spill").toString());
+        settings.put("autoinstall_known_extensions", "false");
+        settings.put("autoload_known_extensions", "false");
+        settings.put("enable_external_file_cache", "false");
+        try {
+            // From the installation, not the job: no copy travels, and a JVM can load a native library only once.
+            return Class.forName("org.duckdb.DuckDBDriver", true, Job.class.getClassLoader())
+                    .asSubclass(Driver.class)
+                    .getConstructor()
+                    .newInstance()
+                    .connect("jdbc:duckdb:", settings);
+        } catch (ReflectiveOperationException | SQLException | LinkageError e) {
+            throw cannotStart(e);
+        }
+    }
+
+    private static IOException cannotStart(Throwable cause) {
+        return new IOException("cannot start DuckDB " + VERSION + ", which comes with Quorate: " + cause, cause);
+    }
+
+    /** A place that this database may read and write. */
+    public Path file(String name) {
+        return folder.resolve(name);
+    }
+
+    public void execute(String sql) throws SQLException {
+        var unused = rows(sql);
+    }
+
+    /** The first column of the first row. */
+    public String value(String sql) throws SQLException {
+        return rows(sql).get(0).get(0);
+    }
+
+    /** Every value as text, and NULL as null. */
+    public List<List<String>> rows(String sql) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            Future<List<List<String>>> running =
+                    worker.submit(() -> statement.execute(sql) ? read(statement.getResultSet()) : List.of());
+            try {
+                return await(running);
+            } finally {
+                if (!running.isDone()) {
+                    statement.cancel();
+                }
+            }
+        }
+    }
+
+    /** The names and types of a query's columns. */
+    public List<TableColumn> describe(String query) throws SQLException {
+        return rows("DESCRIBE " + query).stream()
+                .map(row -> new TableColumn(row.get(0), row.get(1)))
+                .toList();
+    }
+
+    private <T> T await(Future<T> running) throws SQLException {
+        while (true) {
+            try {
+                return running.get(HEARTBEAT_MILLIS, TimeUnit.MILLISECONDS);
+            } catch (TimeoutException stillRunning) {
+                heartbeat.run();
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new CancellationException("interrupted while DuckDB ran");
+            } catch (ExecutionException e) {
+                if (e.getCause() instanceof SQLException failure) {
+                    throw failure;
+                }
+                throw new IllegalStateException(e.getCause());
+            }
+        }
+    }
+
+    private static List<List<String>> read(ResultSet result) throws SQLException {
+        List<List<String>> rows = new ArrayList<>();
+        int columns = result.getMetaData().getColumnCount();
+        while (result.next()) {
+            List<String> row = new ArrayList<>();
+            for (int column = 1; column <= columns; column++) {
+                row.add(result.getString(column));
+            }
+            rows.add(row);
+        }
+        return rows;
+    }
+
+    @Override
+    public void close() throws IOException {
+        worker.shutdown();
+        try {
+            connection.close();
+        } catch (SQLException e) {
+            throw new IOException(e);
+        }
+    }
+}

@@ -1,0 +1,62 @@
+package io.quorate.sql;
+
+import java.util.List;
+import java.util.stream.Stream;
+/**
+ * What a table's files hold, and how they are read.
+ *
+ * @param delimiter of CSV, and else empty
+ * @param multiline whether a quoted value of CSV may hold a line break, in which case no file is split
+ * @param stored the columns in the files
+ * @param folders the columns that folders such as {@code day=2027-01-04} give
+ * @param rows an estimate, which only guides the plan
+ */
+public record TableSchema(
+        FileFormat format,
+        String delimiter,
+        boolean multiline,
+        List<TableColumn> stored,
+        List<TableColumn> folders,
+        long rows) {
+
+    public enum FileFormat {
+        PARQUET,
+        CSV,
+        JSON_LINES
+    }
+
+    /** As a query sees them. A folder's value takes the place of a stored column of the same name, as in DuckDB and Spark. */
+    public List<TableColumn> columns() {
+        return Stream.concat(
+                        stored.stream().map(column -> TableColumn.find(folders, column.name()).orElse(column)),
+                        folders.stream())
+                .distinct()
+                .toList();
+    }
+
+    public TableSchema withColumns(List<TableColumn> newStored, List<TableColumn> newFolders) {
+        return new TableSchema(format, delimiter, multiline, newStored, newFolders, rows);
+    }
+
+    public String encode() {
+        return toTree().encode();
+    }
+
+    public static TableSchema decode(String encoded) {
+        return from(Tree.decode(encoded));
+    }
+
+    Tree toTree() {
+        return Tree.of(format, delimiter, multiline, TableColumn.toTree(stored), TableColumn.toTree(folders), rows);
+    }
+
+    static TableSchema from(Tree tree) {
+        return new TableSchema(
+                FileFormat.valueOf(tree.text(0)),
+                tree.text(1),
+                Boolean.parseBoolean(tree.text(2)),
+                TableColumn.listFrom(tree.get(3)),
+                TableColumn.listFrom(tree.get(4)),
+                Long.parseLong(tree.text(5)));
+    }
+}

@@ -1,0 +1,40 @@
+package io.quorate.sql;
+
+import java.util.stream.Collectors;
+import io.quorate.api.HiddenFiles;
+import java.util.List;
+import java.util.regex.Pattern;
+import io.quorate.api.RawSplit;
+import java.util.stream.Stream;
+/**
+ * Where a table's files are, and what the submitter says about them.
+ *
+ * @param path a file or folder in the dataset, in whose names {@code *} stands for any characters. Empty for all files
+ * @param declared the columns of CSV or JSON lines. Empty if they are to be found from the files
+ */
+public record TableSource(String dataset, String path, List<TableColumn> declared) {
+    public boolean holds(String file) {
+        String pattern = Stream.of(path.split("\\*+", -1)).map(Pattern::quote).collect(Collectors.joining("[^/]*"));
+        return !HiddenFiles.isHidden(file) && (path.isEmpty() || file.matches("(?s)" + pattern + "(/.*)?"));
+    }
+
+    public boolean holds(RawSplit split) {
+        return holds(split.path());
+    }
+
+    public String encode() {
+        return toTree().encode();
+    }
+
+    public static TableSource decode(String encoded) {
+        return from(Tree.decode(encoded));
+    }
+
+    Tree toTree() {
+        return Tree.of(dataset, path, TableColumn.toTree(declared));
+    }
+
+    static TableSource from(Tree tree) {
+        return new TableSource(tree.text(0), tree.text(1), TableColumn.listFrom(tree.get(2)));
+    }
+}

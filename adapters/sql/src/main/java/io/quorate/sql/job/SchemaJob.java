@@ -1,0 +1,72 @@
+package io.quorate.sql.job;
+
+import io.quorate.api.AdapterContext;
+import io.quorate.api.Bytes;
+import io.quorate.api.Format;
+import io.quorate.api.Job;
+import io.quorate.api.Keys;
+import io.quorate.api.Parameters;
+import io.quorate.api.PartitionReducer;
+import io.quorate.api.Plan;
+import io.quorate.api.RawSplit;
+import io.quorate.api.Round;
+import io.quorate.sql.table.SchemaMerger;
+import java.util.SortedMap;
+import io.quorate.api.SplitMapper;
+import io.quorate.sql.table.TableFiles;
+import io.quorate.sql.TableSchema;
+import io.quorate.sql.TableSource;
+/**
+ * Finds a table's {@link TableSchema}, which is its one part. This is a job, with votes and a receipt, because the client has
+ * no copy of the files, and a schema that one site made up would give a wrong answer at all of them.
+ */
+public final class SchemaJob implements Job {
+    private static final String TABLE = "sql.table";
+
+    /** Sorts before every path, under which a file's schema travels. */
+    private static final Bytes MULTILINE = Bytes.of("");
+
+    public static SortedMap<String, String> parameters(TableSource source) {
+        SortedMap<String, String> parameters = TaskDatabase.parameters();
+        parameters.put(TABLE, source.encode());
+        return parameters;
+    }
+
+    @Override
+    public Plan plan(Parameters parameters) {
+        TableSource source = TableSource.decode(parameters.require(TABLE));
+        SplitMapper mapper = (split, context) -> describe(source, split, context);
+        PartitionReducer reducer = (keys, context) -> merge(source, keys, context);
+        return Plan.map(() -> mapper)
+                .rawInput()
+                .reduce(Round.of(() -> reducer).inPartitions(1))
+                .writtenAs(Format.KEY_LINES);
+    }
+
+    private static void describe(TableSource source, RawSplit split, AdapterContext context) {
+        if (!source.holds(split)) {
+            return;
+        }
+        TableFiles.identify(split).ifPresent(file -> {
+            if (file.mayHaveMultilineValue()) {
+                context.emit(MULTILINE, new Bytes());
+            }
+            if (split.offsetBytes() == 0) {
+                TaskDatabase.run(context, TaskDatabase.usualMemoryBytes(), split.path() + ": ",
+                        db -> context.emit(Bytes.of(split.path()), Bytes.of(file.describe(db, source).encode())));
+            }
+        });
+    }
+
+    private static void merge(TableSource source, Keys keys, AdapterContext context) {
+        SchemaMerger merger = new SchemaMerger(source);
+        while (keys.nextKey() && keys.next()) {
+            if (keys.key().equals(MULTILINE)) {
+                merger.noteMultilineValue();
+            } else {
+                merger.add(keys.key().toString(), TableSchema.decode(keys.value().toString()));
+            }
+        }
+        context.emit(Bytes.of(merger.finish().encode()), new Bytes());
+    }
+}

@@ -1,0 +1,57 @@
+package io.quorate.sql.job;
+
+import io.quorate.api.AdapterContext;
+import io.quorate.api.DiskErrors;
+import io.quorate.sql.DuckDb;
+import java.io.IOException;
+import io.quorate.api.InvalidInputException;
+import java.util.Map;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.SortedMap;
+import java.util.TreeMap;
+/** Gives a task a DuckDB of its own, and tells the query's failures, which are voted on, from the machine's. */
+final class TaskDatabase {
+    /** The driver gives an error's class only as a prefix of its message. */
+    private static final String OUT_OF_MEMORY = "Out of Memory Error";
+
+    /** The rest is for what DuckDB allocates outside its own count, such as the buffers of Parquet's codecs. */
+    private static final double COUNTED_SHARE = 0.8;
+
+    @FunctionalInterface
+    interface DatabaseWork {
+        void run(DuckDb db) throws IOException, SQLException;
+    }
+
+    private TaskDatabase() {}
+
+    /** Those of every job that uses DuckDB. */
+    static SortedMap<String, String> parameters() {
+        return new TreeMap<>(Map.of(AdapterContext.NATIVE_MEMORY, "true", "sql.duckdb", DuckDb.VERSION));
+    }
+
+    static long usualMemoryBytes() {
+        return (long) (Runtime.getRuntime().maxMemory() * COUNTED_SHARE);
+    }
+
+    /** Runs the work. The message of DuckDB's failure starts with the given place. */
+    static void run(AdapterContext context, long memoryBytes, String place, DatabaseWork work) {
+        Path folder = context.spillFolder();
+        try (DuckDb db = new DuckDb(folder, memoryBytes, context::progress)) {
+            db.execute("SET lock_configuration = true");
+            work.run(db);
+        } catch (IOException e) {
+            throw context.machineTrouble(e);
+        } catch (SQLException e) {
+            // Sites vote on the message, and their folders differ.
+            String message = e.getMessage().replace(folder + "/", "").lines().findFirst().orElse("");
+            if (message.startsWith(OUT_OF_MEMORY)) {
+                throw new OutOfMemoryError("in DuckDB: " + message);
+            }
+            if (message.startsWith("IO Error") && DiskErrors.in(message).isPresent()) {
+                throw context.machineTrouble(new IOException(message, e));
+            }
+            throw new InvalidInputException(place + message);
+        }
+    }
+}

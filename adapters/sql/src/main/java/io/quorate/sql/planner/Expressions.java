@@ -1,0 +1,113 @@
+package io.quorate.sql.planner;
+
+import java.util.List;
+import io.quorate.sql.RefusedQueryException;
+import io.quorate.sql.SqlText;
+/** Writes DuckDB's bound expressions as SQL again, over the symbols of an operator's input. All others are refused. */
+record Expressions(List<Symbol> input) {
+    static final String EQUAL = " = ";
+    static final String NOT_DISTINCT = " IS NOT DISTINCT FROM ";
+
+    static String comparison(String type) {
+        return switch (type) {
+            case "COMPARE_EQUAL" -> EQUAL;
+            case "COMPARE_NOTEQUAL" -> " <> ";
+            case "COMPARE_LESSTHAN" -> " < ";
+            case "COMPARE_GREATERTHAN" -> " > ";
+            case "COMPARE_LESSTHANOREQUALTO" -> " <= ";
+            case "COMPARE_GREATERTHANOREQUALTO" -> " >= ";
+            case "COMPARE_DISTINCT_FROM" -> " IS DISTINCT FROM ";
+            case "COMPARE_NOT_DISTINCT_FROM" -> NOT_DISTINCT;
+            default -> throw RefusedQueryException.unsupported("the comparison " + type);
+        };
+    }
+
+    static String typeOf(PlanNode expression) {
+        return switch (expression.text("expression_class")) {
+            case "BOUND_CONSTANT" -> SqlTypes.nameOf(expression.get("value").get("type"));
+            case "BOUND_COMPARISON", "BOUND_CONJUNCTION", "BOUND_BETWEEN" -> "BOOLEAN";
+            default -> SqlTypes.nameOf(expression.get("return_type"));
+        };
+    }
+
+    Scalar scalar(PlanNode expression) {
+        return new Scalar(sql(expression), typeOf(expression));
+    }
+
+    List<Scalar> scalars(List<PlanNode> expressions) {
+        return expressions.stream().map(this::scalar).toList();
+    }
+
+    List<Sql> each(List<PlanNode> expressions) {
+        return expressions.stream().map(this::sql).toList();
+    }
+
+    Sql sql(PlanNode expression) {
+        return switch (expression.text("expression_class")) {
+            case "BOUND_REF" -> reference(expression);
+            case "BOUND_CONSTANT" -> Sql.of(Literals.of(expression.get("value")));
+            case "BOUND_CAST" -> Sql.of(
+                    expression.is("try_cast") ? "TRY_" : "",
+                    Sql.cast(typeOf(expression).equals("VARCHAR") ? scalar(expression.get("child")).canonical() : sql(expression.get("child")), typeOf(expression)));
+            case "BOUND_COMPARISON" -> Sql.of("(", sql(expression.get("left")), comparison(expression.type()), sql(expression.get("right")), ")");
+            case "BOUND_CONJUNCTION" -> Sql.of("(", Sql.join(expression.type().equals("CONJUNCTION_AND") ? " AND " : " OR ", each(expression.children())), ")");
+            case "BOUND_BETWEEN" -> between(expression);
+            case "BOUND_CASE" -> choice(expression);
+            case "BOUND_FUNCTION" -> call(expression);
+            case "BOUND_OPERATOR" -> operator(expression);
+            default -> throw RefusedQueryException.unsupported("the expression " + expression.type());
+        };
+    }
+
+    /** The plan names a column by its place. The type shows most cases in which the cutter has counted otherwise. */
+    private Sql reference(PlanNode reference) {
+        Symbol symbol = input.get(reference.number("index"));
+        if (!symbol.type().equals(typeOf(reference))) {
+            throw new IllegalStateException(symbol + " is not what the plan expects: " + reference.json());
+        }
+        return Sql.of(symbol);
+    }
+
+    private Sql between(PlanNode between) {
+        Sql value = sql(between.get("input"));
+        return Sql.of(
+                Sql.of("(", value, between.is("lower_inclusive") ? " >= " : " > ", sql(between.get("lower"))),
+                Sql.of(" AND ", value, between.is("upper_inclusive") ? " <= " : " < ", sql(between.get("upper")), ")"));
+    }
+
+    private Sql choice(PlanNode choice) {
+        List<Sql> branches = choice.list("case_checks").stream()
+                .map(check -> Sql.of(" WHEN ", sql(check.get("when_expr")), " THEN ", sql(check.get("then_expr"))))
+                .toList();
+        return Sql.cast(Sql.of("CASE", Sql.join("", branches), " ELSE ", sql(choice.get("else_expr")), " END"), typeOf(choice));
+    }
+
+    private Sql call(PlanNode call) {
+        String name = call.text("name");
+        AllowedFunctions.requireScalar(name);
+        requireAllArguments(call);
+        // Bound again, decimal arithmetic widens its type again.
+        return Sql.cast(Sql.of(SqlText.identifier(name), "(", Sql.list(each(call.children())), ")"), typeOf(call));
+    }
+
+    /** DuckDB moves some constant arguments out of the plan's expressions. */
+    static void requireAllArguments(PlanNode call) {
+        if (call.list("original_arguments").size() > call.children().size()) {
+            throw RefusedQueryException.unsupported("the function " + call.text("name") + " with these arguments");
+        }
+    }
+
+    private Sql operator(PlanNode operator) {
+        List<Sql> operands = each(operator.children());
+        Sql rest = Sql.list(operands.subList(1, operands.size()));
+        return switch (operator.type()) {
+            case "OPERATOR_NOT" -> Sql.of("(NOT ", operands.get(0), ")");
+            case "OPERATOR_IS_NULL" -> Sql.of("(", operands.get(0), " IS NULL)");
+            case "OPERATOR_IS_NOT_NULL" -> Sql.of("(", operands.get(0), " IS NOT NULL)");
+            case "OPERATOR_COALESCE" -> Sql.of("coalesce(", Sql.list(operands), ")");
+            case "COMPARE_IN" -> Sql.of("(", operands.get(0), " IN (", rest, "))");
+            case "COMPARE_NOT_IN" -> Sql.of("(", operands.get(0), " NOT IN (", rest, "))");
+            default -> throw RefusedQueryException.unsupported("the expression " + operator.type());
+        };
+    }
+}

@@ -1,0 +1,184 @@
+package io.quorate.sql.planner;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.stream.Collectors;
+import java.util.Deque;
+import io.quorate.sql.Fragment;
+import java.util.function.Function;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import io.quorate.sql.QueryPlan;
+import io.quorate.sql.ResultFormat;
+import io.quorate.sql.Fragment.Routing;
+import java.util.Set;
+import java.util.SortedSet;
+import io.quorate.sql.SqlText;
+import java.util.StringJoiner;
+import io.quorate.sql.TableColumn;
+import io.quorate.sql.Fragment.Tasks;
+import java.util.TreeMap;
+import java.util.TreeSet;
+/** The fragments that have been cut off so far. Each exchange ends one, and returns the relation that reads its output. */
+final class FragmentGraph {
+    /** A broadcast may be this much larger than what one task is given, since it spares the other side an exchange. */
+    private static final int BROADCAST_FACTOR = 5;
+
+    private record Cut(Relation relation, Routing routing, List<Symbol> keys) {}
+
+    private final double fewRows;
+    private final List<Cut> cuts = new ArrayList<>();
+    private int symbols;
+
+    /** @param fewRows up to so many rows are given to one task */
+    FragmentGraph(double fewRows) {
+        this.fewRows = fewRows;
+    }
+
+    Symbol newSymbol(String type) {
+        SqlTypes.requireColumn(type);
+        return newLocalSymbol(type);
+    }
+
+    /** One that is never exchanged, sorted or compared, and so may have any type. */
+    Symbol newLocalSymbol(String type) {
+        return new Symbol(symbols++, type);
+    }
+
+    boolean areFew(double rows) {
+        return rows <= fewRows;
+    }
+
+    boolean mayBroadcast(double rows) {
+        return rows <= fewRows * BROADCAST_FACTOR;
+    }
+
+    /** All rows in one task. */
+    Relation gather(Relation relation) {
+        return relation.isSingle() ? relation : sendToAll(relation);
+    }
+
+    /** All rows in every task of the fragment that reads them. From a small input, each task computes them again. */
+    Relation broadcast(Relation relation) {
+        return relation.isSingle() && areFew(relation.distribution().gatheredRows()) ? relation : sendToAll(relation);
+    }
+
+    private Relation sendToAll(Relation relation) {
+        return cut(new Cut(relation, Routing.BROADCAST, List.of()), Distribution.single(relation.rows()));
+    }
+
+    Relation hash(Relation relation, List<Symbol> keys) {
+        return cut(new Cut(relation, Routing.HASH, keys), Distribution.hashed(keys.stream().map(Set::of).toList()));
+    }
+
+    /** Each row in one of the partitions, where other fragments' output can be read beside it. */
+    Relation partition(Relation relation) {
+        return relation.distribution().tasks() == Tasks.EACH_PARTITION ? relation : spread(relation);
+    }
+
+    private Relation spread(Relation relation) {
+        return cut(new Cut(relation, Routing.SPREAD, List.of()), Distribution.SPREAD);
+    }
+
+    /** Rows that agree on the keys in one task. */
+    Relation bringTogether(Relation relation, List<Symbol> keys) {
+        if (relation.distribution().keepsTogether(keys)) {
+            return relation;
+        }
+        return keys.isEmpty() || areFew(relation.rows()) ? gather(relation) : hash(relation, keys);
+    }
+
+    /** Computes the relation once, for several readers. Each must give it symbols of its own. */
+    Relation share(Relation relation) {
+        return relation.isSingle() || areFew(relation.rows()) ? sendToAll(relation) : spread(relation);
+    }
+
+    private Relation cut(Cut cut, Distribution distribution) {
+        int number = cuts.size();
+        cuts.add(cut);
+        return cut.relation.withDistribution(distribution).withQuery((wanted, reads) -> {
+            reads.symbols.computeIfAbsent(number, any -> new TreeSet<>()).addAll(wanted);
+            return "(SELECT " + Relation.selectList(wanted, casts(wanted, Symbol::type)).text() + " FROM " + Fragment.outputView(number) + ")";
+        });
+    }
+
+    private static Map<Symbol, Sql> casts(Collection<Symbol> symbols, Function<Symbol, String> type) {
+        return symbols.stream()
+                .filter(symbol -> !SqlTypes.stored(symbol.type()).equals(symbol.type()))
+                .collect(Collectors.toMap(symbol -> symbol, symbol -> Sql.cast(symbol, type.apply(symbol))));
+    }
+
+    /** Writes every fragment that the result needs. A large result without ORDER BY stays in its partitions. */
+    QueryPlan finish(Relation output, List<String> names, ResultFormat format) {
+        Relation result = output.isSingle() || !output.order().isEmpty() || mayBroadcast(output.rows()) ? gather(output) : partition(output);
+        cuts.add(new Cut(result, Routing.RESULT, List.of()));
+        NavigableMap<Integer, SortedSet<Symbol>> pending = new TreeMap<>(Map.of(cuts.size() - 1, new TreeSet<>()));
+        Deque<Fragment> fragments = new ArrayDeque<>();
+        while (!pending.isEmpty()) {
+            int number = pending.lastKey();
+            SortedSet<Symbol> wanted = pending.remove(number);
+            Cut cut = cuts.get(number);
+            FragmentReads reads = new FragmentReads();
+            boolean isResult = cut.routing == Routing.RESULT;
+            List<TableColumn> columns = isResult ? resultColumns(result, names, format) : exchangedColumns(wanted);
+            String sql = isResult ? writeResult(result, columns, reads) : writeExchange(cut, wanted, reads);
+            reads.symbols.forEach((input, read) -> pending.computeIfAbsent(input, any -> new TreeSet<>()).addAll(read));
+            Tasks tasks = cut.relation.distribution().tasks();
+            checkInputs(tasks, reads);
+            fragments.addFirst(new Fragment(number, tasks, reads.scan, List.copyOf(reads.symbols.keySet()), cut.routing, columns, sql));
+        }
+        return new QueryPlan(List.copyOf(fragments), format);
+    }
+
+    /** A fragment that broke these rules would miss rows, or repeat them. */
+    private void checkInputs(Tasks tasks, FragmentReads reads) {
+        boolean readsPartitions = reads.symbols.keySet().stream().anyMatch(input -> cuts.get(input).routing != Routing.BROADCAST);
+        if (reads.scan.isPresent() != (tasks == Tasks.EACH_SPLIT)
+                || readsPartitions != (tasks == Tasks.EACH_PARTITION)
+                || (reads.scan.isPresent() && !reads.symbols.isEmpty())) {
+            throw new IllegalStateException("a fragment for " + tasks + " cannot read " + reads.symbols.keySet());
+        }
+    }
+
+    private static List<TableColumn> exchangedColumns(SortedSet<Symbol> wanted) {
+        return wanted.isEmpty()
+                ? List.of(new TableColumn("present", "BOOLEAN"))
+                : wanted.stream().map(symbol -> new TableColumn(symbol.name(), SqlTypes.stored(symbol.type()))).toList();
+    }
+
+    /** Sorted by every column, so that the bytes depend on nothing but the multiset of rows. */
+    private static String writeExchange(Cut cut, SortedSet<Symbol> wanted, FragmentReads reads) {
+        Sql list = Relation.selectList(wanted, casts(wanted, symbol -> SqlTypes.stored(symbol.type())));
+        if (cut.routing == Routing.HASH) {
+            // DuckDB's own hash tables use the lowest and the highest bits, which must stay even within a partition.
+            String modulus = "getvariable('" + Fragment.PARTITIONS_VARIABLE + "')";
+            Sql partition = Sql.of("(hash(", Sql.list(cut.keys), ") >> 24) % ", modulus);
+            list = Sql.of(Sql.cast(partition, "INTEGER"), " AS " + Fragment.PARTITION_COLUMN + ", ", list);
+        }
+        return "SELECT " + list.text() + " FROM " + cut.relation.query().write(list.reads(), reads) + " ORDER BY ALL";
+    }
+
+    private static List<TableColumn> resultColumns(Relation result, List<String> names, ResultFormat format) {
+        if (names.size() != result.columns().size()) {
+            throw new IllegalStateException("the plan gives " + result.columns() + " for " + names);
+        }
+        List<TableColumn> columns = new ArrayList<>();
+        for (Symbol symbol : result.columns()) {
+            columns.add(new TableColumn(names.get(columns.size()), format == ResultFormat.PARQUET ? SqlTypes.stored(symbol.type()) : symbol.type()));
+        }
+        return columns;
+    }
+
+    /** Symbols are qualified here, since a user may have given a column the name of one. */
+    private static String writeResult(Relation result, List<TableColumn> columns, FragmentReads reads) {
+        StringJoiner list = new StringJoiner(", ");
+        for (int place = 0; place < columns.size(); place++) {
+            list.add(SqlText.cast("result." + result.columns().get(place).name(), columns.get(place).type()) + " AS " + SqlText.identifier(columns.get(place).name()));
+        }
+        List<SortKey> order = SortKey.total(result.order(), result.columns());
+        return "SELECT " + list + " FROM " + result.query().write(SortKey.clause(order).reads(), reads) + " AS result ORDER BY "
+                + order.stream().map(key -> "result." + key.symbol().name() + " " + key.direction()).collect(Collectors.joining(", "));
+    }
+}

@@ -1,0 +1,182 @@
+package io.quorate.sql.planner;
+
+import io.quorate.sql.ChainLayout;
+import java.util.Collection;
+import java.util.stream.Collectors;
+import io.quorate.sql.DuckDb;
+import java.nio.file.Files;
+import io.quorate.sql.Fragment;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.nio.file.Path;
+import io.quorate.sql.QueryPlan;
+import io.quorate.sql.QueryTable;
+import io.quorate.sql.RefusedQueryException;
+import io.quorate.sql.ResultFormat;
+import java.sql.SQLException;
+import java.util.Set;
+import java.util.SortedSet;
+import io.quorate.sql.SqlText;
+import java.util.stream.Stream;
+import io.quorate.sql.TableColumn;
+import static io.quorate.sql.SqlText.literal;
+
+/**
+ * Plans queries at the client, without any of their data: for DuckDB, each table is an empty Parquet file with the table's
+ * columns and its number of rows. The same query and schemas always give the same plan. Not thread-safe.
+ *
+ * <p>Every method throws {@link RefusedQueryException} for what cannot be run.
+ */
+public final class QueryPlanner implements AutoCloseable {
+    /** One task deals with so many rows in less time than a further exchange takes. */
+    public static final double FEW_ROWS = 200_000;
+
+    private static final long MEMORY_BYTES = 512 << 20;
+
+    /** The others would draw conclusions from the empty files, or make operators that the cutter does not know. */
+    private static final String OPTIMIZERS = "'expression_rewriter', 'filter_pullup', 'filter_pushdown', 'empty_result_pullup',"
+            + " 'cte_filter_pusher', 'cte_inlining', 'deliminator', 'join_order', 'unused_columns', 'common_aggregate'";
+
+    private final Path folder;
+    private final DuckDb db;
+    private final int maxRounds;
+    private final double fewRows;
+
+    /** A planner for jobs of up to so many rounds, which gives up to {@code fewRows} to a single task. */
+    public QueryPlanner(int maxRounds, double fewRows) throws IOException {
+        this.maxRounds = maxRounds;
+        this.fewRows = fewRows;
+        this.folder = Files.createTempDirectory("quorate-sql").toRealPath();
+        this.db = new DuckDb(folder, MEMORY_BYTES, () -> {});
+        String others = ask(() -> db.value("SELECT string_agg(name, ',') FROM duckdb_optimizers() WHERE name NOT IN (" + OPTIMIZERS + ")"));
+        execute("SET disabled_optimizers = " + literal(others) + "; SET lock_configuration = true");
+    }
+
+    /** Checks what can be checked without schemas, and returns those of the given tables that the query reads. */
+    public SortedSet<String> tablesOf(String query, Collection<String> given) {
+        if (query.indexOf(0) >= 0) {
+            throw new RefusedQueryException("the query holds a NUL character; save it as UTF-8");
+        }
+        return StatementCheck.tablesOf(PlanNode.parse(ask(() -> db.value("SELECT json_serialize_sql(" + literal(query) + ")"))), given);
+    }
+
+    /** Reads a list such as {@code currency VARCHAR, rate DECIMAL(18,6)}. */
+    public List<TableColumn> parseColumns(String definitions) {
+        String struct = SqlText.cast("NULL", "STRUCT(" + definitions + ")");
+        var unused = tablesOf("SELECT " + struct, List.of());
+        List<TableColumn> columns = ask(() -> db.describe("SELECT unnest(" + struct + ")"));
+        columns.forEach(column -> SqlTypes.requireColumn(column.type()));
+        return columns.stream().map(column -> new TableColumn(column.name(), SqlTypes.stored(column.type()))).toList();
+    }
+
+    public QueryPlan plan(String query, List<QueryTable> tables, ResultFormat format) {
+        Set<String> read = tablesOf(query, tables.stream().map(QueryTable::name).toList());
+        Map<String, QueryTable> tablesByFile = new LinkedHashMap<>();
+        for (QueryTable table : tables) {
+            if (read.contains(table.name())) {
+                Path file = db.file("table" + tablesByFile.size() + ".parquet");
+                createStandIn(table, file);
+                tablesByFile.put(file.toString(), table);
+            }
+        }
+        requireAllowedFunctions(query, tablesByFile.values());
+        PlanNode root = logicalPlan(query, true);
+        List<String> names = TableColumn.names(ask(() -> db.describe(query)));
+        // Giving more to single tasks saves exchanges, and so rounds.
+        for (double few = fewRows; ; few = Math.max(1, few) * 4) {
+            FragmentGraph graph = new FragmentGraph(few);
+            QueryPlan plan = graph.finish(new PlanCutter(graph, tablesByFile).cut(root), names, format);
+            int rounds = new ChainLayout(plan).lastRound();
+            if (rounds <= maxRounds) {
+                plan.fragments().forEach(this::checkBinds);
+                return plan;
+            }
+            if (few > (double) Long.MAX_VALUE) {
+                throw new RefusedQueryException("the query needs " + rounds + " rounds, and a job may have " + maxRounds + "; divide it into two");
+            }
+        }
+    }
+
+    private void createStandIn(QueryTable table, Path file) {
+        execute("COPY (" + Fragment.noRows(table.schema().columns()) + ") TO " + literal(file));
+        execute("CREATE OR REPLACE VIEW " + SqlText.identifier(table.name()) + " AS FROM read_parquet(" + literal(file)
+                + ", hive_partitioning = false, explicit_cardinality = " + Math.max(1, table.schema().rows()) + ")");
+    }
+
+    /** On the plan as it is bound, since the optimiser turns {@code current_date} into a constant. */
+    private void requireAllowedFunctions(String query, Collection<QueryTable> tables) {
+        PlanNode bound;
+        try {
+            bound = logicalPlan(query, false);
+        } catch (RefusedQueryException e) {
+            throw new RefusedQueryException(e.getMessage().strip()
+                    + tables.stream().map(table -> "\ntable " + table.describe()).collect(Collectors.joining()));
+        }
+        bound.walk(node -> {
+            if (node.text("expression_class").equals("BOUND_FUNCTION")) {
+                AllowedFunctions.requireScalar(node.text("name"));
+            }
+        });
+    }
+
+    private PlanNode logicalPlan(String query, boolean optimised) {
+        String json = ask(() -> db.value("SELECT json_serialize_plan(" + literal(query) + ", optimize := " + optimised + ")"));
+        return PlanNode.parse(json).list("plans").get(0);
+    }
+
+    /** A fragment that DuckDB would not take, or would give other types, must show before the job's ID is bound. */
+    private void checkBinds(Fragment fragment) {
+        fragment.scan().ifPresent(scan -> {
+            List<TableColumn> all = scan.table().schema().columns();
+            List<TableColumn> fields = scan.columns().stream().map(place -> new TableColumn(Fragment.splitColumn(place), all.get(place).type())).toList();
+            createEmptyView(Fragment.SPLIT_VIEW, Relation.concat(fields, List.of(new TableColumn("present", "BOOLEAN"))));
+        });
+        List<TableColumn> bound;
+        try {
+            bound = db.describe(fragment.sql());
+        } catch (SQLException e) {
+            throw RefusedQueryException.unsupported("this form of query", "DuckDB says of a part of it: " + e.getMessage().lines().findFirst().orElse(""));
+        }
+        List<String> types = bound.stream().skip(fragment.routing() == Fragment.Routing.HASH ? 1 : 0).map(TableColumn::type).toList();
+        if (!types.equals(fragment.columns().stream().map(TableColumn::type).toList())) {
+            throw new IllegalStateException("a fragment gives " + types + " for " + fragment.columns());
+        }
+        if (fragment.routing() != Fragment.Routing.RESULT) {
+            createEmptyView(Fragment.outputView(fragment.number()), fragment.columns());
+        }
+    }
+
+    private void createEmptyView(String name, List<TableColumn> columns) {
+        execute("CREATE OR REPLACE VIEW " + name + " AS " + Fragment.noRows(columns));
+    }
+
+    @FunctionalInterface
+    private interface DatabaseCall<T> {
+        T get() throws SQLException;
+    }
+
+    private void execute(String sql) {
+        var unused = ask(() -> db.rows(sql));
+    }
+
+    private static <T> T ask(DatabaseCall<T> call) {
+        try {
+            return call.get();
+        } catch (SQLException e) {
+            throw new RefusedQueryException(e.getMessage());
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        db.close();
+        try (Stream<Path> files = Files.list(folder)) {
+            for (Path file : files.toList()) {
+                Files.delete(file);
+            }
+        }
+        Files.delete(folder);
+    }
+}

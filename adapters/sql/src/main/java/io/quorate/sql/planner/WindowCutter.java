@@ -1,0 +1,191 @@
+package io.quorate.sql.planner;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import io.quorate.sql.RefusedQueryException;
+import java.util.Set;
+import static io.quorate.sql.planner.AllowedFunctions.words;
+import static io.quorate.sql.planner.Relation.concat;
+
+/**
+ * Cuts one operator's window functions. Where SQL leaves the order of tied rows open, they are numbered by all of their
+ * columns, once for each PARTITION BY and ORDER BY, so that all functions over that window see one order.
+ */
+final class WindowCutter {
+    /** These give tied rows one value, so ties must stay. */
+    private static final Set<String> RANKS = words("rank dense_rank rank_dense percent_rank cume_dist");
+
+    private static final Set<String> POSITIONAL = words("row_number ntile lag lead");
+    private static final Set<String> OF_THE_FRAME = words("first_value last_value nth_value");
+
+    private record WindowOrder(List<Symbol> partitions, List<SortKey> order) {}
+
+    private final FragmentGraph graph;
+    private final Relation input;
+    private final Map<WindowOrder, Symbol> rowNumbers = new LinkedHashMap<>();
+    private Relation rows;
+
+    private WindowCutter(FragmentGraph graph, Relation input) {
+        this.graph = graph;
+        this.input = input;
+        this.rows = input;
+    }
+
+    static boolean isAllowed(String name) {
+        return RANKS.contains(name) || POSITIONAL.contains(name) || OF_THE_FRAME.contains(name);
+    }
+
+    private record WindowCall(PlanNode node, WindowOrder window, List<Symbol> arguments, Optional<Symbol> filter) {
+        String name() {
+            return node.type().substring("WINDOW_".length()).toLowerCase(Locale.ROOT);
+        }
+
+        boolean countsRows() {
+            return node.text("start").endsWith("_ROWS") || node.text("end").endsWith("_ROWS");
+        }
+
+        boolean startsAtFirstRow() {
+            return node.text("start").equals("UNBOUNDED_PRECEDING");
+        }
+
+        boolean spansPartition() {
+            return startsAtFirstRow()
+                    && (node.text("end").equals("UNBOUNDED_FOLLOWING")
+                            || (window.order.isEmpty() && node.text("end").equals("CURRENT_ROW_RANGE")));
+        }
+    }
+
+    static Relation cut(FragmentGraph graph, PlanNode operator, Relation input) {
+        Projection before = new Projection(graph, input);
+        List<WindowCall> calls = operator.list("expressions").stream().map(node -> parse(node, before)).toList();
+        WindowCutter cutter = new WindowCutter(graph, before.relation());
+        List<Symbol> values = calls.stream().map(cutter::add).toList();
+        return cutter.rows.withColumns(concat(input.columns(), values));
+    }
+
+    /** The first row, in this order, of those that agree on the keys. */
+    static Relation firstOfEach(FragmentGraph graph, Relation input, List<Symbol> keys, List<SortKey> order) {
+        WindowCutter cutter = new WindowCutter(graph, graph.bringTogether(input, keys));
+        Symbol number = cutter.rowNumber(new WindowOrder(keys, order));
+        return cutter.rows.where(List.of(Sql.of(number, " = 1")));
+    }
+
+    private static WindowCall parse(PlanNode node, Projection before) {
+        if (!node.list("arg_orders").isEmpty()) {
+            throw RefusedQueryException.unsupported("ORDER BY among a window function's arguments");
+        }
+        if (!node.text("exclude_clause").equals("NO_OTHER")) {
+            throw RefusedQueryException.unsupported("EXCLUDE in a window");
+        }
+        List<Symbol> arguments = new ArrayList<>(before.addAll(node.children()));
+        node.find("offset_expr").map(before::add).ifPresent(arguments::add);
+        node.find("default_expr").map(before::add).ifPresent(arguments::add);
+        WindowOrder window = new WindowOrder(before.addAll(node.list("partitions")), before.addOrders(node.list("orders")));
+        return new WindowCall(node, window, arguments, node.find("filter_expr").map(before::add));
+    }
+
+    private Symbol add(WindowCall call) {
+        rows = graph.bringTogether(rows, call.window.partitions);
+        String name = call.name();
+        if (name.equals("aggregate")) {
+            return addAggregate(call);
+        }
+        if (!isAllowed(name)) {
+            throw AllowedFunctions.refusal(name);
+        }
+        if (name.equals("row_number")) {
+            return rowNumber(call.window);
+        }
+        boolean ignoresNulls = call.node.is("ignore_nulls");
+        Sql function = Sql.of(name, "(", Sql.list(call.arguments), ignoresNulls ? " IGNORE NULLS)" : ")");
+        Sql frame = Sql.of();
+        if (OF_THE_FRAME.contains(name)) {
+            boolean isFirstOfPartition = name.equals("first_value") && !ignoresNulls && call.startsAtFirstRow()
+                    && call.node.text("end").equals("CURRENT_ROW_RANGE");
+            if (!call.countsRows() && !call.spansPartition() && !isFirstOfPartition) {
+                throw RefusedQueryException.unsupported(name + " over this frame", "give the window a frame of ROWS");
+            }
+            frame = frame(call);
+        }
+        return define(function, RANKS.contains(name) ? call.window : withoutTies(call.window), frame, Expressions.typeOf(call.node));
+    }
+
+    private Symbol addAggregate(WindowCall call) {
+        AggregateCall aggregate = AggregateCall.of(call.node);
+        List<Symbol> values = new ArrayList<>();
+        for (AggregateCall.Accumulator accumulator : aggregate.accumulators()) {
+            if (accumulator.needsOrder() && (accumulator.merge().isEmpty() || !call.spansPartition())) {
+                String what = "the function " + call.node.text("name");
+                throw accumulator.merge().isEmpty()
+                        ? RefusedQueryException.unsupported(what + " over a window")
+                        : RefusedQueryException.unsupported(what + " of DOUBLE over a moving frame", "cast its argument to DECIMAL");
+            }
+            Sql function = accumulator.call(call.node.is("distinct"), call.arguments, List.of(), call.filter);
+            WindowOrder window = call.countsRows() ? withoutTies(call.window)
+                    : call.spansPartition() ? new WindowOrder(call.window.partitions, List.of()) : call.window;
+            values.add(define(function, window, frame(call), accumulator.type()));
+        }
+        Projection after = new Projection(graph, rows);
+        Symbol value = after.add(aggregate.finish().apply(values));
+        rows = after.relation();
+        return value;
+    }
+
+    private WindowOrder withoutTies(WindowOrder window) {
+        return new WindowOrder(window.partitions, SortKey.total(List.of(), List.of(rowNumber(window))));
+    }
+
+    /** Earlier numbers break ties too, since they have made equal rows differ. */
+    private Symbol rowNumber(WindowOrder window) {
+        if (!rowNumbers.containsKey(window)) {
+            List<SortKey> order = SortKey.total(concat(window.order, input.order()), concat(input.columns(), rowNumbers.values()));
+            rowNumbers.put(window, define(Sql.of("row_number()"), new WindowOrder(window.partitions, order), Sql.of(), "BIGINT"));
+        }
+        return rowNumbers.get(window);
+    }
+
+    private Symbol define(Sql function, WindowOrder window, Sql frame, String type) {
+        Symbol value = graph.newSymbol(type);
+        Sql over = Sql.of(" OVER (", Sql.clause("PARTITION BY", window.partitions), SortKey.clause(window.order), frame, ")");
+        rows = rows.select(Map.of(value, Sql.cast(Sql.of(function, over), type)), Sql.of());
+        return value;
+    }
+
+    private Sql frame(WindowCall call) {
+        if (call.spansPartition()) {
+            return Sql.of(" ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING");
+        }
+        boolean countsGroups = call.node.text("start").endsWith("_GROUPS") || call.node.text("end").endsWith("_GROUPS");
+        String unit = call.countsRows() ? " ROWS" : countsGroups ? " GROUPS" : " RANGE";
+        return Sql.of(unit, " BETWEEN ", bound(call.node, "start"), " AND ", bound(call.node, "end"));
+    }
+
+    private String bound(PlanNode call, String end) {
+        String bound = call.text(end).replaceFirst("_(ROWS|RANGE|GROUPS)$", "").replace('_', ' ');
+        if (!bound.startsWith("EXPR")) {
+            return bound;
+        }
+        PlanNode expression = call.get(end + "_expr");
+        return (call.text(end).endsWith("_RANGE") ? distanceIn(expression, call) : Optional.of(expression))
+                .filter(distance -> distance.type().equals("VALUE_CONSTANT"))
+                .map(distance -> Literals.of(distance.get("value")) + bound.substring("EXPR".length()))
+                .orElseThrow(() -> RefusedQueryException.unsupported("this bound of a window's frame", "use a constant above zero, or CURRENT ROW"));
+    }
+
+    /** The plan holds a bound of RANGE as the sort key plus or minus the distance. */
+    private Optional<PlanNode> distanceIn(PlanNode bound, PlanNode call) {
+        Sql key = input.expressions().sql(uncast(call.list("orders").get(0).get("expression")));
+        return Optional.of(uncast(bound))
+                .filter(sum -> List.of("+", "-").contains(sum.text("name")) && sum.children().size() == 2)
+                .filter(sum -> input.expressions().sql(uncast(sum.children().get(0))).equals(key))
+                .map(sum -> sum.children().get(1));
+    }
+
+    private static PlanNode uncast(PlanNode expression) {
+        return expression.type().equals("OPERATOR_CAST") ? uncast(expression.get("child")) : expression;
+    }
+}

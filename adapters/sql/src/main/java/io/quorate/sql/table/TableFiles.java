@@ -1,0 +1,92 @@
+package io.quorate.sql.table;
+
+import java.util.ArrayList;
+import io.quorate.sql.DuckDb;
+import io.quorate.sql.TableSchema.FileFormat;
+import io.quorate.sql.Fragment;
+import java.io.IOException;
+import io.quorate.api.InvalidInputException;
+import java.util.List;
+import java.util.Optional;
+import io.quorate.sql.QueryTable;
+import io.quorate.api.RawSplit;
+import java.sql.SQLException;
+import java.util.SortedSet;
+import java.util.StringJoiner;
+import io.quorate.sql.TableColumn;
+import io.quorate.sql.TableSchema;
+import io.quorate.sql.TableSource;
+import static io.quorate.sql.SqlText.cast;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+/** The way from a split to its schema or its rows, in any format. DuckDB sees only copies of bytes that were checked. */
+public final class TableFiles {
+    private TableFiles() {}
+
+    /** A split whose format is known. If it is text, it is decompressed. */
+    public record IdentifiedSplit(FileFormat format, RawSplit split) {
+        public boolean mayHaveMultilineValue() {
+            return format == FileFormat.CSV && LineRange.of(split).hasQuotedLineBreak();
+        }
+
+        /** The schema of the whole file. */
+        public TableSchema describe(DuckDb db, TableSource source) throws IOException, SQLException {
+            TableSchema schema = reader(db).describe(source.declared());
+            return schema.withColumns(schema.stored(), PartitionFolders.columnsOf(db, split.path()));
+        }
+
+        private FormatReader reader(DuckDb db) {
+            return switch (format) {
+                case PARQUET -> new ParquetReader(db, split);
+                case CSV -> new CsvReader(db, split);
+                case JSON_LINES -> new JsonLinesReader(db, split);
+            };
+        }
+    }
+
+    /** Goes by content, since a job's parts have no extension. Empty for a blank file, or a compressed one's later splits. */
+    public static Optional<IdentifiedSplit> identify(RawSplit stored) {
+        if (ParquetReader.recognises(stored)) {
+            return Optional.of(new IdentifiedSplit(FileFormat.PARQUET, stored));
+        }
+        return stored.decoded().flatMap(text -> {
+            text.requireText();
+            return LineRange.whole(text).firstWords().map(start -> new IdentifiedSplit(formatOf(text, start), text));
+        });
+    }
+
+    private static FileFormat formatOf(RawSplit text, String start) {
+        if (start.matches("(?s)\\[\\s*[{\\]].*")) {
+            throw new InvalidInputException(text.path() + " is a JSON array; save it as JSON lines, one object on each");
+        }
+        return start.matches("(?s)\\{\\s*[\"}].*") ? FileFormat.JSON_LINES : FileFormat.CSV;
+    }
+
+    /** Shows the split's rows as {@link Fragment#SPLIT_VIEW}, with the columns at these places. False if it has none. */
+    public static boolean createSplitView(DuckDb db, RawSplit split, QueryTable table, SortedSet<Integer> places)
+            throws IOException, SQLException {
+        Optional<IdentifiedSplit> identified = identify(split);
+        if (identified.isEmpty()) {
+            return false;
+        }
+        List<TableColumn> columns = table.schema().columns();
+        List<TableColumn> stored = new ArrayList<>();
+        StringJoiner select = new StringJoiner(", ").add("true AS present");
+        for (int place : places) {
+            TableColumn column = columns.get(place);
+            String value;
+            if (table.schema().folders().contains(column)) {
+                value = PartitionFolders.literals(split.path()).get(column.name());
+            } else {
+                value = FormatReader.valueColumn(stored.size());
+                stored.add(column);
+            }
+            select.add(cast(value, column.type()) + " AS " + Fragment.splitColumn(place));
+        }
+        Optional<String> rows = identified.get().reader(db).read(table, stored);
+        if (rows.isPresent()) {
+            db.execute("CREATE OR REPLACE TEMP VIEW " + Fragment.SPLIT_VIEW + " AS SELECT " + select + " FROM (" + rows.get() + ")");
+        }
+        return rows.isPresent();
+    }
+}

@@ -1,0 +1,98 @@
+package io.quorate.sql.table;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import static io.quorate.sql.SqlText.literal;
+
+/**
+ * Which type a text has, and which texts fit a type. DuckDB's casts cannot say that by themselves, since they round 1.5 to
+ * an integer and cut a timestamp to a date.
+ */
+final class TextTypes {
+    /** The type of a column that has shown only NULLs so far. */
+    static final String UNKNOWN = "\"NULL\"";
+
+    static final String TEXT = "VARCHAR";
+
+    /** Types are found from so many rows of each file, as in DuckDB, or from those in {@link #SAMPLE_BYTES}. */
+    static final int SAMPLE_ROWS = 20_480;
+
+    static final int SAMPLE_BYTES = 4 << 20;
+
+    private static final String ZONED = "TIMESTAMP WITH TIME ZONE";
+    private static final String DAY = "\\d{4}-\\d\\d?-\\d\\d?";
+    private static final String TIME = "\\d\\d?:\\d\\d(:\\d\\d(\\.\\d+)?)?";
+
+    /** In each, a type holds the values of those before it. */
+    private static final List<List<String>> WIDENINGS =
+            List.of(List.of("BIGINT", "DECIMAL(38,0)", "DOUBLE"), List.of("DATE", "TIMESTAMP", ZONED));
+
+    /** The first that matches wins. A number with a leading zero is a code, and stays text. */
+    private static final List<Map.Entry<String, String>> LOOKS = List.of(
+            Map.entry("BIGINT", "-?(0|[1-9]\\d*)"),
+            Map.entry("DECIMAL(38,0)", "-?[1-9]\\d*"),
+            Map.entry(TEXT, "-?\\d+"),
+            Map.entry("DOUBLE", "-?((0|[1-9]\\d*)(\\.\\d*)?|\\.\\d+)([eE][+-]?\\d+)?|(?i:nan|-?inf|-?infinity)"),
+            Map.entry("BOOLEAN", "(?i:true|false)"),
+            Map.entry("DATE", DAY),
+            Map.entry("TIMESTAMP", DAY + "[ T]" + TIME),
+            Map.entry(ZONED, DAY + "[ T]" + TIME + "(Z|[+-]\\d\\d(:?\\d\\d)?)"),
+            Map.entry("TIME", TIME));
+
+    private TextTypes() {}
+
+    /** SQL for the name of the narrowest type that holds the text. */
+    static String typeOf(String text) {
+        StringBuilder sql = new StringBuilder("CASE WHEN " + text + " IS NULL THEN " + literal(UNKNOWN));
+        for (Map.Entry<String, String> look : LOOKS) {
+            sql.append(" WHEN " + matches(text, look.getValue()) + " AND " + casts(text, look.getKey()))
+                    .append(" THEN " + literal(look.getKey()));
+        }
+        return sql + " ELSE " + literal(TEXT) + " END";
+    }
+
+    /** SQL for whether the text is NULL, or a value of the type with nothing rounded or cut off. */
+    static String fits(String text, String type) {
+        return "(" + text + " IS NULL OR " + casts(text, type)
+                + exactForm(type).map(form -> " AND " + matches(text, form)).orElse("") + ")";
+    }
+
+    private static Optional<String> exactForm(String type) {
+        if (type.startsWith("DECIMAL")) {
+            return Optional.of("[+-]?\\d*(\\.\\d{0," + type.replaceAll(".*,|\\)", "") + "}0*)?");
+        }
+        if (type.endsWith("INT") || type.endsWith("INTEGER")) {
+            return Optional.of("[+-]?\\d+(\\.0*)?");
+        }
+        return switch (type) {
+            case "DATE" -> Optional.of(DAY);
+            case "TIME" -> Optional.of(TIME);
+            case "TIMESTAMP", "TIMESTAMP_NS" -> Optional.of(DAY + "([ T]" + TIME + "Z?)?");
+            default -> Optional.empty();
+        };
+    }
+
+    private static String matches(String text, String form) {
+        return "regexp_full_match(" + text + ", " + literal(" *(" + form + ") *") + ")";
+    }
+
+    private static String casts(String text, String type) {
+        return "TRY_CAST(" + text + " AS " + type + ") IS NOT NULL";
+    }
+
+    /** The narrowest type that holds the texts of both. */
+    static String wider(String one, String other) {
+        return widerAmong(WIDENINGS, one, other).orElse(TEXT);
+    }
+
+    static Optional<String> widerAmong(List<List<String>> widenings, String one, String other) {
+        if (one.equals(other) || one.equals(UNKNOWN) || other.equals(UNKNOWN)) {
+            return Optional.of(one.equals(UNKNOWN) ? other : one);
+        }
+        return widenings.stream()
+                .filter(chain -> chain.contains(one) && chain.contains(other))
+                .map(chain -> chain.get(Math.max(chain.indexOf(one), chain.indexOf(other))))
+                .findFirst();
+    }
+}
