@@ -18,6 +18,9 @@ final class TaskDatabase {
     /** The rest is for what DuckDB allocates outside its own count, such as the buffers of Parquet's codecs. */
     private static final double COUNTED_SHARE = 0.8;
 
+    /** A fragment has its shape already. The first of these makes {@code EXISTS (... a <> b)} true for a NULL. */
+    private static final String REWRITERS = "deliminator,common_subplan,join_elimination,window_self_join,top_n_window_elimination";
+
     @FunctionalInterface
     interface DatabaseWork {
         void run(DuckDb db) throws IOException, SQLException;
@@ -38,7 +41,7 @@ final class TaskDatabase {
     static void run(AdapterContext context, long memoryBytes, String place, DatabaseWork work) {
         Path folder = context.spillFolder();
         try (DuckDb db = new DuckDb(folder, memoryBytes, context::progress)) {
-            db.execute("SET lock_configuration = true");
+            db.execute("SET disabled_optimizers = '" + REWRITERS + "'; SET lock_configuration = true");
             work.run(db);
         } catch (IOException e) {
             throw context.machineTrouble(e);

@@ -23,9 +23,12 @@ record AggregateCall(List<Accumulator> accumulators, Function<List<Symbol>, Scal
     private static final Set<String> MEANS = words("avg mean");
     private static final Set<String> SELF_MERGING = words("min max bool_and bool_or bit_and bit_or bit_xor");
     private static final Set<String> JOINING = words("string_agg group_concat listagg");
-    private static final Set<String> CHOOSING = words("first last any_value arbitrary arg_min arg_max min_by max_by");
+    private static final Set<String> CHOOSING = words("first last any_value arbitrary arg_min arg_max min_by max_by arg_min_null arg_max_null");
     private static final Set<String> SPREADS = words("stddev stddev_samp stddev_pop variance var_samp var_pop");
     private static final String MEDIAN = "median";
+
+    /** The one list that may be a column, since it is read at once. DuckDB would write DOUBLE[] for a user's. */
+    static final String SORTED_VALUES = "DOUBLE ARRAY";
 
     static final Set<String> NAMES = Stream.of(COUNTS, SUMS, MEANS, SELF_MERGING, JOINING, CHOOSING, SPREADS, Set.of(MEDIAN))
             .flatMap(Set::stream)
@@ -114,7 +117,7 @@ record AggregateCall(List<Accumulator> accumulators, Function<List<Symbol>, Scal
     /** In two passes of single operations. A compiler may fuse those of DuckDB's own, on some processors only. */
     private static AggregateCall spread(String name) {
         int lost = name.endsWith("_pop") ? 0 : 1;
-        return new AggregateCall(List.of(new Accumulator("list", "", "DOUBLE[]", true, Optional.empty()), count("count")), values -> {
+        return new AggregateCall(List.of(new Accumulator("list", "", SORTED_VALUES, true, Optional.empty()), count("count")), values -> {
             Sql mean = Sql.of("list_sum(", values.get(0), ") / ", values.get(1));
             Sql squares = Sql.of("list_sum(list_transform(", values.get(0), ", lambda x: (x - mean) * (x - mean)))");
             Sql variance = Sql.of("list_transform([", mean, "], lambda mean: ", squares, ")[1] / (", values.get(1), " - " + lost + ")");

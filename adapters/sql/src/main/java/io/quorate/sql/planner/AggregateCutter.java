@@ -97,7 +97,7 @@ record AggregateCutter(FragmentGraph graph) {
             allDistinct &= distinct;
             List<Symbol> values = new ArrayList<>();
             for (AggregateCall.Accumulator accumulator : call.accumulators()) {
-                Symbol value = graph.newLocalSymbol(accumulator.type());
+                Symbol value = graph.newSymbol(accumulator.type());
                 Sql sql = Sql.cast(accumulator.call(distinct, arguments, order, filter), value.type());
                 values.add(value);
                 whole.put(value, sql);
@@ -107,9 +107,7 @@ record AggregateCutter(FragmentGraph graph) {
                     merged.put(value, Sql.cast(accumulator.merge().get().apply(part), value.type()));
                 }
             }
-            Scalar result = call.finish().apply(values);
-            SqlTypes.requireColumn(result.type());
-            return result;
+            return call.finish().apply(values);
         }
     }
 }

@@ -18,7 +18,7 @@ final class AllowedFunctions {
             hour minute second millisecond microsecond epoch epoch_ms epoch_us dayname monthname last_day
             date_part datepart date_trunc datetrunc date_diff datediff date_sub make_date make_timestamp to_timestamp
             strftime strptime try_strptime to_years to_months to_weeks to_days to_hours to_minutes to_seconds
-            error constant_or_null""");
+            error constant_or_null create_sort_key""");
 
     /** DuckDB replaces these by the functions above. */
     static final Set<String> MACROS = words("nullif split_part date_add");

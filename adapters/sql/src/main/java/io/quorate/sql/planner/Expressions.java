@@ -31,7 +31,7 @@ record Expressions(List<Symbol> input) {
     }
 
     Scalar scalar(PlanNode expression) {
-        return new Scalar(sql(expression), typeOf(expression));
+        return expression.type().equals("BOUND_REF") ? Scalar.of(reference(expression)) : new Scalar(sql(expression), typeOf(expression));
     }
 
     List<Scalar> scalars(List<PlanNode> expressions) {
@@ -44,7 +44,7 @@ record Expressions(List<Symbol> input) {
 
     Sql sql(PlanNode expression) {
         return switch (expression.text("expression_class")) {
-            case "BOUND_REF" -> reference(expression);
+            case "BOUND_REF" -> Sql.of(reference(expression));
             case "BOUND_CONSTANT" -> Sql.of(Literals.of(expression.get("value")));
             case "BOUND_CAST" -> Sql.of(
                     expression.is("try_cast") ? "TRY_" : "",
@@ -60,12 +60,12 @@ record Expressions(List<Symbol> input) {
     }
 
     /** The plan names a column by its place. The type shows most cases in which the cutter has counted otherwise. */
-    private Sql reference(PlanNode reference) {
+    private Symbol reference(PlanNode reference) {
         Symbol symbol = input.get(reference.number("index"));
-        if (!symbol.type().equals(typeOf(reference))) {
+        if (SqlTypes.suitsColumn(symbol.type()) && !symbol.type().equals(typeOf(reference))) {
             throw new IllegalStateException(symbol + " is not what the plan expects: " + reference.json());
         }
-        return Sql.of(symbol);
+        return symbol;
     }
 
     private Sql between(PlanNode between) {

@@ -38,13 +38,11 @@ final class FragmentGraph {
     }
 
     Symbol newSymbol(String type) {
-        SqlTypes.requireColumn(type);
-        return newLocalSymbol(type);
+        return newSymbol(type, "a column");
     }
 
-    /** One that is never exchanged, sorted or compared, and so may have any type. */
-    Symbol newLocalSymbol(String type) {
-        return new Symbol(symbols++, type);
+    Symbol newSymbol(String type, String description) {
+        return new Symbol(symbols++, type, description);
     }
 
     boolean areFew(double rows) {

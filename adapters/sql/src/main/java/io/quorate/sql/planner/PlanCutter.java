@@ -27,7 +27,7 @@ final class PlanCutter {
     }
 
     Relation cut(PlanNode operator) {
-        operator.refuseAny("projection_map", "projections");
+        operator.refuseAny("projections");
         String type = operator.type().replaceFirst("^LOGICAL_", "");
         return switch (type) {
             case "GET" -> scans.cut(operator);
@@ -90,7 +90,9 @@ final class PlanCutter {
 
     private Relation filter(PlanNode operator) {
         Relation input = input(operator, 0);
-        return input.where(input.expressions().each(operator.list("expressions")));
+        List<Integer> kept = operator.get("projection_map").numbers();
+        return input.where(input.expressions().each(operator.list("expressions")))
+                .withColumns(kept.isEmpty() ? input.columns() : kept.stream().map(input.columns()::get).toList());
     }
 
     private Relation order(PlanNode operator) {
@@ -104,15 +106,21 @@ final class PlanCutter {
         Relation rows = input(operator, 0);
         OptionalLong limit = count(operator.get("limit_val"));
         long offset = count(operator.get("offset_val")).orElse(0);
-        Sql order = SortKey.clause(SortKey.total(rows.order(), rows.columns()));
         if (limit.isEmpty()) {
-            return graph.gather(rows).select(Map.of(), Sql.of(order, " OFFSET ", offset));
+            return slice(graph.gather(rows), " OFFSET " + offset);
         }
         RowEstimate size = RowEstimate.of(Math.min(rows.rows(), (double) limit.getAsLong() + offset));
         if (!rows.isSingle()) {
-            rows = graph.gather(rows.select(Map.of(), Sql.of(order, " LIMIT ", limit.getAsLong(), " + ", Sql.cast(offset, "BIGINT"))).withSize(size));
+            rows = graph.gather(slice(rows, " LIMIT " + (limit.getAsLong() + offset)).withSize(size));
         }
-        return rows.select(Map.of(), Sql.of(order, " LIMIT ", limit.getAsLong(), " OFFSET ", offset)).withSize(size);
+        return slice(rows, " LIMIT " + limit.getAsLong() + " OFFSET " + offset).withSize(size);
+    }
+
+    private static Relation slice(Relation rows, String bounds) {
+        return rows.withQuery((wanted, reads) -> {
+            Sql clauses = Sql.of(SortKey.clause(rows.totalOrder(List.of(), wanted)), bounds);
+            return rows.select(Map.of(), clauses).query().write(wanted, reads);
+        });
     }
 
     private static OptionalLong count(PlanNode bound) {

@@ -35,9 +35,12 @@ public final class QueryPlanner implements AutoCloseable {
 
     private static final long MEMORY_BYTES = 512 << 20;
 
-    /** The others would draw conclusions from the empty files, or make operators that the cutter does not know. */
-    private static final String OPTIMIZERS = "'expression_rewriter', 'filter_pullup', 'filter_pushdown', 'empty_result_pullup',"
-            + " 'cte_filter_pusher', 'cte_inlining', 'deliminator', 'join_order', 'unused_columns', 'common_aggregate'";
+    /**
+     * The others would draw conclusions from the empty files, or make operators that the cutter does not know. Besides,
+     * {@code deliminator} gives wrong rows, and after {@code unused_columns} a plan cannot be shown: see journal/sql.md.
+     */
+    private static final String OPTIMIZERS = "'expression_rewriter', 'filter_pullup', 'filter_pushdown',"
+            + " 'cte_filter_pusher', 'cte_inlining', 'join_order', 'common_aggregate'";
 
     private final Path folder;
     private final DuckDb db;
@@ -67,7 +70,7 @@ public final class QueryPlanner implements AutoCloseable {
         String struct = SqlText.cast("NULL", "STRUCT(" + definitions + ")");
         var unused = tablesOf("SELECT " + struct, List.of());
         List<TableColumn> columns = ask(() -> db.describe("SELECT unnest(" + struct + ")"));
-        columns.forEach(column -> SqlTypes.requireColumn(column.type()));
+        columns.forEach(column -> new Symbol(0, column.type(), "the column " + column.name()).requireReadable());
         return columns.stream().map(column -> new TableColumn(column.name(), SqlTypes.stored(column.type()))).toList();
     }
 

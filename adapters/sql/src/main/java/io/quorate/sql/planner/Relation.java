@@ -23,6 +23,7 @@ record Relation(Subquery query, List<Symbol> columns, Distribution distribution,
 
     /** The list after SELECT. A symbol for which there is no definition is passed on. */
     static Sql selectList(Collection<Symbol> wanted, Map<Symbol, Sql> definitions) {
+        wanted.forEach(Symbol::requireReadable);
         return wanted.isEmpty()
                 ? Sql.of("true AS present")
                 : Sql.list(wanted.stream()
@@ -42,9 +43,15 @@ record Relation(Subquery query, List<Symbol> columns, Distribution distribution,
         return conditions.isEmpty() ? this : select(Map.of(), Sql.of(" WHERE ", Sql.all(conditions))).withSize(size.filtered());
     }
 
-    /** The query with exactly its columns, in their order. */
-    String writeColumns(FragmentReads reads) {
-        return "(SELECT " + Sql.list(columns).text() + " FROM " + query.write(new TreeSet<>(columns), reads) + ")";
+    /** The keys and then this relation's order, with ties broken by all that is read of the rows afterwards. */
+    List<SortKey> totalOrder(List<SortKey> keys, SortedSet<Symbol> read) {
+        return SortKey.total(concat(keys, order), concat(columns.stream().filter(read::contains).toList(), read));
+    }
+
+    /** The query with exactly the columns at these places. */
+    String writeColumns(List<Integer> places, FragmentReads reads) {
+        List<Symbol> chosen = places.stream().map(columns::get).toList();
+        return "(SELECT " + selectList(chosen, Map.of()).text() + " FROM " + query.write(new TreeSet<>(chosen), reads) + ")";
     }
 
     Expressions expressions() {

@@ -52,11 +52,7 @@ record ScanCutter(FragmentGraph graph, Map<String, QueryTable> tablesByFile) {
 
     private Symbol symbolFor(QueryTable table, int place) {
         TableColumn column = table.schema().columns().get(place);
-        if (!SqlTypes.suitsColumn(column.type())) {
-            throw RefusedQueryException.unsupported(
-                    "the type " + column.type() + " of " + table.name() + "." + column.name(), "leave that column out of the query");
-        }
-        return graph.newSymbol(column.type());
+        return graph.newSymbol(column.type(), "the column " + table.name() + "." + column.name());
     }
 
     private static String write(QueryTable table, SortedMap<Integer, Symbol> fields, SortedSet<Symbol> wanted, FragmentReads reads) {

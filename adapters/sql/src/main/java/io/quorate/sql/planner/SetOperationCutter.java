@@ -29,9 +29,13 @@ record SetOperationCutter(FragmentGraph graph) {
             distribution = Distribution.hashed(columns.stream().map(Set::of).toList());
         }
         String operator = " " + keyword + (isUnion || keepsDuplicates ? " ALL " : " ");
-        Relation.Subquery query = (wanted, reads) -> "(SELECT " + Relation.selectList(wanted, Map.of()).text() + " FROM ("
-                + placed.stream().map(input -> input.writeColumns(reads)).collect(Collectors.joining(operator))
-                + ") AS operands(" + Sql.list(columns).text() + "))";
+        Relation.Subquery query = (wanted, reads) -> {
+            List<Symbol> kept = isUnion ? List.copyOf(wanted) : columns;
+            List<Integer> places = kept.stream().map(columns::indexOf).toList();
+            String operands = placed.stream().map(input -> input.writeColumns(places, reads)).collect(Collectors.joining(operator));
+            return "(SELECT " + Relation.selectList(wanted, Map.of()).text() + " FROM (" + operands + ") AS operands("
+                    + (kept.isEmpty() ? "present" : Sql.list(kept).text()) + "))";
+        };
         Relation result = new Relation(query, columns, distribution, List.of(), RowEstimate.of(rows));
         return isUnion && !keepsDuplicates ? new AggregateCutter(graph).distinct(result) : result;
     }

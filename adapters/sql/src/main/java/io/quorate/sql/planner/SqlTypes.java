@@ -26,12 +26,6 @@ final class SqlTypes {
         return isExact(type) || isFloating(type) || OTHERS.contains(type);
     }
 
-    static void requireColumn(String type) {
-        if (!suitsColumn(type)) {
-            throw RefusedQueryException.unsupported("a column of type " + type, "cast it to VARCHAR, or compute a number from it");
-        }
-    }
-
     /** The type in which a column is written. Parquet would turn a HUGEINT into a DOUBLE. */
     static String stored(String type) {
         return type.equals("HUGEINT") ? "DECIMAL(38,0)" : type;

@@ -1,7 +1,20 @@
 package io.quorate.sql.planner;
 
-/** A column between two operators. Its number is unique in the plan, so no name of a user's reaches a fragment's SQL. */
-record Symbol(int number, String type) implements Comparable<Symbol> {
+import io.quorate.sql.RefusedQueryException;
+/**
+ * A column between two operators. Its number is unique in the plan, so no name of a user's reaches a fragment's SQL.
+ *
+ * @param type may be any, as long as nothing reads the column
+ * @param description for a refusal
+ */
+record Symbol(int number, String type, String description) implements Comparable<Symbol> {
+    void requireReadable() {
+        if (!SqlTypes.suitsColumn(type) && !type.equals(AggregateCall.SORTED_VALUES)) {
+            throw RefusedQueryException.unsupported(description + " of type " + type,
+                    type.equals("INTERVAL") ? "cast it to VARCHAR, or use date_diff" : "leave it out of the query");
+        }
+    }
+
     String name() {
         return "c" + number;
     }

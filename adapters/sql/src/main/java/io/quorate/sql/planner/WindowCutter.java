@@ -12,8 +12,8 @@ import static io.quorate.sql.planner.AllowedFunctions.words;
 import static io.quorate.sql.planner.Relation.concat;
 
 /**
- * Cuts one operator's window functions. Where SQL leaves the order of tied rows open, they are numbered by all of their
- * columns, once for each PARTITION BY and ORDER BY, so that all functions over that window see one order.
+ * Cuts one operator's window functions. Where SQL leaves the order of tied rows open, they are numbered by all that is
+ * read of them, once for each PARTITION BY and ORDER BY, so that all functions over that window see one order.
  */
 final class WindowCutter {
     /** These give tied rows one value, so ties must stay. */
@@ -139,20 +139,29 @@ final class WindowCutter {
         return new WindowOrder(window.partitions, SortKey.total(List.of(), List.of(rowNumber(window))));
     }
 
-    /** Earlier numbers break ties too, since they have made equal rows differ. */
     private Symbol rowNumber(WindowOrder window) {
-        if (!rowNumbers.containsKey(window)) {
-            List<SortKey> order = SortKey.total(concat(window.order, input.order()), concat(input.columns(), rowNumbers.values()));
-            rowNumbers.put(window, define(Sql.of("row_number()"), new WindowOrder(window.partitions, order), Sql.of(), "BIGINT"));
-        }
-        return rowNumbers.get(window);
+        return rowNumbers.computeIfAbsent(window, this::defineRowNumber);
+    }
+
+    private Symbol defineRowNumber(WindowOrder window) {
+        Symbol number = graph.newSymbol("BIGINT");
+        Relation before = rows;
+        rows = before.withQuery((wanted, reads) -> {
+            List<SortKey> order = before.totalOrder(window.order, wanted.headSet(number));
+            Sql call = over(Sql.of("row_number()"), new WindowOrder(window.partitions, order), Sql.of());
+            return before.select(Map.of(number, call), Sql.of()).query().write(wanted, reads);
+        });
+        return number;
     }
 
     private Symbol define(Sql function, WindowOrder window, Sql frame, String type) {
         Symbol value = graph.newSymbol(type);
-        Sql over = Sql.of(" OVER (", Sql.clause("PARTITION BY", window.partitions), SortKey.clause(window.order), frame, ")");
-        rows = rows.select(Map.of(value, Sql.cast(Sql.of(function, over), type)), Sql.of());
+        rows = rows.select(Map.of(value, Sql.cast(over(function, window, frame), type)), Sql.of());
         return value;
+    }
+
+    private static Sql over(Sql function, WindowOrder window, Sql frame) {
+        return Sql.of(function, " OVER (", Sql.clause("PARTITION BY", window.partitions), SortKey.clause(window.order), frame, ")");
     }
 
     private Sql frame(WindowCall call) {

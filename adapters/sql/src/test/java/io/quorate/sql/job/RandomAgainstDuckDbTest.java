@@ -24,6 +24,8 @@ class RandomAgainstDuckDbTest {
     static void generate(@TempDir Path folder) throws Exception {
         // With many rounds, so that no exchange is saved.
         warehouse = new Warehouse(folder, 100);
+        // The planner shares DuckDB's optimiser, so the reference goes without it.
+        warehouse.execute("PRAGMA disable_optimizer");
         warehouse.create("large", 3, RandomQueries.table(120, 9, 8));
         warehouse.create("medium", 2, "FROM (" + RandomQueries.table(20, 4, 4) + "), (SELECT 1 FROM range(2)) SELECT a, b, d, f, s");
         warehouse.create("small", 1, RandomQueries.table(4, 5, 5));

@@ -76,7 +76,7 @@ class TpcdsAgainstDuckDbTest {
     void theCutPlanGivesPlainDuckDbsRowsInItsOrder(String name) throws Exception {
         String query;
         try (InputStream text = getClass().getResourceAsStream("/tpcds/q" + name + ".sql")) {
-            query = new String(text.readAllBytes(), UTF_8).replace('`', '"').replaceAll("\\b(returns|at|year)\\b", "\"$1\"");
+            query = new String(text.readAllBytes(), UTF_8).replace('`', '"').replace("c_last_review_date", "c_last_review_date_sk").replaceAll("\\b(returns|at|year)\\b", "\"$1\"");
         }
         List<String> expected = warehouse.plainRows(withoutTies(query));
         if (expected.isEmpty()) System.out.println("EMPTY " + name);
