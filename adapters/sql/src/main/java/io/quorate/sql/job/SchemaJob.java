@@ -1,5 +1,8 @@
 package io.quorate.sql.job;
 
+import java.nio.file.Files;
+import java.io.IOException;
+import java.nio.file.Path;
 import io.quorate.api.AdapterContext;
 import io.quorate.api.Bytes;
 import io.quorate.api.Format;
@@ -30,6 +33,11 @@ public final class SchemaJob implements Job {
         SortedMap<String, String> parameters = TaskDatabase.parameters();
         parameters.put(TABLE, source.encode());
         return parameters;
+    }
+
+    /** Reads the schema from the folder that holds the job's parts. */
+    public static TableSchema readResult(Path folder) throws IOException {
+        return TableSchema.decode(Files.readString(folder.resolve("part-r-00000")));
     }
 
     @Override

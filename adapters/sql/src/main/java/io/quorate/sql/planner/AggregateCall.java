@@ -52,10 +52,6 @@ record AggregateCall(List<Accumulator> accumulators, Function<List<Symbol>, Scal
         }
     }
 
-    static boolean isAllowed(String name) {
-        return NAMES.contains(name);
-    }
-
     static AggregateCall of(PlanNode call) {
         String name = call.text("name");
         String type = Expressions.typeOf(call);

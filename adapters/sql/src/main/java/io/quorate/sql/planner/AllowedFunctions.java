@@ -1,18 +1,22 @@
 package io.quorate.sql.planner;
 
+import java.util.stream.Collectors;
+import java.util.SortedSet;
+import java.util.stream.Stream;
+import java.util.TreeSet;
 import io.quorate.sql.RefusedQueryException;
 import java.util.Set;
 /**
  * The allow-list of scalar functions. Each gives the same bytes on every machine, keeps all of its arguments in DuckDB's
  * plan, and is compared with plain DuckDB by a test. {@link AggregateCall} and {@link WindowCutter} list the others.
  */
-final class AllowedFunctions {
+public final class AllowedFunctions {
     static final Set<String> SCALAR = words("""
             + - * / // % & | ~ << >> xor abs sign ceil ceiling floor round trunc sqrt greatest least isnan isinf isfinite
             || concat concat_ws length len char_length strlen lower lcase upper ucase trim ltrim rtrim lpad rpad left right
             substring substr replace translate repeat reverse contains starts_with prefix ends_with suffix position strpos
             instr ascii chr md5 sha256 hex ~~ !~~ ~~* !~~* like_escape not_like_escape ilike_escape not_ilike_escape
-            regexp_matches regexp_full_match regexp_extract regexp_replace string_split array_extract
+            regexp_matches regexp_full_match regexp_extract regexp_replace string_split list_value array_extract
             json_extract_string ->>
             year quarter month week day dayofmonth dayofweek isodow dayofyear isoyear yearweek decade century
             hour minute second millisecond microsecond epoch epoch_ms epoch_us dayname monthname last_day
@@ -20,8 +24,8 @@ final class AllowedFunctions {
             strftime strptime try_strptime to_years to_months to_weeks to_days to_hours to_minutes to_seconds
             error constant_or_null create_sort_key""");
 
-    /** DuckDB replaces these by the functions above. */
-    static final Set<String> MACROS = words("nullif split_part date_add");
+    /** DuckDB replaces these by the functions above, and a row before IN by its values. */
+    static final Set<String> MACROS = words("nullif split_part date_add row");
 
     private static final Set<String> OF_THE_PROCESSOR =
             words("exp ln log log2 log10 pow power ** ^ cbrt sin cos tan cot asin acos atan atan2 sinh cosh tanh gamma");
@@ -31,6 +35,11 @@ final class AllowedFunctions {
 
     private AllowedFunctions() {}
 
+    /** The names of every kind that a query may use. */
+    public static SortedSet<String> all() {
+        return Stream.of(SCALAR, MACROS, AggregateCall.NAMES, WindowCutter.NAMES).flatMap(Set::stream).collect(Collectors.toCollection(TreeSet::new));
+    }
+
     static Set<String> words(String text) {
         return Set.of(text.split("\\s+", -1));
     }
@@ -38,13 +47,6 @@ final class AllowedFunctions {
     static void requireScalar(String name) {
         if (!SCALAR.contains(name)) {
             throw refusal(name);
-        }
-    }
-
-    /** For a name in a query's text, which may be of any kind. */
-    static void requireAny(String name) {
-        if (!MACROS.contains(name) && !AggregateCall.isAllowed(name) && !WindowCutter.isAllowed(name)) {
-            requireScalar(name);
         }
     }
 

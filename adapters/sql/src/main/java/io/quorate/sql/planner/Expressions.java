@@ -86,8 +86,10 @@ record Expressions(List<Symbol> input) {
         String name = call.text("name");
         AllowedFunctions.requireScalar(name);
         requireAllArguments(call);
+        // Functions such as concat print their arguments.
+        List<Sql> arguments = scalars(call.children()).stream().map(typeOf(call).equals("VARCHAR") ? Scalar::canonical : Scalar::sql).toList();
         // Bound again, decimal arithmetic widens its type again.
-        return Sql.cast(Sql.of(SqlText.identifier(name), "(", Sql.list(each(call.children())), ")"), typeOf(call));
+        return Sql.cast(Sql.of(SqlText.identifier(name), "(", Sql.list(arguments), ")"), typeOf(call));
     }
 
     /** DuckDB moves some constant arguments out of the plan's expressions. */

@@ -10,6 +10,8 @@ import io.quorate.sql.TableColumn;
 import java.util.TreeSet;
 /** Judges a query by its syntax alone, before any schema is fetched and before DuckDB can evaluate any part of it. */
 final class StatementCheck {
+    private static final Set<String> FUNCTIONS = AllowedFunctions.all();
+
     private StatementCheck() {}
 
     /** Returns those of the given tables that the query names. */
@@ -46,8 +48,9 @@ final class StatementCheck {
         if (List.of("COLLATE", "PARAMETER").contains(node.text("class"))) {
             throw RefusedQueryException.unsupported(node.text("class"));
         }
-        if (!node.text("function_name").isEmpty()) {
-            AllowedFunctions.requireAny(TableColumn.fold(node.text("function_name")));
+        String function = TableColumn.fold(node.text("function_name"));
+        if (!function.isEmpty() && !FUNCTIONS.contains(function)) {
+            throw AllowedFunctions.refusal(function);
         }
     }
 }

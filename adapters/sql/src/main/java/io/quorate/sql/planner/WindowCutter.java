@@ -22,6 +22,8 @@ final class WindowCutter {
     private static final Set<String> POSITIONAL = words("row_number ntile lag lead");
     private static final Set<String> OF_THE_FRAME = words("first_value last_value nth_value");
 
+    static final Set<String> NAMES = Set.copyOf(concat(concat(RANKS, POSITIONAL), OF_THE_FRAME));
+
     private record WindowOrder(List<Symbol> partitions, List<SortKey> order) {}
 
     private final FragmentGraph graph;
@@ -33,10 +35,6 @@ final class WindowCutter {
         this.graph = graph;
         this.input = input;
         this.rows = input;
-    }
-
-    static boolean isAllowed(String name) {
-        return RANKS.contains(name) || POSITIONAL.contains(name) || OF_THE_FRAME.contains(name);
     }
 
     private record WindowCall(PlanNode node, WindowOrder window, List<Symbol> arguments, Optional<Symbol> filter) {
@@ -94,7 +92,7 @@ final class WindowCutter {
         if (name.equals("aggregate")) {
             return addAggregate(call);
         }
-        if (!isAllowed(name)) {
+        if (!NAMES.contains(name)) {
             throw AllowedFunctions.refusal(name);
         }
         if (name.equals("row_number")) {

@@ -1,5 +1,6 @@
 package io.quorate.sql.table;
 
+import java.util.OptionalLong;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.stream.Collectors;
@@ -52,7 +53,7 @@ final class CsvReader implements FormatReader {
             throw head.misfit(1, malformed.get().problem());
         }
         TextRows.load(db, "FROM " + parse(file, delimiter, width, "ignore_errors = true"));
-        long rows = head.extrapolate(Long.parseLong(db.value("SELECT count(*) FROM " + TextRows.TABLE)));
+        long rows = head.extrapolate(TextRows.count(db));
         List<String> first = db.rows("FROM " + TextRows.TABLE + " LIMIT 1").stream().findFirst().orElse(List.of());
         if (!declared.isEmpty() && !isHeader(first, declared)) {
             requireData(head, first, declared);
@@ -134,12 +135,18 @@ final class CsvReader implements FormatReader {
             TextRows.load(db, "SELECT " + select + " FROM " + parse(file, delimiter, order.size(), "ignore_errors = false"));
         } catch (SQLException e) {
             TextRows.Misfit malformed = firstMalformedRow(file, delimiter, order.size()).orElseThrow(() -> e);
-            throw lines.misfit(lines.lineOfRow(malformed.row(), delimiter, true), malformed.problem());
+            throw lines.misfit(LineRange.lineOfRow(file, malformed.row(), delimiter, true).orElse(1), malformed.problem());
         }
-        int firstRow = header.isPresent() && split.offsetBytes() == 0 ? 1 : 0;
+        // DuckDB ends without a word at a quote that is never closed. Its parallel reader says so, but guesses where rows start.
+        boolean blankIsRow = order.size() == 1;
+        OptionalLong unread = LineRange.lineOfRow(file, TextRows.count(db), delimiter, blankIsRow);
+        if (unread.isPresent()) {
+            throw lines.misfit(unread.getAsLong(), "a value has an unterminated quote");
+        }
+        int firstRow = header.isPresent() && lines.isFirst() ? 1 : 0;
         Optional<TextRows.Misfit> misfit = TextRows.firstMisfit(db, columns, firstRow);
         if (misfit.isPresent()) {
-            throw lines.misfit(lines.lineOfRow(misfit.get().row(), delimiter, order.size() == 1), misfit.get().problem());
+            throw lines.misfit(LineRange.lineOfRow(file, misfit.get().row(), delimiter, blankIsRow).orElse(1), misfit.get().problem());
         }
         return Optional.of("FROM " + TextRows.TABLE + " WHERE rowid >= " + firstRow);
     }

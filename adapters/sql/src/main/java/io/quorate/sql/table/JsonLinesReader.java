@@ -32,7 +32,7 @@ final class JsonLinesReader implements FormatReader {
     public TableSchema describe(List<TableColumn> declared) throws IOException, SQLException {
         LineRange head = LineRange.between(split, 0, TextTypes.SAMPLE_BYTES);
         load(head, "json", "NULL", "NULL");
-        long rows = head.extrapolate(Long.parseLong(db.value("SELECT count(*) FROM " + TextRows.TABLE)));
+        long rows = head.extrapolate(TextRows.count(db));
         return new TableSchema(FileFormat.JSON_LINES, "", false, declared.isEmpty() ? inferColumns() : declared, List.of(), rows);
     }
 
@@ -91,8 +91,8 @@ final class JsonLinesReader implements FormatReader {
         }
     }
 
-    private static InvalidInputException failure(LineRange lines, long row, String problem) {
-        return lines.misfit(lines.lineOfRow(row, "", false), problem);
+    private InvalidInputException failure(LineRange lines, long row, String problem) throws IOException {
+        return lines.misfit(LineRange.lineOfRow(db.file("lines"), row, "", false).orElse(1), problem);
     }
 
     private static String list(Stream<String> texts) {

@@ -1,5 +1,7 @@
 package io.quorate.sql.table;
 
+import java.io.InputStream;
+import java.util.OptionalLong;
 import java.util.Arrays;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -110,32 +112,42 @@ record LineRange(RawSplit file, long startBytes, long endBytes) {
         return new InvalidInputException(file.path() + ", line " + (before + line) + ": " + problem);
     }
 
+    /** Whether only white space comes before it in the file. */
+    boolean isFirst() {
+        return new LineRange(file, lineStart(file, 0), startBytes).firstWords().isEmpty();
+    }
+
     /**
-     * The line of this range, from 1, on which a row starts. Rows count from 0.
+     * The line of a {@linkplain #copyTo copy}, from 1, on which a row starts, if it has that row. Rows count from 0.
      *
      * @param delimiter empty if no row spans lines
-     * @param blankIsRow whether the reader makes a row of an empty line
+     * @param blankIsRow whether the reader makes a row of a blank line
      */
-    long lineOfRow(long row, String delimiter, boolean blankIsRow) {
-        ByteCursor cursor = cursor();
+    static OptionalLong lineOfRow(Path copy, long row, String delimiter, boolean blankIsRow) throws IOException {
+        QuoteTracker quotes = new QuoteTracker(delimiter);
+        byte[] buffer = new byte[64 << 10];
         long line = 1;
         long rows = 0;
         boolean inRow = false;
-        QuoteTracker quotes = new QuoteTracker(delimiter);
-        for (int next = cursor.read(); next != END; next = cursor.read()) {
-            if (!inRow && (blankIsRow || (next != '\n' && next != '\r'))) {
-                inRow = true;
-                if (rows++ == row) {
-                    break;
+        try (InputStream in = Files.newInputStream(copy)) {
+            for (int count = in.read(buffer); count > 0; count = in.read(buffer)) {
+                for (int index = 0; index < count; index++) {
+                    int next = buffer[index] & 0xFF;
+                    if (!inRow && (blankIsRow || next > ' ' || delimiter.indexOf(next) >= 0)) {
+                        inRow = true;
+                        if (rows++ == row) {
+                            return OptionalLong.of(line);
+                        }
+                    }
+                    boolean quoted = quotes.isInsideAfter(next);
+                    if (next == '\n') {
+                        line++;
+                        inRow = quoted && !delimiter.isEmpty();
+                    }
                 }
             }
-            boolean quoted = quotes.isInsideAfter(next) && !delimiter.isEmpty();
-            if (next == '\n') {
-                line++;
-                inRow = quoted;
-            }
         }
-        return line;
+        return OptionalLong.empty();
     }
 
     private ByteCursor cursor() {

@@ -22,6 +22,10 @@ final class TextRows {
         db.execute("CREATE OR REPLACE TEMP TABLE " + TABLE + " AS " + query);
     }
 
+    static long count(DuckDb db) throws SQLException {
+        return Long.parseLong(db.value("SELECT count(*) FROM " + TABLE));
+    }
+
     /** The first value, from this row on, that its column's type cannot hold. */
     static Optional<Misfit> firstMisfit(DuckDb db, List<TableColumn> columns, int firstRow) throws SQLException {
         List<Misfit> found = new ArrayList<>();
