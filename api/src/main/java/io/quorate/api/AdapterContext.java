@@ -13,7 +13,7 @@ public interface AdapterContext extends Context {
     /** The parameter by which a job declares, with {@code true}, that a task holds as much native memory as its largest heap. */
     String NATIVE_MEMORY = "quorate.task.native.memory";
 
-    /** A file of the dataset, by its path there and its length as stored. */
+    /** A file of the input, by its {@linkplain RawSplit#path path} and its length as stored. */
     record InputFile(String path, long lengthBytes) {}
 
     /** The number of the partition, or of the split among all of the dataset's, those of hidden files included. From 0. */
