@@ -2,6 +2,7 @@ package io.quorate.sql;
 
 import java.util.Map;
 import java.util.TreeMap;
+
 /**
  * Lays a graph of fragments out as a job's rounds, each of which reads only the one before. A fragment runs in the first
  * round after all of its inputs, and the rounds in between hand those inputs on. The maps are round 0.

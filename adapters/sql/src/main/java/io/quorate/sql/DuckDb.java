@@ -1,24 +1,25 @@
 package io.quorate.sql;
 
-import java.util.ArrayList;
-import java.util.concurrent.CancellationException;
+import static io.quorate.sql.SqlText.literal;
+
+import io.quorate.api.Job;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.Driver;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Properties;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.io.IOException;
-import io.quorate.api.Job;
-import java.util.List;
-import java.nio.file.Path;
-import java.util.Properties;
-import java.sql.ResultSet;
-import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import static io.quorate.sql.SqlText.literal;
 
 /** An empty DuckDB with one thread, which can open no address, no extension, and no file outside one folder. */
 public final class DuckDb implements AutoCloseable {

@@ -1,8 +1,9 @@
 package io.quorate.sql;
 
-import java.util.stream.Collectors;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
+
 /**
  * A piece of a query between exchanges. Each of its tasks runs the same SQL over its own share of the rows.
  *
@@ -70,7 +71,8 @@ public record Fragment(
         return Tree.of(
                 number,
                 tasks,
-                Tree.list(scan.stream().toList(), each -> Tree.of(each.table.toTree(), Tree.of(each.columns.toArray()))),
+                Tree.list(
+                        scan.stream().toList(), each -> Tree.of(each.table.toTree(), Tree.of(each.columns.toArray()))),
                 Tree.of(inputs.toArray()),
                 routing,
                 TableColumn.toTree(columns),
@@ -81,7 +83,11 @@ public record Fragment(
         return new Fragment(
                 Integer.parseInt(tree.text(0)),
                 Tasks.valueOf(tree.text(1)),
-                tree.get(2).map(each -> new TableScan(QueryTable.from(each.get(0)), each.get(1).numbers())).stream()
+                tree
+                        .get(2)
+                        .map(each -> new TableScan(
+                                QueryTable.from(each.get(0)), each.get(1).numbers()))
+                        .stream()
                         .findFirst(),
                 tree.get(3).numbers(),
                 Routing.valueOf(tree.text(4)),

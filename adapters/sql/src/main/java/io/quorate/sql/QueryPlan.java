@@ -1,6 +1,7 @@
 package io.quorate.sql;
 
 import java.util.List;
+
 /**
  * A query as a graph of fragments. It knows nothing of rounds: see {@link ChainLayout}.
  *
@@ -8,7 +9,10 @@ import java.util.List;
  */
 public record QueryPlan(List<Fragment> fragments, ResultFormat format) {
     public Fragment fragment(int number) {
-        return fragments.stream().filter(each -> each.number() == number).findFirst().orElseThrow();
+        return fragments.stream()
+                .filter(each -> each.number() == number)
+                .findFirst()
+                .orElseThrow();
     }
 
     public Fragment result() {
@@ -16,7 +20,9 @@ public record QueryPlan(List<Fragment> fragments, ResultFormat format) {
     }
 
     public List<Fragment> readersOf(Fragment writer) {
-        return fragments.stream().filter(each -> each.inputs().contains(writer.number())).toList();
+        return fragments.stream()
+                .filter(each -> each.inputs().contains(writer.number()))
+                .toList();
     }
 
     public String encode() {

@@ -1,9 +1,10 @@
 package io.quorate.sql;
 
-import java.util.stream.Collectors;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.Collectors;
+
 /** A column of a table or a result, with its type as DuckDB writes it. */
 public record TableColumn(String name, String type) {
     /** Names that differ only in case are one name to SQL. */
@@ -12,7 +13,9 @@ public record TableColumn(String name, String type) {
     }
 
     public static Optional<TableColumn> find(List<TableColumn> columns, String name) {
-        return columns.stream().filter(column -> fold(column.name).equals(fold(name))).findFirst();
+        return columns.stream()
+                .filter(column -> fold(column.name).equals(fold(name)))
+                .findFirst();
     }
 
     public static List<String> names(List<TableColumn> columns) {

@@ -2,6 +2,7 @@ package io.quorate.sql;
 
 import java.util.List;
 import java.util.stream.Stream;
+
 /**
  * What a table's files hold, and how they are read.
  *
@@ -28,7 +29,9 @@ public record TableSchema(
     /** As a query sees them. A folder's value takes the place of a stored column of the same name, as in DuckDB and Spark. */
     public List<TableColumn> columns() {
         return Stream.concat(
-                        stored.stream().map(column -> TableColumn.find(folders, column.name()).orElse(column)),
+                        stored.stream()
+                                .map(column ->
+                                        TableColumn.find(folders, column.name()).orElse(column)),
                         folders.stream())
                 .distinct()
                 .toList();

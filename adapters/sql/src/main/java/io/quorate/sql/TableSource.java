@@ -1,11 +1,12 @@
 package io.quorate.sql;
 
-import java.util.stream.Collectors;
+import io.quorate.api.Context;
 import io.quorate.api.HiddenFiles;
 import java.util.List;
 import java.util.regex.Pattern;
-import io.quorate.api.RawSplit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+
 /**
  * Where a table's files are, and what the submitter says about them.
  *
@@ -18,8 +19,9 @@ public record TableSource(String dataset, String path, List<TableColumn> declare
         return !HiddenFiles.isHidden(file) && (path.isEmpty() || file.matches("(?s)" + pattern + "(/.*)?"));
     }
 
-    public boolean holds(RawSplit split) {
-        return holds(split.path());
+    /** Whether the split that is being mapped belongs to the table. */
+    public boolean holdsSplitOf(Context map) {
+        return map.inputDataset().equals(dataset) && holds(map.inputPath());
     }
 
     public String encode() {

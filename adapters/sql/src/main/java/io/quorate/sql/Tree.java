@@ -1,11 +1,12 @@
 package io.quorate.sql;
 
-import java.util.ArrayList;
 import java.nio.CharBuffer;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.function.Function;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+
 /**
  * The form in which plans and schemas travel: canonical S-expressions, such as {@code (2:id6:BIGINT)}. A text follows its
  * length in chars, so nothing needs escaping and equal values give equal bytes. A job's jar has no JSON library.
@@ -21,7 +22,8 @@ record Tree(Optional<String> atom, List<Tree> children) {
                 Optional.empty(),
                 items.stream()
                         .map(convert)
-                        .map(item -> item instanceof Tree tree ? tree : new Tree(Optional.of(item.toString()), List.of()))
+                        .map(item ->
+                                item instanceof Tree tree ? tree : new Tree(Optional.of(item.toString()), List.of()))
                         .toList());
     }
 

@@ -50,6 +50,7 @@ public final class Main {
             DatasetCommand.class,
             PrepareCommand.class,
             SubmitCommand.class,
+            SqlCommand.class,
             HadoopCommand.class,
             TryCommand.class,
             WaitCommand.class,

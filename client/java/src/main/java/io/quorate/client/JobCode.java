@@ -29,6 +29,7 @@ public record JobCode(Path jar, String className) {
             "wordcount", "io.quorate.jobs.WordCount");
 
     private static final String STREAMING = "io.quorate.hadoop.streaming.StreamingJob";
+    private static final String QUERY = "io.quorate.sql.job.QueryJob";
 
     /** One of the jobs in the quorate-jobs jar, which must be on the classpath. It is shipped like any other. */
     public static JobCode builtIn(String name) {
@@ -64,13 +65,13 @@ public record JobCode(Path jar, String className) {
         }
     }
 
-    /** Whether this is a job that {@link #builtIn} gives, or the one that runs streaming commands. */
+    /** Whether this is a job that {@link #builtIn} gives, or one that runs streaming commands or SQL. */
     boolean isBuiltIn() {
         return hasNameOfBuiltIn() && isSameAsOnClassPath();
     }
 
     private boolean hasNameOfBuiltIn() {
-        return BUILT_IN.containsValue(className) || className.equals(STREAMING);
+        return BUILT_IN.containsValue(className) || className.equals(STREAMING) || className.equals(QUERY);
     }
 
     /** Whether it has the name of such a job that is here, and another jar. */

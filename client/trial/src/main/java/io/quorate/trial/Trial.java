@@ -77,6 +77,7 @@ public final class Trial {
     private long sampleBytes = DEFAULT_SAMPLE_BYTES;
     private OptionalLong splitBytes = OptionalLong.empty();
     private Optional<Path> output = Optional.empty();
+    private boolean varies = true;
 
     private Trial(List<Path> classPath, String className) {
         this.classPath = classPath;
@@ -158,6 +159,12 @@ public final class Trial {
     /** An eighth of the sample by default. */
     public Trial splitBytes(long bytes) {
         splitBytes = OptionalLong.of(positive(bytes, "the split size"));
+        return this;
+    }
+
+    /** Has {@link #run} make only the first run, for a caller that wants nothing but its output. */
+    public Trial withoutVariations() {
+        varies = false;
         return this;
     }
 
@@ -314,7 +321,7 @@ public final class Trial {
             if (output.isPresent()) {
                 writeParts(first, output.get());
             }
-            Set<Variation> variations = EnumSet.allOf(Variation.class);
+            Set<Variation> variations = varies ? EnumSet.allOf(Variation.class) : EnumSet.noneOf(Variation.class);
             if (!Jobs.mayHaveStripes(className, first.plan())) {
                 variations.remove(Variation.STRIPES);
             }

@@ -14,6 +14,7 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,7 +43,8 @@ class ModuleRulesIT {
         "client, api transport protocol.wire protocol.model protocol.evidence",
         "trial, api kernel sandbox",
         "hadoop, api",
-        "cli, api trial hadoop.launch hadoop.streaming client transport protocol.wire protocol.model"
+        "sql, api",
+        "cli, api trial hadoop.launch hadoop.streaming sql client transport protocol.wire protocol.model"
     })
     void aModuleUsesOnlyThoseBeneathIt(String module, String allowed) {
         List<String> prefixes = Splitter.on(' ')
@@ -60,6 +62,18 @@ class ModuleRulesIT {
     @ValueSource(strings = {"api", "jobs"})
     void aJobsAuthorNeedsOnlyTheJdk(String module) {
         assertThat(typesUsedBy(module)).allMatch(type -> type.matches("(java|io\\.quorate)\\..*"));
+    }
+
+    /** A site shows a job's jar nothing else, and only the planner stays at the client. */
+    @Test
+    void aQuerysTasksNeedOnlyTheJdk() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("io.quorate.sql.planner")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("com..", "org..", "io.quorate.sql.planner")
+                .check(classesOf("sql"));
     }
 
     /** These read what peers and clients send. */
@@ -95,7 +109,7 @@ class ModuleRulesIT {
     /** The coordinator holds the signing key, so neither Spark nor any code that loads jobs may be near it. */
     @ParameterizedTest
     @CsvSource({
-        "coordinator, quorate-(faults|lab|api|kernel|engine|jobs).*|spark-.*",
+        "coordinator, quorate-(faults|lab|api|kernel|engine|jobs).*|spark-.*|duckdb.*",
         "engine, quorate-(faults|lab|coordinator|protocol|transport|jobs).*",
         "cli, quorate-(faults|lab|coordinator|protocol|engine).*"
     })

@@ -1,7 +1,8 @@
 package io.quorate.sql.job;
 
-import java.nio.ByteBuffer;
 import io.quorate.api.Bytes;
+import java.nio.ByteBuffer;
+
 /**
  * The key of a piece of a Parquet file on its way between two fragments. It is five big-endian ints, so that a file's
  * pieces arrive together and in order.
@@ -16,7 +17,12 @@ record ChunkKey(int reader, int writer, int task, int target, int chunk) {
 
     Bytes encode() {
         return Bytes.of(ByteBuffer.allocate(5 * Integer.BYTES)
-                .putInt(reader).putInt(writer).putInt(task).putInt(target).putInt(chunk).array());
+                .putInt(reader)
+                .putInt(writer)
+                .putInt(task)
+                .putInt(target)
+                .putInt(chunk)
+                .array());
     }
 
     static ChunkKey decode(Bytes key) {

@@ -1,14 +1,15 @@
 package io.quorate.sql.job;
 
-import io.quorate.sql.ChainLayout;
 import io.quorate.api.Job;
 import io.quorate.api.Parameters;
 import io.quorate.api.PartitionReducer;
 import io.quorate.api.Plan;
-import io.quorate.sql.QueryPlan;
 import io.quorate.api.Round;
-import java.util.SortedMap;
 import io.quorate.api.SplitMapper;
+import io.quorate.sql.ChainLayout;
+import io.quorate.sql.QueryPlan;
+import java.util.SortedMap;
+
 /** Runs the {@link QueryPlan} that is shipped with it. */
 public final class QueryJob implements Job {
     /** The shipped file that holds the plan. */
@@ -40,8 +41,8 @@ public final class QueryJob implements Job {
 
     @Override
     public Plan plan(Parameters parameters) {
-        SplitMapper scan = (split, context) ->
-                TaskDatabase.run(context, memoryBytes, split.path() + ": ", db -> new QueryTask(0, db, context).map(split));
+        SplitMapper scan = (split, context) -> TaskDatabase.run(
+                context, memoryBytes, split.path() + ": ", db -> new QueryTask(0, db, context).map(split));
         Plan plan = Plan.map(() -> scan).rawInput().writtenAs((key, value, part) -> value.writeTo(part));
         for (int number = 1; number <= Integer.parseInt(parameters.require(ROUNDS)); number++) {
             Round round = round(number);
@@ -53,6 +54,7 @@ public final class QueryJob implements Job {
     private Round round(int number) {
         PartitionReducer reducer = (keys, context) ->
                 TaskDatabase.run(context, memoryBytes, "", db -> new QueryTask(number, db, context).reduce(keys));
-        return Round.of(() -> reducer).partitionedBy((key, partitions) -> ChunkKey.decode(key).target() % partitions);
+        return Round.of(() -> reducer)
+                .partitionedBy((key, partitions) -> ChunkKey.decode(key).target() % partitions);
     }
 }

@@ -1,32 +1,33 @@
 package io.quorate.sql.job;
 
+import static io.quorate.sql.SqlText.literal;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.quorate.api.AdapterContext;
-import java.util.ArrayList;
 import io.quorate.api.Bytes;
+import io.quorate.api.Keys;
+import io.quorate.api.RawSplit;
 import io.quorate.sql.ChainLayout;
 import io.quorate.sql.DuckDb;
-import java.nio.file.Files;
 import io.quorate.sql.Fragment;
+import io.quorate.sql.QueryPlan;
+import io.quorate.sql.QueryTable;
+import io.quorate.sql.ResultFormat;
+import io.quorate.sql.table.TableFiles;
 import java.io.IOException;
 import java.io.InputStream;
-import io.quorate.api.Keys;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ObjIntConsumer;
-import java.io.OutputStream;
-import java.nio.file.Path;
-import io.quorate.sql.QueryPlan;
-import io.quorate.sql.QueryTable;
-import io.quorate.api.RawSplit;
-import io.quorate.sql.ResultFormat;
-import java.sql.SQLException;
 import java.util.SortedSet;
-import java.nio.file.StandardOpenOption;
-import io.quorate.sql.table.TableFiles;
 import java.util.TreeSet;
-import static io.quorate.sql.SqlText.literal;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.function.ObjIntConsumer;
 
 /**
  * One map or reduce of a query. It runs the fragments that the {@link ChainLayout} puts here, and hands on the inputs of
@@ -61,12 +62,15 @@ final class QueryTask {
         Map<QueryTable, List<Fragment>> scans = new LinkedHashMap<>();
         for (Fragment fragment : plan.fragments()) {
             fragment.scan()
-                    .filter(scan -> scan.table().source().holds(split))
-                    .ifPresent(scan -> scans.computeIfAbsent(scan.table(), table -> new ArrayList<>()).add(fragment));
+                    .filter(scan -> scan.table().source().holdsSplitOf(context))
+                    .ifPresent(scan -> scans.computeIfAbsent(scan.table(), table -> new ArrayList<>())
+                            .add(fragment));
         }
         for (Map.Entry<QueryTable, List<Fragment>> ofTable : scans.entrySet()) {
             SortedSet<Integer> columns = new TreeSet<>();
-            ofTable.getValue().forEach(fragment -> columns.addAll(fragment.scan().orElseThrow().columns()));
+            ofTable.getValue()
+                    .forEach(fragment ->
+                            columns.addAll(fragment.scan().orElseThrow().columns()));
             if (TableFiles.createSplitView(db, split, ofTable.getKey(), columns)) {
                 for (Fragment fragment : ofTable.getValue()) {
                     run(fragment);
@@ -102,7 +106,8 @@ final class QueryTask {
             send(key, chunk);
             return;
         }
-        Path file = Files.createDirectories(inputFolder(key.reader(), key.writer())).resolve(key.task() + ".parquet");
+        Path file =
+                Files.createDirectories(inputFolder(key.reader(), key.writer())).resolve(key.task() + ".parquet");
         try (OutputStream out = Files.newOutputStream(file, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
             chunk.writeTo(out);
         }
@@ -125,13 +130,19 @@ final class QueryTask {
         db.execute("CREATE TEMP TABLE output AS " + fragment.sql());
         if (fragment.routing() == Fragment.Routing.RESULT) {
             String format = plan.format() == ResultFormat.CSV ? "FORMAT csv, HEADER false" : "FORMAT parquet";
-            write("FROM output", format, (chunk, number) -> context.emit(new ChunkKey(0, 0, 0, 0, number).encode(), chunk));
+            write(
+                    "FROM output",
+                    format,
+                    (chunk, number) -> context.emit(new ChunkKey(0, 0, 0, 0, number).encode(), chunk));
         } else if (fragment.routing() == Fragment.Routing.HASH) {
             // One COPY for each partition, since PARTITION_BY does not keep the order.
             String column = Fragment.PARTITION_COLUMN;
             for (List<String> row : db.rows("SELECT DISTINCT " + column + " FROM output ORDER BY 1")) {
                 int partition = Integer.parseInt(row.get(0));
-                export(fragment, "SELECT * EXCLUDE " + column + " FROM output WHERE " + column + " = " + partition, partition);
+                export(
+                        fragment,
+                        "SELECT * EXCLUDE " + column + " FROM output WHERE " + column + " = " + partition,
+                        partition);
             }
         } else if (!db.rows("SELECT 1 FROM output LIMIT 1").isEmpty()) {
             export(fragment, "FROM output", context.index());

@@ -1,8 +1,5 @@
 package io.quorate.sql.job;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import java.nio.file.Path;
 import io.quorate.api.AdapterContext;
 import io.quorate.api.Bytes;
 import io.quorate.api.Format;
@@ -13,12 +10,16 @@ import io.quorate.api.PartitionReducer;
 import io.quorate.api.Plan;
 import io.quorate.api.RawSplit;
 import io.quorate.api.Round;
-import io.quorate.sql.table.SchemaMerger;
-import java.util.SortedMap;
 import io.quorate.api.SplitMapper;
-import io.quorate.sql.table.TableFiles;
 import io.quorate.sql.TableSchema;
 import io.quorate.sql.TableSource;
+import io.quorate.sql.table.SchemaMerger;
+import io.quorate.sql.table.TableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.SortedMap;
+
 /**
  * Finds a table's {@link TableSchema}, which is its one part. This is a job, with votes and a receipt, because the client has
  * no copy of the files, and a schema that one site made up would give a wrong answer at all of them.
@@ -52,7 +53,7 @@ public final class SchemaJob implements Job {
     }
 
     private static void describe(TableSource source, RawSplit split, AdapterContext context) {
-        if (!source.holds(split)) {
+        if (!source.holdsSplitOf(context)) {
             return;
         }
         TableFiles.identify(split).ifPresent(file -> {
@@ -60,8 +61,13 @@ public final class SchemaJob implements Job {
                 context.emit(MULTILINE, new Bytes());
             }
             if (split.offsetBytes() == 0) {
-                TaskDatabase.run(context, TaskDatabase.usualMemoryBytes(), split.path() + ": ",
-                        db -> context.emit(Bytes.of(split.path()), Bytes.of(file.describe(db, source).encode())));
+                TaskDatabase.run(
+                        context,
+                        TaskDatabase.usualMemoryBytes(),
+                        split.path() + ": ",
+                        db -> context.emit(
+                                Bytes.of(split.path()),
+                                Bytes.of(file.describe(db, source).encode())));
             }
         });
     }
@@ -72,7 +78,8 @@ public final class SchemaJob implements Job {
             if (keys.key().equals(MULTILINE)) {
                 merger.noteMultilineValue();
             } else {
-                merger.add(keys.key().toString(), TableSchema.decode(keys.value().toString()));
+                merger.add(
+                        keys.key().toString(), TableSchema.decode(keys.value().toString()));
             }
         }
         context.emit(Bytes.of(merger.finish().encode()), new Bytes());

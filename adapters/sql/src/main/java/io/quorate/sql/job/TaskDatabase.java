@@ -2,14 +2,15 @@ package io.quorate.sql.job;
 
 import io.quorate.api.AdapterContext;
 import io.quorate.api.DiskErrors;
+import io.quorate.api.InvalidInputException;
 import io.quorate.sql.DuckDb;
 import java.io.IOException;
-import io.quorate.api.InvalidInputException;
-import java.util.Map;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+
 /** Gives a task a DuckDB of its own, and tells the query's failures, which are voted on, from the machine's. */
 final class TaskDatabase {
     /** The driver gives an error's class only as a prefix of its message. */
@@ -19,7 +20,8 @@ final class TaskDatabase {
     private static final double COUNTED_SHARE = 0.8;
 
     /** A fragment has its shape already. The first of these makes {@code EXISTS (... a <> b)} true for a NULL. */
-    private static final String REWRITERS = "deliminator,common_subplan,join_elimination,window_self_join,top_n_window_elimination";
+    private static final String REWRITERS =
+            "deliminator,common_subplan,join_elimination,window_self_join,top_n_window_elimination";
 
     @FunctionalInterface
     interface DatabaseWork {
@@ -47,7 +49,8 @@ final class TaskDatabase {
             throw context.machineTrouble(e);
         } catch (SQLException e) {
             // Sites vote on the message, and their folders differ.
-            String message = e.getMessage().replace(folder + "/", "").lines().findFirst().orElse("");
+            String message =
+                    e.getMessage().replace(folder + "/", "").lines().findFirst().orElse("");
             if (message.startsWith(OUT_OF_MEMORY)) {
                 throw new OutOfMemoryError("in DuckDB: " + message);
             }

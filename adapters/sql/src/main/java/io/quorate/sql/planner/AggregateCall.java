@@ -1,14 +1,15 @@
 package io.quorate.sql.planner;
 
-import java.util.stream.Collectors;
-import java.util.function.Function;
+import static io.quorate.sql.planner.AllowedFunctions.words;
+
+import io.quorate.sql.RefusedQueryException;
+import io.quorate.sql.SqlText;
 import java.util.List;
 import java.util.Optional;
-import io.quorate.sql.RefusedQueryException;
 import java.util.Set;
-import io.quorate.sql.SqlText;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import static io.quorate.sql.planner.AllowedFunctions.words;
 
 /**
  * The allow-list of aggregate functions, each rewritten so that its result depends neither on the order of rows nor on
@@ -23,14 +24,16 @@ record AggregateCall(List<Accumulator> accumulators, Function<List<Symbol>, Scal
     private static final Set<String> MEANS = words("avg mean");
     private static final Set<String> SELF_MERGING = words("min max bool_and bool_or bit_and bit_or bit_xor");
     private static final Set<String> JOINING = words("string_agg group_concat listagg");
-    private static final Set<String> CHOOSING = words("first last any_value arbitrary arg_min arg_max min_by max_by arg_min_null arg_max_null");
+    private static final Set<String> CHOOSING =
+            words("first last any_value arbitrary arg_min arg_max min_by max_by arg_min_null arg_max_null");
     private static final Set<String> SPREADS = words("stddev stddev_samp stddev_pop variance var_samp var_pop");
     private static final String MEDIAN = "median";
 
     /** The one list that may be a column, since it is read at once. DuckDB would write DOUBLE[] for a user's. */
     static final String SORTED_VALUES = "DOUBLE ARRAY";
 
-    static final Set<String> NAMES = Stream.of(COUNTS, SUMS, MEANS, SELF_MERGING, JOINING, CHOOSING, SPREADS, Set.of(MEDIAN))
+    static final Set<String> NAMES = Stream.of(
+                    COUNTS, SUMS, MEANS, SELF_MERGING, JOINING, CHOOSING, SPREADS, Set.of(MEDIAN))
             .flatMap(Set::stream)
             .collect(Collectors.toUnmodifiableSet());
 
@@ -41,14 +44,24 @@ record AggregateCall(List<Accumulator> accumulators, Function<List<Symbol>, Scal
      * @param needsOrder whether it must be given its rows in a fixed order
      * @param merge computes it from the values that it has for parts of the rows, if that can be done
      */
-    record Accumulator(String function, String moreArguments, String type, boolean needsOrder, Optional<Function<Symbol, Sql>> merge) {
+    record Accumulator(
+            String function,
+            String moreArguments,
+            String type,
+            boolean needsOrder,
+            Optional<Function<Symbol, Sql>> merge) {
         /** The call, up to where a window's OVER would follow. */
         Sql call(boolean distinct, List<Symbol> arguments, List<SortKey> order, Optional<Symbol> filter) {
             return Sql.of(
-                    Sql.of(SqlText.identifier(function), distinct ? "(DISTINCT " : "(", Sql.list(arguments), moreArguments),
+                    Sql.of(
+                            SqlText.identifier(function),
+                            distinct ? "(DISTINCT " : "(",
+                            Sql.list(arguments),
+                            moreArguments),
                     needsOrder ? SortKey.clause(SortKey.total(order, arguments)) : "",
                     ")",
-                    filter.map(condition -> Sql.of(" FILTER (WHERE ", condition, ")")).orElse(Sql.of()));
+                    filter.map(condition -> Sql.of(" FILTER (WHERE ", condition, ")"))
+                            .orElse(Sql.of()));
         }
     }
 
@@ -56,7 +69,8 @@ record AggregateCall(List<Accumulator> accumulators, Function<List<Symbol>, Scal
         String name = call.text("name");
         String type = Expressions.typeOf(call);
         if (JOINING.contains(name)) {
-            String separator = SqlText.literal(call.get("function_data").get("separator").json().getAsString());
+            String separator = SqlText.literal(
+                    call.get("function_data").get("separator").json().getAsString());
             return plain(new Accumulator(name, ", " + separator, type, true, Optional.empty()));
         }
         Expressions.requireAllArguments(call);
@@ -83,17 +97,26 @@ record AggregateCall(List<Accumulator> accumulators, Function<List<Symbol>, Scal
 
     private static AggregateCall plain(Accumulator only) {
         // A sum of infinities is a NaN, which a projection makes canonical.
-        return new AggregateCall(List.of(only), values -> new Scalar(
-                SqlTypes.isFloating(only.type) ? Sql.of("(", values.get(0), ")") : Sql.of(values.get(0)), only.type));
+        return new AggregateCall(
+                List.of(only),
+                values -> new Scalar(
+                        SqlTypes.isFloating(only.type) ? Sql.of("(", values.get(0), ")") : Sql.of(values.get(0)),
+                        only.type));
     }
 
     private static Accumulator count(String function) {
-        return new Accumulator(function, "", "BIGINT", false, Optional.of(part -> Sql.of("coalesce(sum(", part, "), 0)")));
+        return new Accumulator(
+                function, "", "BIGINT", false, Optional.of(part -> Sql.of("coalesce(sum(", part, "), 0)")));
     }
 
     private static Accumulator sum(String function, String type) {
         boolean rounds = SqlTypes.isFloating(type);
-        return new Accumulator(function, "", type, rounds, Optional.of(part -> Sql.of("sum(", part, rounds ? Sql.of(" ORDER BY ", part) : "", ")")));
+        return new Accumulator(
+                function,
+                "",
+                type,
+                rounds,
+                Optional.of(part -> Sql.of("sum(", part, rounds ? Sql.of(" ORDER BY ", part) : "", ")")));
     }
 
     /** DuckDB divides in {@code long double}, which differs between processors. This divides two whole numbers as doubles. */
@@ -105,20 +128,33 @@ record AggregateCall(List<Accumulator> accumulators, Function<List<Symbol>, Scal
         String scale = isDecimal ? type.replaceAll(".*,|\\)", "") : "0";
         String sumType = isDecimal ? "DECIMAL(38," + scale + ")" : SqlTypes.isExact(type) ? "HUGEINT" : "DOUBLE";
         return new AggregateCall(List.of(sum("sum", sumType), count("count")), values -> {
-            Object unscaled = isDecimal ? Sql.of("replace(", Sql.cast(values.get(0), "VARCHAR"), ", '.', '')") : values.get(0);
-            return new Scalar(Sql.of("(", Sql.cast(unscaled, "DOUBLE"), " / (", values.get(1), " * 1e" + scale + "))"), "DOUBLE");
+            Object unscaled =
+                    isDecimal ? Sql.of("replace(", Sql.cast(values.get(0), "VARCHAR"), ", '.', '')") : values.get(0);
+            return new Scalar(
+                    Sql.of("(", Sql.cast(unscaled, "DOUBLE"), " / (", values.get(1), " * 1e" + scale + "))"), "DOUBLE");
         });
     }
 
     /** In two passes of single operations. A compiler may fuse those of DuckDB's own, on some processors only. */
     private static AggregateCall spread(String name) {
         int lost = name.endsWith("_pop") ? 0 : 1;
-        return new AggregateCall(List.of(new Accumulator("list", "", SORTED_VALUES, true, Optional.empty()), count("count")), values -> {
-            Sql mean = Sql.of("list_sum(", values.get(0), ") / ", values.get(1));
-            Sql squares = Sql.of("list_sum(list_transform(", values.get(0), ", lambda x: (x - mean) * (x - mean)))");
-            Sql variance = Sql.of("list_transform([", mean, "], lambda mean: ", squares, ")[1] / (", values.get(1), " - " + lost + ")");
-            String root = name.startsWith("stddev") ? "sqrt(" : "(";
-            return new Scalar(Sql.of("(CASE WHEN ", values.get(1), " > " + lost + " THEN " + root, variance, ") END)"), "DOUBLE");
-        });
+        return new AggregateCall(
+                List.of(new Accumulator("list", "", SORTED_VALUES, true, Optional.empty()), count("count")), values -> {
+                    Sql mean = Sql.of("list_sum(", values.get(0), ") / ", values.get(1));
+                    Sql squares =
+                            Sql.of("list_sum(list_transform(", values.get(0), ", lambda x: (x - mean) * (x - mean)))");
+                    Sql variance = Sql.of(
+                            "list_transform([",
+                            mean,
+                            "], lambda mean: ",
+                            squares,
+                            ")[1] / (",
+                            values.get(1),
+                            " - " + lost + ")");
+                    String root = name.startsWith("stddev") ? "sqrt(" : "(";
+                    return new Scalar(
+                            Sql.of("(CASE WHEN ", values.get(1), " > " + lost + " THEN " + root, variance, ") END)"),
+                            "DOUBLE");
+                });
     }
 }

@@ -1,13 +1,14 @@
 package io.quorate.sql.planner;
 
+import static io.quorate.sql.planner.Relation.concat;
+
+import io.quorate.sql.RefusedQueryException;
 import java.util.ArrayList;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import io.quorate.sql.RefusedQueryException;
 import java.util.TreeMap;
-import static io.quorate.sql.planner.Relation.concat;
+import java.util.stream.IntStream;
 
 /** Cuts GROUP BY and DISTINCT. Where partial results can be merged, each task aggregates its own rows before the exchange. */
 record AggregateCutter(FragmentGraph graph) {
@@ -22,7 +23,8 @@ record AggregateCutter(FragmentGraph graph) {
 
     Relation cut(PlanNode aggregate, Relation input) {
         Projection before = new Projection(graph, input);
-        List<List<Integer>> sets = aggregate.list("grouping_sets").stream().map(PlanNode::numbers).toList();
+        List<List<Integer>> sets =
+                aggregate.list("grouping_sets").stream().map(PlanNode::numbers).toList();
         List<Scalar> expressions = input.expressions().scalars(aggregate.list("groups"));
         boolean hasSets = sets.size() > 1 || sets.stream().anyMatch(set -> set.size() < expressions.size());
         List<Symbol> groups = expressions.stream().map(before::add).toList();
@@ -31,7 +33,9 @@ record AggregateCutter(FragmentGraph graph) {
             throw RefusedQueryException.unsupported("grouping sets with two keys that are always equal");
         }
         Accumulation accumulation = new Accumulation();
-        List<Scalar> results = aggregate.list("expressions").stream().map(call -> accumulation.add(call, before, input.order())).toList();
+        List<Scalar> results = aggregate.list("expressions").stream()
+                .map(call -> accumulation.add(call, before, input.order()))
+                .toList();
 
         // A row belongs to a group of every set, so only the keys that all sets have can divide the rows.
         List<Symbol> common = IntStream.range(0, groups.size())
@@ -46,7 +50,11 @@ record AggregateCutter(FragmentGraph graph) {
                 rows = group(rows, keys, accumulation.partial);
                 definitions.putAll(accumulation.merged);
             } else if (accumulation.allDistinct) {
-                rows = group(rows, List.copyOf(Sql.of(Sql.list(keys), Sql.list(definitions.values())).reads()), Map.of());
+                rows = group(
+                        rows,
+                        List.copyOf(Sql.of(Sql.list(keys), Sql.list(definitions.values()))
+                                .reads()),
+                        Map.of());
             }
         }
         List<Symbol> markers = new ArrayList<>();
@@ -57,12 +65,23 @@ record AggregateCutter(FragmentGraph graph) {
         }
         rows = graph.bringTogether(rows, common);
         Relation grouped = hasSets
-                ? rows.select(definitions, Sql.of(" GROUP BY GROUPING SETS (", Sql.list(sets.stream().map(set -> tuple(groups, set)).toList()), ")"))
+                ? rows.select(
+                        definitions,
+                        Sql.of(
+                                " GROUP BY GROUPING SETS (",
+                                Sql.list(sets.stream()
+                                        .map(set -> tuple(groups, set))
+                                        .toList()),
+                                ")"))
                 : group(rows, keys, definitions);
 
-        Projection after = new Projection(graph, grouped.withDistribution(grouped.distribution().knownBy(common)));
+        Projection after = new Projection(
+                graph, grouped.withDistribution(grouped.distribution().knownBy(common)));
         List<Symbol> values = results.stream().map(after::add).toList();
-        return after.relation().withColumns(concat(concat(groups, values), markers)).withOrder(List.of()).withSize(sizeAfter(input, keys));
+        return after.relation()
+                .withColumns(concat(concat(groups, values), markers))
+                .withOrder(List.of())
+                .withSize(sizeAfter(input, keys));
     }
 
     private static Sql tuple(List<Symbol> groups, List<Integer> places) {
@@ -76,7 +95,10 @@ record AggregateCutter(FragmentGraph graph) {
     }
 
     private static RowEstimate sizeAfter(Relation rows, List<Symbol> keys) {
-        return keys.isEmpty() ? RowEstimate.of(1) : new RowEstimate(rows.size().unfiltered() / ROWS_PER_GROUP, rows.size().selectivity());
+        return keys.isEmpty()
+                ? RowEstimate.of(1)
+                : new RowEstimate(
+                        rows.size().unfiltered() / ROWS_PER_GROUP, rows.size().selectivity());
     }
 
     /** The accumulators of one operator, written both for one step and for two. */
@@ -92,7 +114,8 @@ record AggregateCutter(FragmentGraph graph) {
             boolean distinct = node.text("aggregate_type").equals("DISTINCT");
             List<Symbol> arguments = before.addAll(node.children());
             Optional<Symbol> filter = node.find("filter").map(before::add);
-            List<SortKey> asked = before.addOrders(node.find("order_bys").map(by -> by.list("orders")).orElse(List.of()));
+            List<SortKey> asked = before.addOrders(
+                    node.find("order_bys").map(by -> by.list("orders")).orElse(List.of()));
             List<SortKey> order = distinct ? asked : concat(asked, inputOrder);
             allDistinct &= distinct;
             List<Symbol> values = new ArrayList<>();

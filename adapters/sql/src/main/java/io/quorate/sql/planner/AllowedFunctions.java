@@ -1,11 +1,12 @@
 package io.quorate.sql.planner;
 
-import java.util.stream.Collectors;
-import java.util.SortedSet;
-import java.util.stream.Stream;
-import java.util.TreeSet;
 import io.quorate.sql.RefusedQueryException;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
 /**
  * The allow-list of scalar functions. Each gives the same bytes on every machine, keeps all of its arguments in DuckDB's
  * plan, and is compared with plain DuckDB by a test. {@link AggregateCall} and {@link WindowCutter} list the others.
@@ -27,8 +28,8 @@ public final class AllowedFunctions {
     /** DuckDB replaces these by the functions above, and a row before IN by its values. */
     static final Set<String> MACROS = words("nullif split_part date_add row");
 
-    private static final Set<String> OF_THE_PROCESSOR =
-            words("exp ln log log2 log10 pow power ** ^ cbrt sin cos tan cot asin acos atan atan2 sinh cosh tanh gamma");
+    private static final Set<String> OF_THE_PROCESSOR = words(
+            "exp ln log log2 log10 pow power ** ^ cbrt sin cos tan cot asin acos atan atan2 sinh cosh tanh gamma");
     private static final Set<String> OF_THE_MOMENT = words("""
             now today current_date get_current_time get_current_timestamp current_localtime current_localtimestamp age
             random uuid uuidv4 uuidv7 gen_random_uuid""");
@@ -37,7 +38,9 @@ public final class AllowedFunctions {
 
     /** The names of every kind that a query may use. */
     public static SortedSet<String> all() {
-        return Stream.of(SCALAR, MACROS, AggregateCall.NAMES, WindowCutter.NAMES).flatMap(Set::stream).collect(Collectors.toCollection(TreeSet::new));
+        return Stream.of(SCALAR, MACROS, AggregateCall.NAMES, WindowCutter.NAMES)
+                .flatMap(Set::stream)
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     static Set<String> words(String text) {
@@ -53,7 +56,8 @@ public final class AllowedFunctions {
     static RefusedQueryException refusal(String name) {
         String what = "the function " + name;
         if (OF_THE_PROCESSOR.contains(name)) {
-            return RefusedQueryException.unsupported(what, "its last digit differs between processors, so sites could not agree");
+            return RefusedQueryException.unsupported(
+                    what, "its last digit differs between processors, so sites could not agree");
         }
         return OF_THE_MOMENT.contains(name)
                 ? RefusedQueryException.unsupported(what, "it differs between sites, so write its value into the query")

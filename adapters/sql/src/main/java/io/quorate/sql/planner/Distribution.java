@@ -1,10 +1,11 @@
 package io.quorate.sql.planner;
 
-import java.util.stream.Collectors;
+import io.quorate.sql.Fragment.Tasks;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import io.quorate.sql.Fragment.Tasks;
+import java.util.stream.Collectors;
+
 /**
  * Which tasks hold a relation's rows.
  *
@@ -39,7 +40,12 @@ record Distribution(Tasks tasks, List<Set<Symbol>> hashedBy, double gatheredRows
 
     /** For after an operator that may set all other symbols to NULL. */
     Distribution knownBy(List<Symbol> kept) {
-        return new Distribution(tasks, hashedBy.stream().map(key -> key.stream().filter(kept::contains).collect(Collectors.toSet())).toList(), gatheredRows);
+        return new Distribution(
+                tasks,
+                hashedBy.stream()
+                        .map(key -> key.stream().filter(kept::contains).collect(Collectors.toSet()))
+                        .toList(),
+                gatheredRows);
     }
 
     boolean keepsTogether(List<Symbol> keys) {

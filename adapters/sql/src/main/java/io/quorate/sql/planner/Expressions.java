@@ -1,8 +1,9 @@
 package io.quorate.sql.planner;
 
-import java.util.List;
 import io.quorate.sql.RefusedQueryException;
 import io.quorate.sql.SqlText;
+import java.util.List;
+
 /** Writes DuckDB's bound expressions as SQL again, over the symbols of an operator's input. All others are refused. */
 record Expressions(List<Symbol> input) {
     static final String EQUAL = " = ";
@@ -31,7 +32,9 @@ record Expressions(List<Symbol> input) {
     }
 
     Scalar scalar(PlanNode expression) {
-        return expression.type().equals("BOUND_REF") ? Scalar.of(reference(expression)) : new Scalar(sql(expression), typeOf(expression));
+        return expression.type().equals("BOUND_REF")
+                ? Scalar.of(reference(expression))
+                : new Scalar(sql(expression), typeOf(expression));
     }
 
     List<Scalar> scalars(List<PlanNode> expressions) {
@@ -46,11 +49,28 @@ record Expressions(List<Symbol> input) {
         return switch (expression.text("expression_class")) {
             case "BOUND_REF" -> Sql.of(reference(expression));
             case "BOUND_CONSTANT" -> Sql.of(Literals.of(expression.get("value")));
-            case "BOUND_CAST" -> Sql.of(
-                    expression.is("try_cast") ? "TRY_" : "",
-                    Sql.cast(typeOf(expression).equals("VARCHAR") ? scalar(expression.get("child")).canonical() : sql(expression.get("child")), typeOf(expression)));
-            case "BOUND_COMPARISON" -> Sql.of("(", sql(expression.get("left")), comparison(expression.type()), sql(expression.get("right")), ")");
-            case "BOUND_CONJUNCTION" -> Sql.of("(", Sql.join(expression.type().equals("CONJUNCTION_AND") ? " AND " : " OR ", each(expression.children())), ")");
+            case "BOUND_CAST" ->
+                Sql.of(
+                        expression.is("try_cast") ? "TRY_" : "",
+                        Sql.cast(
+                                typeOf(expression).equals("VARCHAR")
+                                        ? scalar(expression.get("child")).canonical()
+                                        : sql(expression.get("child")),
+                                typeOf(expression)));
+            case "BOUND_COMPARISON" ->
+                Sql.of(
+                        "(",
+                        sql(expression.get("left")),
+                        comparison(expression.type()),
+                        sql(expression.get("right")),
+                        ")");
+            case "BOUND_CONJUNCTION" ->
+                Sql.of(
+                        "(",
+                        Sql.join(
+                                expression.type().equals("CONJUNCTION_AND") ? " AND " : " OR ",
+                                each(expression.children())),
+                        ")");
             case "BOUND_BETWEEN" -> between(expression);
             case "BOUND_CASE" -> choice(expression);
             case "BOUND_FUNCTION" -> call(expression);
@@ -79,7 +99,8 @@ record Expressions(List<Symbol> input) {
         List<Sql> branches = choice.list("case_checks").stream()
                 .map(check -> Sql.of(" WHEN ", sql(check.get("when_expr")), " THEN ", sql(check.get("then_expr"))))
                 .toList();
-        return Sql.cast(Sql.of("CASE", Sql.join("", branches), " ELSE ", sql(choice.get("else_expr")), " END"), typeOf(choice));
+        return Sql.cast(
+                Sql.of("CASE", Sql.join("", branches), " ELSE ", sql(choice.get("else_expr")), " END"), typeOf(choice));
     }
 
     private Sql call(PlanNode call) {
@@ -87,7 +108,9 @@ record Expressions(List<Symbol> input) {
         AllowedFunctions.requireScalar(name);
         requireAllArguments(call);
         // Functions such as concat print their arguments.
-        List<Sql> arguments = scalars(call.children()).stream().map(typeOf(call).equals("VARCHAR") ? Scalar::canonical : Scalar::sql).toList();
+        List<Sql> arguments = scalars(call.children()).stream()
+                .map(typeOf(call).equals("VARCHAR") ? Scalar::canonical : Scalar::sql)
+                .toList();
         // Bound again, decimal arithmetic widens its type again.
         return Sql.cast(Sql.of(SqlText.identifier(name), "(", Sql.list(arguments), ")"), typeOf(call));
     }

@@ -1,26 +1,27 @@
 package io.quorate.sql.planner;
 
+import io.quorate.sql.Fragment;
+import io.quorate.sql.Fragment.Routing;
+import io.quorate.sql.Fragment.Tasks;
+import io.quorate.sql.QueryPlan;
+import io.quorate.sql.ResultFormat;
+import io.quorate.sql.SqlText;
+import io.quorate.sql.TableColumn;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.stream.Collectors;
 import java.util.Deque;
-import io.quorate.sql.Fragment;
-import java.util.function.Function;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import io.quorate.sql.QueryPlan;
-import io.quorate.sql.ResultFormat;
-import io.quorate.sql.Fragment.Routing;
 import java.util.Set;
 import java.util.SortedSet;
-import io.quorate.sql.SqlText;
 import java.util.StringJoiner;
-import io.quorate.sql.TableColumn;
-import io.quorate.sql.Fragment.Tasks;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
 /** The fragments that have been cut off so far. Each exchange ends one, and returns the relation that reads its output. */
 final class FragmentGraph {
     /** A broadcast may be this much larger than what one task is given, since it spares the other side an exchange. */
@@ -68,7 +69,9 @@ final class FragmentGraph {
     }
 
     Relation hash(Relation relation, List<Symbol> keys) {
-        return cut(new Cut(relation, Routing.HASH, keys), Distribution.hashed(keys.stream().map(Set::of).toList()));
+        return cut(
+                new Cut(relation, Routing.HASH, keys),
+                Distribution.hashed(keys.stream().map(Set::of).toList()));
     }
 
     /** Each row in one of the partitions, where other fragments' output can be read beside it. */
@@ -98,7 +101,9 @@ final class FragmentGraph {
         cuts.add(cut);
         return cut.relation.withDistribution(distribution).withQuery((wanted, reads) -> {
             reads.symbols.computeIfAbsent(number, any -> new TreeSet<>()).addAll(wanted);
-            return "(SELECT " + Relation.selectList(wanted, casts(wanted, Symbol::type)).text() + " FROM " + Fragment.outputView(number) + ")";
+            return "(SELECT "
+                    + Relation.selectList(wanted, casts(wanted, Symbol::type)).text() + " FROM "
+                    + Fragment.outputView(number) + ")";
         });
     }
 
@@ -110,7 +115,9 @@ final class FragmentGraph {
 
     /** Writes every fragment that the result needs. A large result without ORDER BY stays in its partitions. */
     QueryPlan finish(Relation output, List<String> names, ResultFormat format) {
-        Relation result = output.isSingle() || !output.order().isEmpty() || mayBroadcast(output.rows()) ? gather(output) : partition(output);
+        Relation result = output.isSingle() || !output.order().isEmpty() || mayBroadcast(output.rows())
+                ? gather(output)
+                : partition(output);
         cuts.add(new Cut(result, Routing.RESULT, List.of()));
         NavigableMap<Integer, SortedSet<Symbol>> pending = new TreeMap<>(Map.of(cuts.size() - 1, new TreeSet<>()));
         Deque<Fragment> fragments = new ArrayDeque<>();
@@ -122,17 +129,20 @@ final class FragmentGraph {
             boolean isResult = cut.routing == Routing.RESULT;
             List<TableColumn> columns = isResult ? resultColumns(result, names, format) : exchangedColumns(wanted);
             String sql = isResult ? writeResult(result, columns, reads) : writeExchange(cut, wanted, reads);
-            reads.symbols.forEach((input, read) -> pending.computeIfAbsent(input, any -> new TreeSet<>()).addAll(read));
+            reads.symbols.forEach((input, read) ->
+                    pending.computeIfAbsent(input, any -> new TreeSet<>()).addAll(read));
             Tasks tasks = cut.relation.distribution().tasks();
             checkInputs(tasks, reads);
-            fragments.addFirst(new Fragment(number, tasks, reads.scan, List.copyOf(reads.symbols.keySet()), cut.routing, columns, sql));
+            fragments.addFirst(new Fragment(
+                    number, tasks, reads.scan, List.copyOf(reads.symbols.keySet()), cut.routing, columns, sql));
         }
         return new QueryPlan(List.copyOf(fragments), format);
     }
 
     /** A fragment that broke these rules would miss rows, or repeat them. */
     private void checkInputs(Tasks tasks, FragmentReads reads) {
-        boolean readsPartitions = reads.symbols.keySet().stream().anyMatch(input -> cuts.get(input).routing != Routing.BROADCAST);
+        boolean readsPartitions =
+                reads.symbols.keySet().stream().anyMatch(input -> cuts.get(input).routing != Routing.BROADCAST);
         if (reads.scan.isPresent() != (tasks == Tasks.EACH_SPLIT)
                 || readsPartitions != (tasks == Tasks.EACH_PARTITION)
                 || (reads.scan.isPresent() && !reads.symbols.isEmpty())) {
@@ -143,7 +153,9 @@ final class FragmentGraph {
     private static List<TableColumn> exchangedColumns(SortedSet<Symbol> wanted) {
         return wanted.isEmpty()
                 ? List.of(new TableColumn("present", "BOOLEAN"))
-                : wanted.stream().map(symbol -> new TableColumn(symbol.name(), SqlTypes.stored(symbol.type()))).toList();
+                : wanted.stream()
+                        .map(symbol -> new TableColumn(symbol.name(), SqlTypes.stored(symbol.type())))
+                        .toList();
     }
 
     /** Sorted by every column, so that the bytes depend on nothing but the multiset of rows. */
@@ -164,7 +176,9 @@ final class FragmentGraph {
         }
         List<TableColumn> columns = new ArrayList<>();
         for (Symbol symbol : result.columns()) {
-            columns.add(new TableColumn(names.get(columns.size()), format == ResultFormat.PARQUET ? SqlTypes.stored(symbol.type()) : symbol.type()));
+            columns.add(new TableColumn(
+                    names.get(columns.size()),
+                    format == ResultFormat.PARQUET ? SqlTypes.stored(symbol.type()) : symbol.type()));
         }
         return columns;
     }
@@ -173,10 +187,16 @@ final class FragmentGraph {
     private static String writeResult(Relation result, List<TableColumn> columns, FragmentReads reads) {
         StringJoiner list = new StringJoiner(", ");
         for (int place = 0; place < columns.size(); place++) {
-            list.add(SqlText.cast("result." + result.columns().get(place).name(), columns.get(place).type()) + " AS " + SqlText.identifier(columns.get(place).name()));
+            list.add(SqlText.cast(
+                            "result." + result.columns().get(place).name(),
+                            columns.get(place).type()) + " AS "
+                    + SqlText.identifier(columns.get(place).name()));
         }
         List<SortKey> order = SortKey.total(result.order(), result.columns());
-        return "SELECT " + list + " FROM " + result.query().write(SortKey.clause(order).reads(), reads) + " AS result ORDER BY "
-                + order.stream().map(key -> "result." + key.symbol().name() + " " + key.direction()).collect(Collectors.joining(", "));
+        return "SELECT " + list + " FROM "
+                + result.query().write(SortKey.clause(order).reads(), reads) + " AS result ORDER BY "
+                + order.stream()
+                        .map(key -> "result." + key.symbol().name() + " " + key.direction())
+                        .collect(Collectors.joining(", "));
     }
 }

@@ -1,14 +1,15 @@
 package io.quorate.sql.planner;
 
+import static io.quorate.sql.planner.Relation.concat;
+
+import io.quorate.sql.RefusedQueryException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import io.quorate.sql.RefusedQueryException;
 import java.util.SortedSet;
-import java.util.stream.Stream;
 import java.util.TreeSet;
-import static io.quorate.sql.planner.Relation.concat;
+import java.util.stream.Stream;
 
 /** Writes one join, including the kinds into which DuckDB turns subqueries. {@link JoinPlacement} brings its rows together. */
 final class JoinCutter {
@@ -62,16 +63,23 @@ final class JoinCutter {
         Projection onRight = new Projection(graph, rightInput);
         for (PlanNode condition : join.list("conditions")) {
             comparisons.add(new JoinComparison(
-                    onLeft.add(condition.get("left")), Expressions.comparison(condition.text("comparison")), onRight.add(condition.get("right"))));
+                    onLeft.add(condition.get("left")),
+                    Expressions.comparison(condition.text("comparison")),
+                    onRight.add(condition.get("right"))));
         }
-        // DuckDB leaves an outer join's condition whole if a part of it is no comparison. Its equalities are still keys.
+        // DuckDB leaves an outer join's condition whole if a part of it is no comparison. Its equalities are still
+        // keys.
         Expressions both = new Expressions(concat(leftInput.columns(), rightInput.columns()));
-        for (PlanNode conjunct : join.find("condition").stream().flatMap(JoinCutter::conjuncts).toList()) {
-            List<Scalar> sides = conjunct.type().equals("COMPARE_EQUAL") ? both.scalars(List.of(conjunct.get("left"), conjunct.get("right"))) : List.of();
+        for (PlanNode conjunct :
+                join.find("condition").stream().flatMap(JoinCutter::conjuncts).toList()) {
+            List<Scalar> sides = conjunct.type().equals("COMPARE_EQUAL")
+                    ? both.scalars(List.of(conjunct.get("left"), conjunct.get("right")))
+                    : List.of();
             Optional<Scalar> ofLeft = sideOf(leftInput, sides);
             Optional<Scalar> ofRight = sideOf(rightInput, sides);
             if (ofLeft.isPresent() && ofRight.isPresent()) {
-                comparisons.add(new JoinComparison(onLeft.add(ofLeft.get()), Expressions.EQUAL, onRight.add(ofRight.get())));
+                comparisons.add(
+                        new JoinComparison(onLeft.add(ofLeft.get()), Expressions.EQUAL, onRight.add(ofRight.get())));
             } else {
                 otherConditions.add(both.sql(conjunct));
             }
@@ -81,12 +89,15 @@ final class JoinCutter {
     }
 
     private static Stream<PlanNode> conjuncts(PlanNode condition) {
-        return condition.type().equals("CONJUNCTION_AND") ? condition.children().stream().flatMap(JoinCutter::conjuncts) : Stream.of(condition);
+        return condition.type().equals("CONJUNCTION_AND")
+                ? condition.children().stream().flatMap(JoinCutter::conjuncts)
+                : Stream.of(condition);
     }
 
     private static Optional<Scalar> sideOf(Relation input, List<Scalar> sides) {
         return sides.stream()
-                .filter(side -> !side.sql().reads().isEmpty() && input.columns().containsAll(side.sql().reads()))
+                .filter(side -> !side.sql().reads().isEmpty()
+                        && input.columns().containsAll(side.sql().reads()))
                 .findFirst();
     }
 
@@ -105,8 +116,11 @@ final class JoinCutter {
     }
 
     private Relation join(JoinPlacement placed, JoinKind keyword, Relation partners) {
-        Sql condition = Sql.all(concat(comparisons.stream().map(JoinComparison::sql).toList(), otherConditions));
-        List<Symbol> ofRight = concat(partners.columns(), comparisons.stream().map(JoinComparison::right).toList());
+        Sql condition =
+                Sql.all(concat(comparisons.stream().map(JoinComparison::sql).toList(), otherConditions));
+        List<Symbol> ofRight = concat(
+                partners.columns(),
+                comparisons.stream().map(JoinComparison::right).toList());
         Relation.Subquery query = (wanted, reads) -> {
             Sql list = Relation.selectList(wanted, Map.of());
             SortedSet<Symbol> fromLeft = Sql.of(list, condition).reads();
@@ -121,21 +135,36 @@ final class JoinCutter {
 
     /** The comparisons that match NULLs tie a subquery to its outer row. One more makes it an IN or an ANY. */
     private Relation mark(JoinPlacement placed) {
-        List<JoinComparison> tests = comparisons.stream().filter(each -> !each.matchesNulls()).toList();
+        List<JoinComparison> tests =
+                comparisons.stream().filter(each -> !each.matchesNulls()).toList();
         if (tests.size() > 1 || !otherConditions.isEmpty()) {
             throw RefusedQueryException.unsupported("IN or ANY over several columns in this place", "use EXISTS");
         }
-        Sql correlation = Sql.all(comparisons.stream().filter(JoinComparison::matchesNulls).map(JoinComparison::sql).toList());
+        Sql correlation = Sql.all(comparisons.stream()
+                .filter(JoinComparison::matchesNulls)
+                .map(JoinComparison::sql)
+                .toList());
         Symbol mark = graph.newSymbol("BOOLEAN");
         Relation.Subquery query = (wanted, reads) -> {
-            SortedSet<Symbol> fromLeft = new TreeSet<>(concat(wanted, comparisons.stream().map(JoinComparison::left).toList()));
+            SortedSet<Symbol> fromLeft = new TreeSet<>(concat(
+                    wanted, comparisons.stream().map(JoinComparison::left).toList()));
             fromLeft.remove(mark);
-            SortedSet<Symbol> fromRight = new TreeSet<>(comparisons.stream().map(JoinComparison::right).toList());
-            String partners = " FROM " + placed.right().query().write(fromRight, reads) + " WHERE " + correlation.text() + ")";
+            SortedSet<Symbol> fromRight = new TreeSet<>(
+                    comparisons.stream().map(JoinComparison::right).toList());
+            String partners =
+                    " FROM " + placed.right().query().write(fromRight, reads) + " WHERE " + correlation.text() + ")";
             Sql value = tests.isEmpty()
                     ? Sql.of("EXISTS (SELECT 1", partners)
-                    : Sql.of("(", tests.get(0).left, tests.get(0).operator, "ANY (SELECT ", tests.get(0).right, partners, ")");
-            return "(SELECT " + Relation.selectList(wanted, Map.of(mark, value)).text() + " FROM " + placed.left().query().write(fromLeft, reads) + ")";
+                    : Sql.of(
+                            "(",
+                            tests.get(0).left,
+                            tests.get(0).operator,
+                            "ANY (SELECT ",
+                            tests.get(0).right,
+                            partners,
+                            ")");
+            return "(SELECT " + Relation.selectList(wanted, Map.of(mark, value)).text() + " FROM "
+                    + placed.left().query().write(fromLeft, reads) + ")";
         };
         return result(placed, query, List.of(mark));
     }
@@ -146,11 +175,15 @@ final class JoinCutter {
             throw RefusedQueryException.unsupported("this scalar subquery");
         }
         Symbol count = graph.newSymbol("BIGINT");
-        Sql window = Sql.clause("PARTITION BY", comparisons.stream().map(JoinComparison::right).toList());
+        Sql window = Sql.clause(
+                "PARTITION BY", comparisons.stream().map(JoinComparison::right).toList());
         Relation counted = placed.right()
                 .select(Map.of(count, Sql.of("count(*) OVER (", window, ")")), Sql.of())
                 .withColumns(concat(right.columns(), List.of(count)));
-        Sql check = Sql.of("CASE WHEN ", count, " > 1 THEN error('a subquery that is used as a value gave more than one row') ELSE true END");
+        Sql check = Sql.of(
+                "CASE WHEN ",
+                count,
+                " > 1 THEN error('a subquery that is used as a value gave more than one row') ELSE true END");
         Relation joined = join(placed, JoinKind.LEFT, counted);
         return joined.where(List.of(check)).withSize(joined.size());
     }
@@ -159,13 +192,20 @@ final class JoinCutter {
     private Relation result(JoinPlacement placed, Relation.Subquery query, List<Symbol> added) {
         double unfiltered = left.size().unfiltered();
         if (kind.showsRight()) {
-            unfiltered = comparisons.isEmpty() ? unfiltered * right.size().unfiltered() : Math.max(unfiltered, right.size().unfiltered());
+            unfiltered = comparisons.isEmpty()
+                    ? unfiltered * right.size().unfiltered()
+                    : Math.max(unfiltered, right.size().unfiltered());
         }
         double selectivity = switch (kind) {
             case INNER, SEMI -> left.size().selectivity() * right.size().selectivity();
             case RIGHT, FULL -> Math.max(left.size().selectivity(), right.size().selectivity());
             default -> left.size().selectivity();
         };
-        return new Relation(query, concat(left.columns(), added), placed.distribution(), left.order(), new RowEstimate(unfiltered, selectivity));
+        return new Relation(
+                query,
+                concat(left.columns(), added),
+                placed.distribution(),
+                left.order(),
+                new RowEstimate(unfiltered, selectivity));
     }
 }

@@ -1,12 +1,12 @@
 package io.quorate.sql.planner;
 
+import io.quorate.sql.planner.JoinCutter.JoinComparison;
+import io.quorate.sql.planner.JoinCutter.JoinKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import io.quorate.sql.planner.JoinCutter.JoinComparison;
-import io.quorate.sql.planner.JoinCutter.JoinKind;
 
 /**
  * The two sides of a join, exchanged so that each pair of partners meets in exactly one task. A side whose rows show
@@ -18,7 +18,8 @@ record JoinPlacement(Relation left, Relation right, Distribution distribution) {
     /** A broadcast is copied to every partition, so it pays only if the other side is this much larger. */
     private static final int BROADCAST_RATIO = 4;
 
-    static JoinPlacement choose(FragmentGraph graph, JoinKind kind, Relation left, Relation right, List<JoinComparison> keys) {
+    static JoinPlacement choose(
+            FragmentGraph graph, JoinKind kind, Relation left, Relation right, List<JoinComparison> keys) {
         boolean mayCopyRight = kind != JoinKind.RIGHT && kind != JoinKind.FULL && !left.isSingle();
         boolean mayCopyLeft = (kind == JoinKind.INNER || kind == JoinKind.RIGHT) && !right.isSingle();
         if (mayCopyRight && right.distribution().equals(Distribution.CONSTANT)) {
@@ -47,10 +48,18 @@ record JoinPlacement(Relation left, Relation right, Distribution distribution) {
             return gathered(graph, left, right);
         }
         if (leftPlaces.isPresent() && (rightPlaces.isEmpty() || left.rows() >= right.rows())) {
-            return hashed(kind, left, graph.hash(right, leftPlaces.get().stream().map(rightKeys::get).toList()));
+            return hashed(
+                    kind,
+                    left,
+                    graph.hash(
+                            right, leftPlaces.get().stream().map(rightKeys::get).toList()));
         }
         if (rightPlaces.isPresent()) {
-            return hashed(kind, graph.hash(left, rightPlaces.get().stream().map(leftKeys::get).toList()), right);
+            return hashed(
+                    kind,
+                    graph.hash(
+                            left, rightPlaces.get().stream().map(leftKeys::get).toList()),
+                    right);
         }
         return hashed(kind, graph.hash(left, leftKeys), graph.hash(right, rightKeys));
     }
@@ -62,7 +71,11 @@ record JoinPlacement(Relation left, Relation right, Distribution distribution) {
     private static JoinPlacement gathered(FragmentGraph graph, Relation left, Relation right) {
         Relation one = graph.gather(left);
         Relation other = graph.gather(right);
-        return new JoinPlacement(one, other, Distribution.single(one.distribution().gatheredRows() + other.distribution().gatheredRows()));
+        return new JoinPlacement(
+                one,
+                other,
+                Distribution.single(
+                        one.distribution().gatheredRows() + other.distribution().gatheredRows()));
     }
 
     /** The keys of a side that an outer join fills with NULLs no longer say where a row is. */

@@ -1,15 +1,16 @@
 package io.quorate.sql.planner;
 
+import io.quorate.sql.QueryTable;
+import io.quorate.sql.RefusedQueryException;
 import java.util.ArrayDeque;
-import java.util.stream.Collectors;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import io.quorate.sql.QueryTable;
-import io.quorate.sql.RefusedQueryException;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+
 /** The allow-list of operators. It walks DuckDB's optimised plan from the scans up, and cuts it where rows must move. */
 final class PlanCutter {
     private final FragmentGraph graph;
@@ -41,10 +42,15 @@ final class PlanCutter {
             case "DISTINCT" -> distinct(operator);
             case "AGGREGATE_AND_GROUP_BY" -> aggregates.cut(operator, input(operator, 0));
             case "WINDOW" -> WindowCutter.cut(graph, operator, input(operator, 0));
-            case "COMPARISON_JOIN", "ANY_JOIN", "CROSS_PRODUCT" -> new JoinCutter(graph, operator, input(operator, 0), input(operator, 1)).cut();
+            case "COMPARISON_JOIN", "ANY_JOIN", "CROSS_PRODUCT" ->
+                new JoinCutter(graph, operator, input(operator, 0), input(operator, 1)).cut();
             case "DELIM_JOIN" -> correlatedJoin(operator);
             case "DELIM_GET" -> aggregates.distinct(withNewSymbols(outerRows.element()));
-            case "UNION", "INTERSECT", "EXCEPT" -> new SetOperationCutter(graph).cut(operator, operator.children().stream().map(this::cut).toList());
+            case "UNION", "INTERSECT", "EXCEPT" ->
+                new SetOperationCutter(graph)
+                        .cut(
+                                operator,
+                                operator.children().stream().map(this::cut).toList());
             case "MATERIALIZED_CTE" -> {
                 commonTables.put(operator.number("table_index"), graph.share(input(operator, 0)));
                 yield input(operator, 1);
@@ -59,8 +65,10 @@ final class PlanCutter {
     }
 
     private Relation noRows(PlanNode operator) {
-        List<String> types = operator.list("return_types").stream().map(SqlTypes::nameOf).toList();
-        Sql nulls = Sql.of("(", Sql.list(types.stream().map(type -> Sql.cast("NULL", type)).toList()), ")");
+        List<String> types =
+                operator.list("return_types").stream().map(SqlTypes::nameOf).toList();
+        Sql nulls = Sql.of(
+                "(", Sql.list(types.stream().map(type -> Sql.cast("NULL", type)).toList()), ")");
         return constants(types, List.of(nulls)).where(List.of(Sql.of("false")));
     }
 
@@ -71,13 +79,22 @@ final class PlanCutter {
         Expressions constant = new Expressions(List.of());
         return constants(
                 operator.list("expr_types").stream().map(SqlTypes::nameOf).toList(),
-                operator.list("expressions").stream().map(row -> Sql.of("(", Sql.list(constant.scalars(row.items()).stream().map(Scalar::canonical).toList()), ")")).toList());
+                operator.list("expressions").stream()
+                        .map(row -> Sql.of(
+                                "(",
+                                Sql.list(constant.scalars(row.items()).stream()
+                                        .map(Scalar::canonical)
+                                        .toList()),
+                                ")"))
+                        .toList());
     }
 
     private Relation constants(List<String> types, List<Sql> rows) {
         List<Symbol> columns = types.stream().map(graph::newSymbol).toList();
-        Map<Symbol, Sql> typed = columns.stream().collect(Collectors.toMap(symbol -> symbol, symbol -> Sql.cast(symbol, symbol.type())));
-        Relation.Subquery query = (wanted, reads) -> "(SELECT " + Relation.selectList(wanted, typed).text() + " FROM (VALUES "
+        Map<Symbol, Sql> typed =
+                columns.stream().collect(Collectors.toMap(symbol -> symbol, symbol -> Sql.cast(symbol, symbol.type())));
+        Relation.Subquery query = (wanted, reads) -> "(SELECT "
+                + Relation.selectList(wanted, typed).text() + " FROM (VALUES "
                 + Sql.list(rows).text() + ") AS constants(" + Sql.list(columns).text() + "))";
         return new Relation(query, columns, Distribution.CONSTANT, List.of(), RowEstimate.of(rows.size()));
     }
@@ -92,7 +109,10 @@ final class PlanCutter {
         Relation input = input(operator, 0);
         List<Integer> kept = operator.get("projection_map").numbers();
         return input.where(input.expressions().each(operator.list("expressions")))
-                .withColumns(kept.isEmpty() ? input.columns() : kept.stream().map(input.columns()::get).toList());
+                .withColumns(
+                        kept.isEmpty()
+                                ? input.columns()
+                                : kept.stream().map(input.columns()::get).toList());
     }
 
     private Relation order(PlanNode operator) {
@@ -111,7 +131,8 @@ final class PlanCutter {
         }
         RowEstimate size = RowEstimate.of(Math.min(rows.rows(), (double) limit.getAsLong() + offset));
         if (!rows.isSingle()) {
-            rows = graph.gather(slice(rows, " LIMIT " + (limit.getAsLong() + offset)).withSize(size));
+            rows = graph.gather(
+                    slice(rows, " LIMIT " + (limit.getAsLong() + offset)).withSize(size));
         }
         return slice(rows, " LIMIT " + limit.getAsLong() + " OFFSET " + offset).withSize(size);
     }
@@ -127,7 +148,9 @@ final class PlanCutter {
         return switch (bound.type()) {
             case "UNSET" -> OptionalLong.empty();
             case "CONSTANT_VALUE" -> OptionalLong.of(Long.parseLong(bound.text("constant_integer")));
-            default -> throw RefusedQueryException.unsupported("a LIMIT or OFFSET that is computed or a percentage", "give a number");
+            default ->
+                throw RefusedQueryException.unsupported(
+                        "a LIMIT or OFFSET that is computed or a percentage", "give a number");
         };
     }
 
@@ -138,7 +161,8 @@ final class PlanCutter {
         if (keys.containsAll(input.columns())) {
             return aggregates.distinct(input);
         }
-        List<SortKey> order = projection.addOrders(operator.find("order_by").map(by -> by.list("orders")).orElse(List.of()));
+        List<SortKey> order = projection.addOrders(
+                operator.find("order_by").map(by -> by.list("orders")).orElse(List.of()));
         return WindowCutter.firstOfEach(graph, projection.relation(), keys, order);
     }
 
@@ -164,7 +188,9 @@ final class PlanCutter {
             return symbol;
         };
         List<Symbol> columns = shared.columns().stream().map(rename).toList();
-        List<SortKey> order = shared.order().stream().map(key -> new SortKey(rename.apply(key.symbol()), key.direction())).toList();
+        List<SortKey> order = shared.order().stream()
+                .map(key -> new SortKey(rename.apply(key.symbol()), key.direction()))
+                .toList();
         return shared.select(definitions, Sql.of()).withColumns(columns).withOrder(order);
     }
 }

@@ -1,11 +1,12 @@
 package io.quorate.sql.planner;
 
-import java.util.function.Consumer;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonParser;
+import io.quorate.sql.RefusedQueryException;
 import java.util.List;
 import java.util.Optional;
-import io.quorate.sql.RefusedQueryException;
+import java.util.function.Consumer;
+
 /** A part of the JSON in which DuckDB shows a statement or a plan. It leaves out fields that have no value. */
 record PlanNode(JsonElement json) {
     /** Throws DuckDB's complaint, if the document is one. */
@@ -18,16 +19,22 @@ record PlanNode(JsonElement json) {
     }
 
     Optional<PlanNode> find(String field) {
-        return Optional.ofNullable(json.getAsJsonObject().get(field)).filter(value -> !value.isJsonNull()).map(PlanNode::new);
+        return Optional.ofNullable(json.getAsJsonObject().get(field))
+                .filter(value -> !value.isJsonNull())
+                .map(PlanNode::new);
     }
 
     PlanNode get(String field) {
-        return find(field).orElseThrow(() -> new IllegalStateException("DuckDB's plan has no " + field + " in " + json));
+        return find(field)
+                .orElseThrow(() -> new IllegalStateException("DuckDB's plan has no " + field + " in " + json));
     }
 
     /** Empty if the field is missing, or is no plain value. */
     String text(String field) {
-        return find(field).filter(value -> value.json.isJsonPrimitive()).map(value -> value.json.getAsString()).orElse("");
+        return find(field)
+                .filter(value -> value.json.isJsonPrimitive())
+                .map(value -> value.json.getAsString())
+                .orElse("");
     }
 
     boolean is(String field) {
@@ -71,7 +78,9 @@ record PlanNode(JsonElement json) {
     /** Refuses a node with a field whose meaning the cutter would drop. */
     void refuseAny(String... fields) {
         for (String field : fields) {
-            if (find(field).filter(value -> !value.json.isJsonArray() || !value.items().isEmpty()).isPresent()) {
+            if (find(field)
+                    .filter(value -> !value.json.isJsonArray() || !value.items().isEmpty())
+                    .isPresent()) {
                 throw RefusedQueryException.unsupported(type() + " with " + field);
             }
         }

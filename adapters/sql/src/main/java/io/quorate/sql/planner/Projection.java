@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+
 /** Gives symbols to expressions over a relation, and then the relation in which they can be read. */
 final class Projection {
     private final FragmentGraph graph;
@@ -28,7 +29,9 @@ final class Projection {
     }
 
     List<SortKey> addOrders(List<PlanNode> orders) {
-        return orders.stream().map(order -> SortKey.of(add(order.get("expression")), order)).toList();
+        return orders.stream()
+                .map(order -> SortKey.of(add(order.get("expression")), order))
+                .toList();
     }
 
     Relation relation() {

@@ -1,27 +1,28 @@
 package io.quorate.sql.planner;
 
+import static io.quorate.sql.SqlText.literal;
+
 import io.quorate.sql.ChainLayout;
-import java.util.Collection;
-import java.util.stream.Collectors;
 import io.quorate.sql.DuckDb;
-import java.nio.file.Files;
 import io.quorate.sql.Fragment;
-import java.io.IOException;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
 import io.quorate.sql.QueryPlan;
 import io.quorate.sql.QueryTable;
 import io.quorate.sql.RefusedQueryException;
 import io.quorate.sql.ResultFormat;
+import io.quorate.sql.SqlText;
+import io.quorate.sql.TableColumn;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
-import io.quorate.sql.SqlText;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import io.quorate.sql.TableColumn;
-import static io.quorate.sql.SqlText.literal;
 
 /**
  * Plans queries at the client, without any of their data: for DuckDB, each table is an empty Parquet file with the table's
@@ -53,7 +54,8 @@ public final class QueryPlanner implements AutoCloseable {
         this.fewRows = fewRows;
         this.folder = Files.createTempDirectory("quorate-sql").toRealPath();
         this.db = new DuckDb(folder, MEMORY_BYTES, () -> {});
-        String others = ask(() -> db.value("SELECT string_agg(name, ',') FROM duckdb_optimizers() WHERE name NOT IN (" + OPTIMIZERS + ")"));
+        String others = ask(() -> db.value(
+                "SELECT string_agg(name, ',') FROM duckdb_optimizers() WHERE name NOT IN (" + OPTIMIZERS + ")"));
         execute("SET disabled_optimizers = " + literal(others) + "; SET lock_configuration = true");
     }
 
@@ -62,7 +64,8 @@ public final class QueryPlanner implements AutoCloseable {
         if (query.indexOf(0) >= 0) {
             throw new RefusedQueryException("the query holds a NUL character; save it as UTF-8");
         }
-        return StatementCheck.tablesOf(PlanNode.parse(ask(() -> db.value("SELECT json_serialize_sql(" + literal(query) + ")"))), given);
+        return StatementCheck.tablesOf(
+                PlanNode.parse(ask(() -> db.value("SELECT json_serialize_sql(" + literal(query) + ")"))), given);
     }
 
     /** Reads a list such as {@code currency VARCHAR, rate DECIMAL(18,6)}. */
@@ -71,7 +74,9 @@ public final class QueryPlanner implements AutoCloseable {
         var unused = tablesOf("SELECT " + struct, List.of());
         List<TableColumn> columns = ask(() -> db.describe("SELECT unnest(" + struct + ")"));
         columns.forEach(column -> new Symbol(0, column.type(), "the column " + column.name()).requireReadable());
-        return columns.stream().map(column -> new TableColumn(column.name(), SqlTypes.stored(column.type()))).toList();
+        return columns.stream()
+                .map(column -> new TableColumn(column.name(), SqlTypes.stored(column.type())))
+                .toList();
     }
 
     public QueryPlan plan(String query, List<QueryTable> tables, ResultFormat format) {
@@ -97,7 +102,8 @@ public final class QueryPlanner implements AutoCloseable {
                 return plan;
             }
             if (few > (double) Long.MAX_VALUE) {
-                throw new RefusedQueryException("the query needs " + rounds + " rounds, and a job may have " + maxRounds + "; divide it into two");
+                throw new RefusedQueryException("the query needs " + rounds + " rounds, and a job may have " + maxRounds
+                        + "; divide it into two");
             }
         }
     }
@@ -105,7 +111,8 @@ public final class QueryPlanner implements AutoCloseable {
     private void createStandIn(QueryTable table, Path file) {
         execute("COPY (" + Fragment.noRows(table.schema().columns()) + ") TO " + literal(file));
         execute("CREATE OR REPLACE VIEW " + SqlText.identifier(table.name()) + " AS FROM read_parquet(" + literal(file)
-                + ", hive_partitioning = false, explicit_cardinality = " + Math.max(1, table.schema().rows()) + ")");
+                + ", hive_partitioning = false, explicit_cardinality = "
+                + Math.max(1, table.schema().rows()) + ")");
     }
 
     /** On the plan as it is bound, since the optimiser turns {@code current_date} into a constant. */
@@ -115,7 +122,9 @@ public final class QueryPlanner implements AutoCloseable {
             bound = logicalPlan(query, false);
         } catch (RefusedQueryException e) {
             throw new RefusedQueryException(e.getMessage().strip()
-                    + tables.stream().map(table -> "\ntable " + table.describe()).collect(Collectors.joining()));
+                    + tables.stream()
+                            .map(table -> "\ntable " + table.describe())
+                            .collect(Collectors.joining()));
         }
         bound.walk(node -> {
             if (node.text("expression_class").equals("BOUND_FUNCTION")) {
@@ -125,7 +134,8 @@ public final class QueryPlanner implements AutoCloseable {
     }
 
     private PlanNode logicalPlan(String query, boolean optimised) {
-        String json = ask(() -> db.value("SELECT json_serialize_plan(" + literal(query) + ", optimize := " + optimised + ")"));
+        String json = ask(
+                () -> db.value("SELECT json_serialize_plan(" + literal(query) + ", optimize := " + optimised + ")"));
         return PlanNode.parse(json).list("plans").get(0);
     }
 
@@ -133,16 +143,26 @@ public final class QueryPlanner implements AutoCloseable {
     private void checkBinds(Fragment fragment) {
         fragment.scan().ifPresent(scan -> {
             List<TableColumn> all = scan.table().schema().columns();
-            List<TableColumn> fields = scan.columns().stream().map(place -> new TableColumn(Fragment.splitColumn(place), all.get(place).type())).toList();
-            createEmptyView(Fragment.SPLIT_VIEW, Relation.concat(fields, List.of(new TableColumn("present", "BOOLEAN"))));
+            List<TableColumn> fields = scan.columns().stream()
+                    .map(place -> new TableColumn(
+                            Fragment.splitColumn(place), all.get(place).type()))
+                    .toList();
+            createEmptyView(
+                    Fragment.SPLIT_VIEW, Relation.concat(fields, List.of(new TableColumn("present", "BOOLEAN"))));
         });
         List<TableColumn> bound;
         try {
             bound = db.describe(fragment.sql());
         } catch (SQLException e) {
-            throw RefusedQueryException.unsupported("this form of query", "DuckDB says of a part of it: " + e.getMessage().lines().findFirst().orElse(""));
+            throw RefusedQueryException.unsupported(
+                    "this form of query",
+                    "DuckDB says of a part of it: "
+                            + e.getMessage().lines().findFirst().orElse(""));
         }
-        List<String> types = bound.stream().skip(fragment.routing() == Fragment.Routing.HASH ? 1 : 0).map(TableColumn::type).toList();
+        List<String> types = bound.stream()
+                .skip(fragment.routing() == Fragment.Routing.HASH ? 1 : 0)
+                .map(TableColumn::type)
+                .toList();
         if (!types.equals(fragment.columns().stream().map(TableColumn::type).toList())) {
             throw new IllegalStateException("a fragment gives " + types + " for " + fragment.columns());
         }

@@ -4,8 +4,9 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
-import java.util.stream.Stream;
 import java.util.TreeSet;
+import java.util.stream.Stream;
+
 /**
  * The output of an operator, within the fragment that is being built.
  *
@@ -13,7 +14,8 @@ import java.util.TreeSet;
  *     sort keys, can be read too
  * @param order the order that the query asks for. Rows are sorted only where it shows: in a LIMIT, a window or the result
  */
-record Relation(Subquery query, List<Symbol> columns, Distribution distribution, List<SortKey> order, RowEstimate size) {
+record Relation(
+        Subquery query, List<Symbol> columns, Distribution distribution, List<SortKey> order, RowEstimate size) {
     /** SQL is written last, from the result down, so that no column is computed or exchanged unless it is read. */
     @FunctionalInterface
     interface Subquery {
@@ -27,7 +29,9 @@ record Relation(Subquery query, List<Symbol> columns, Distribution distribution,
         return wanted.isEmpty()
                 ? Sql.of("true AS present")
                 : Sql.list(wanted.stream()
-                        .map(symbol -> definitions.containsKey(symbol) ? Sql.of(definitions.get(symbol), " AS ", symbol.name()) : Sql.of(symbol))
+                        .map(symbol -> definitions.containsKey(symbol)
+                                ? Sql.of(definitions.get(symbol), " AS ", symbol.name())
+                                : Sql.of(symbol))
                         .toList());
     }
 
@@ -35,23 +39,29 @@ record Relation(Subquery query, List<Symbol> columns, Distribution distribution,
     Relation select(Map<Symbol, Sql> definitions, Sql clauses) {
         return withQuery((wanted, reads) -> {
             Sql list = selectList(wanted, definitions);
-            return "(SELECT " + list.text() + " FROM " + query.write(Sql.of(list, clauses).reads(), reads) + clauses.text() + ")";
+            return "(SELECT " + list.text() + " FROM "
+                    + query.write(Sql.of(list, clauses).reads(), reads) + clauses.text() + ")";
         });
     }
 
     Relation where(List<Sql> conditions) {
-        return conditions.isEmpty() ? this : select(Map.of(), Sql.of(" WHERE ", Sql.all(conditions))).withSize(size.filtered());
+        return conditions.isEmpty()
+                ? this
+                : select(Map.of(), Sql.of(" WHERE ", Sql.all(conditions))).withSize(size.filtered());
     }
 
     /** The keys and then this relation's order, with ties broken by all that is read of the rows afterwards. */
-    List<SortKey> totalOrder(List<SortKey> keys, SortedSet<Symbol> read) {
-        return SortKey.total(concat(keys, order), concat(columns.stream().filter(read::contains).toList(), read));
+    List<SortKey> totalOrder(List<SortKey> keys, Collection<Symbol> read) {
+        return SortKey.total(
+                concat(keys, order),
+                concat(columns.stream().filter(read::contains).toList(), read));
     }
 
     /** The query with exactly the columns at these places. */
     String writeColumns(List<Integer> places, FragmentReads reads) {
         List<Symbol> chosen = places.stream().map(columns::get).toList();
-        return "(SELECT " + selectList(chosen, Map.of()).text() + " FROM " + query.write(new TreeSet<>(chosen), reads) + ")";
+        return "(SELECT " + selectList(chosen, Map.of()).text() + " FROM " + query.write(new TreeSet<>(chosen), reads)
+                + ")";
     }
 
     Expressions expressions() {

@@ -1,6 +1,7 @@
 package io.quorate.sql.planner;
 
 import java.util.Optional;
+
 /** An expression with its type. */
 record Scalar(Sql sql, String type) {
     static Scalar of(Symbol symbol) {
@@ -9,7 +10,9 @@ record Scalar(Sql sql, String type) {
 
     /** The symbol, if the expression is nothing else. */
     Optional<Symbol> asSymbol() {
-        return sql.reads().stream().filter(symbol -> symbol.name().equals(sql.text())).findFirst();
+        return sql.reads().stream()
+                .filter(symbol -> symbol.name().equals(sql.text()))
+                .findFirst();
     }
 
     /**
@@ -18,7 +21,16 @@ record Scalar(Sql sql, String type) {
      */
     Sql canonical() {
         return SqlTypes.isFloating(type)
-                ? Sql.of("(CASE WHEN isnan(", sql, ") THEN ", Sql.cast("'nan'", type), " ELSE ", sql, " + ", Sql.cast(0, type), " END)")
+                ? Sql.of(
+                        "(CASE WHEN isnan(",
+                        sql,
+                        ") THEN ",
+                        Sql.cast("'nan'", type),
+                        " ELSE ",
+                        sql,
+                        " + ",
+                        Sql.cast(0, type),
+                        " END)")
                 : sql;
     }
 }

@@ -1,19 +1,20 @@
 package io.quorate.sql.planner;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
 import io.quorate.sql.Fragment;
-import java.util.function.IntFunction;
+import io.quorate.sql.QueryTable;
+import io.quorate.sql.RefusedQueryException;
+import io.quorate.sql.TableColumn;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import io.quorate.sql.QueryTable;
-import io.quorate.sql.RefusedQueryException;
 import java.util.SortedMap;
 import java.util.SortedSet;
-import java.util.stream.Stream;
-import io.quorate.sql.TableColumn;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
 /** Turns DuckDB's scan of a table's stand-in, with the filters that it pushed there, into a scan of each split. */
 record ScanCutter(FragmentGraph graph, Map<String, QueryTable> tablesByFile) {
     /** What DuckDB scans when it needs only the number of rows. */
@@ -27,13 +28,17 @@ record ScanCutter(FragmentGraph graph, Map<String, QueryTable> tablesByFile) {
                 .orElseThrow(() -> RefusedQueryException.unsupported("the table function " + scan.text("name")));
         scan.refuseAny("children", "projected_input");
         scan.get("extra_info").refuseAny("sample_options");
-        SortedMap<Integer, Symbol> fields = new TreeMap<>();
+        Map<Integer, Symbol> fields = new TreeMap<>();
         IntFunction<Symbol> field = place -> fields.computeIfAbsent(place, any -> symbolFor(table, place));
         List<Sql> filters = scan.get("table_filters").list("filters").stream()
                 .flatMap(filter -> condition(filter.get("value"), field.apply(filter.number("key"))).stream())
                 .toList();
         Relation stored = new Relation(
-                (wanted, reads) -> write(table, fields, wanted, reads), List.of(), Distribution.SPLITS, List.of(), RowEstimate.of((double) table.schema().rows()));
+                (wanted, reads) -> write(table, fields, wanted, reads),
+                List.of(),
+                Distribution.SPLITS,
+                List.of(),
+                RowEstimate.of((double) table.schema().rows()));
 
         Projection projection = new Projection(graph, stored.where(filters));
         List<Symbol> scanned = new ArrayList<>();
@@ -42,12 +47,19 @@ record ScanCutter(FragmentGraph graph, Map<String, QueryTable> tablesByFile) {
             if (!column.text("index").equals(NO_COLUMN)) {
                 Symbol symbol = field.apply(column.number("index"));
                 // As an expression, so that the projection makes it canonical.
-                value = SqlTypes.isFloating(symbol.type()) ? new Scalar(Sql.of("(", symbol, ")"), symbol.type()) : Scalar.of(symbol);
+                value = SqlTypes.isFloating(symbol.type())
+                        ? new Scalar(Sql.of("(", symbol, ")"), symbol.type())
+                        : Scalar.of(symbol);
             }
             scanned.add(projection.add(value));
         }
         List<Integer> kept = scan.get("projection_ids").numbers();
-        return projection.relation().withColumns(kept.isEmpty() ? scanned : kept.stream().map(scanned::get).toList());
+        return projection
+                .relation()
+                .withColumns(
+                        kept.isEmpty()
+                                ? scanned
+                                : kept.stream().map(scanned::get).toList());
     }
 
     private Symbol symbolFor(QueryTable table, int place) {
@@ -55,13 +67,17 @@ record ScanCutter(FragmentGraph graph, Map<String, QueryTable> tablesByFile) {
         return graph.newSymbol(column.type(), "the column " + table.name() + "." + column.name());
     }
 
-    private static String write(QueryTable table, SortedMap<Integer, Symbol> fields, SortedSet<Symbol> wanted, FragmentReads reads) {
-        List<Integer> places = fields.keySet().stream().filter(place -> wanted.contains(fields.get(place))).toList();
+    private static String write(
+            QueryTable table, Map<Integer, Symbol> fields, SortedSet<Symbol> wanted, FragmentReads reads) {
+        List<Integer> places = fields.keySet().stream()
+                .filter(place -> wanted.contains(fields.get(place)))
+                .toList();
         if (reads.scan.isPresent()) {
             throw new IllegalStateException("a fragment has two scans");
         }
         reads.scan = Optional.of(new Fragment.TableScan(table, places));
-        Map<Symbol, Sql> definitions = places.stream().collect(Collectors.toMap(fields::get, place -> Sql.of(Fragment.splitColumn(place))));
+        Map<Symbol, Sql> definitions =
+                places.stream().collect(Collectors.toMap(fields::get, place -> Sql.of(Fragment.splitColumn(place))));
         return "(SELECT " + Relation.selectList(wanted, definitions).text() + " FROM " + Fragment.SPLIT_VIEW + ")";
     }
 
@@ -69,8 +85,17 @@ record ScanCutter(FragmentGraph graph, Map<String, QueryTable> tablesByFile) {
     private static List<Sql> condition(PlanNode filter, Symbol column) {
         return switch (filter.text("filter_type")) {
             case "OPTIONAL_FILTER" -> List.of();
-            case "CONJUNCTION_AND" -> filter.list("child_filters").stream().flatMap(child -> condition(child, column).stream()).toList();
-            case "CONSTANT_COMPARISON" -> List.of(Sql.of("(", column, Expressions.comparison(filter.text("comparison_type")), Literals.of(filter.get("constant")), ")"));
+            case "CONJUNCTION_AND" ->
+                filter.list("child_filters").stream()
+                        .flatMap(child -> condition(child, column).stream())
+                        .toList();
+            case "CONSTANT_COMPARISON" ->
+                List.of(Sql.of(
+                        "(",
+                        column,
+                        Expressions.comparison(filter.text("comparison_type")),
+                        Literals.of(filter.get("constant")),
+                        ")"));
             case "IS_NULL" -> List.of(Sql.of(column, " IS NULL"));
             case "IS_NOT_NULL" -> List.of(Sql.of(column, " IS NOT NULL"));
             case "EXPRESSION_FILTER" -> List.of(new Expressions(List.of(column)).sql(filter.get("expr")));

@@ -1,10 +1,11 @@
 package io.quorate.sql.planner;
 
+import io.quorate.sql.RefusedQueryException;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.quorate.sql.RefusedQueryException;
+
 /** One item of an ORDER BY. */
 record SortKey(Symbol symbol, String direction) {
     /** The direction of one of DuckDB's bound orders. */
@@ -26,6 +27,10 @@ record SortKey(Symbol symbol, String direction) {
     }
 
     static Sql clause(List<SortKey> order) {
-        return Sql.clause("ORDER BY", order.stream().map(key -> Sql.of(key.symbol, " ", key.direction)).toList());
+        return Sql.clause(
+                "ORDER BY",
+                order.stream()
+                        .map(key -> Sql.of(key.symbol, " ", key.direction))
+                        .toList());
     }
 }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.SortedSet;
 import java.util.StringJoiner;
 import java.util.TreeSet;
+
 /** A piece of SQL, and the symbols that it reads. */
 record Sql(String text, SortedSet<Symbol> reads) {
     /** Each part is a {@link Sql}, a {@link Symbol}, or stands for its text. */

@@ -1,15 +1,25 @@
 package io.quorate.sql.planner;
 
+import io.quorate.sql.RefusedQueryException;
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.Pattern;
-import io.quorate.sql.RefusedQueryException;
 import java.util.Set;
+import java.util.regex.Pattern;
+
 /** The allow-list of types. */
 final class SqlTypes {
-    private static final Pattern EXACT = Pattern.compile("U?(TINYINT|SMALLINT|INTEGER|BIGINT)|HUGEINT|DECIMAL\\(\\d+,\\d+\\)");
+    private static final Pattern EXACT =
+            Pattern.compile("U?(TINYINT|SMALLINT|INTEGER|BIGINT)|HUGEINT|DECIMAL\\(\\d+,\\d+\\)");
     private static final Set<String> OTHERS = Set.of(
-            "BOOLEAN", "VARCHAR", "BLOB", "UUID", "DATE", "TIME", "TIMESTAMP", "TIMESTAMP_NS", "TIMESTAMP WITH TIME ZONE");
+            "BOOLEAN",
+            "VARCHAR",
+            "BLOB",
+            "UUID",
+            "DATE",
+            "TIME",
+            "TIMESTAMP",
+            "TIMESTAMP_NS",
+            "TIMESTAMP WITH TIME ZONE");
 
     private SqlTypes() {}
 
@@ -38,11 +48,14 @@ final class SqlTypes {
         for (String field : List.of("collation", "alias")) {
             String value = details.map(each -> each.text(field)).orElse("");
             if (!value.isEmpty()) {
-                throw RefusedQueryException.unsupported((field.equals("alias") ? "the type " : "the collation ") + value);
+                throw RefusedQueryException.unsupported(
+                        (field.equals("alias") ? "the type " : "the collation ") + value);
             }
         }
         return switch (id) {
-            case "DECIMAL" -> "DECIMAL(" + details.orElseThrow().number("width") + "," + details.orElseThrow().number("scale") + ")";
+            case "DECIMAL" ->
+                "DECIMAL(" + details.orElseThrow().number("width") + ","
+                        + details.orElseThrow().number("scale") + ")";
             case "LIST" -> nameOf(details.orElseThrow().get("child_type")) + "[]";
             case "NULL" -> "INTEGER";
             case "INTERVAL" -> id;

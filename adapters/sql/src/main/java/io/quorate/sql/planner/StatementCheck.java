@@ -1,13 +1,14 @@
 package io.quorate.sql.planner;
 
-import java.util.Collection;
-import java.util.stream.Collectors;
-import java.util.List;
 import io.quorate.sql.RefusedQueryException;
+import io.quorate.sql.TableColumn;
+import java.util.Collection;
+import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
-import io.quorate.sql.TableColumn;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+
 /** Judges a query by its syntax alone, before any schema is fetched and before DuckDB can evaluate any part of it. */
 final class StatementCheck {
     private static final Set<String> FUNCTIONS = AllowedFunctions.all();
@@ -23,7 +24,8 @@ final class StatementCheck {
         Set<String> known = given.stream().map(TableColumn::fold).collect(Collectors.toCollection(TreeSet::new));
         parsed.walk(node -> {
             check(node);
-            node.find("cte_map").ifPresent(with -> with.list("map").forEach(each -> known.add(TableColumn.fold(each.text("key")))));
+            node.find("cte_map")
+                    .ifPresent(with -> with.list("map").forEach(each -> known.add(TableColumn.fold(each.text("key")))));
             if (node.type().equals("BASE_TABLE")) {
                 String schema = node.text("schema_name");
                 named.add(TableColumn.fold((schema.isEmpty() ? "" : schema + ".") + node.text("table_name")));
@@ -34,16 +36,20 @@ final class StatementCheck {
                 throw new RefusedQueryException("the query reads " + table + ", which no --table names");
             }
         }
-        return given.stream().filter(table -> named.contains(TableColumn.fold(table))).collect(Collectors.toCollection(TreeSet::new));
+        return given.stream()
+                .filter(table -> named.contains(TableColumn.fold(table)))
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     private static void check(PlanNode node) {
         if (node.type().equals("TABLE_FUNCTION")) {
             throw RefusedQueryException.unsupported(
-                    "the table function " + node.get("function").text("function_name"), "a query reads only what --table names");
+                    "the table function " + node.get("function").text("function_name"),
+                    "a query reads only what --table names");
         }
         if (node.type().equals("SHOW_REF")) {
-            throw RefusedQueryException.unsupported("DESCRIBE, SHOW or SUMMARIZE", "EXPLAIN of a query shows its tables' columns");
+            throw RefusedQueryException.unsupported(
+                    "DESCRIBE, SHOW or SUMMARIZE", "EXPLAIN of a query shows its tables' columns");
         }
         if (List.of("COLLATE", "PARAMETER").contains(node.text("class"))) {
             throw RefusedQueryException.unsupported(node.text("class"));

@@ -1,15 +1,17 @@
 package io.quorate.sql.planner;
 
+import static io.quorate.sql.planner.AllowedFunctions.words;
+import static io.quorate.sql.planner.Relation.concat;
+
+import io.quorate.sql.RefusedQueryException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import io.quorate.sql.RefusedQueryException;
 import java.util.Set;
-import static io.quorate.sql.planner.AllowedFunctions.words;
-import static io.quorate.sql.planner.Relation.concat;
+import java.util.TreeSet;
 
 /**
  * Cuts one operator's window functions. Where SQL leaves the order of tied rows open, they are numbered by all that is
@@ -59,7 +61,9 @@ final class WindowCutter {
 
     static Relation cut(FragmentGraph graph, PlanNode operator, Relation input) {
         Projection before = new Projection(graph, input);
-        List<WindowCall> calls = operator.list("expressions").stream().map(node -> parse(node, before)).toList();
+        List<WindowCall> calls = operator.list("expressions").stream()
+                .map(node -> parse(node, before))
+                .toList();
         WindowCutter cutter = new WindowCutter(graph, before.relation());
         List<Symbol> values = calls.stream().map(cutter::add).toList();
         return cutter.rows.withColumns(concat(input.columns(), values));
@@ -82,7 +86,8 @@ final class WindowCutter {
         List<Symbol> arguments = new ArrayList<>(before.addAll(node.children()));
         node.find("offset_expr").map(before::add).ifPresent(arguments::add);
         node.find("default_expr").map(before::add).ifPresent(arguments::add);
-        WindowOrder window = new WindowOrder(before.addAll(node.list("partitions")), before.addOrders(node.list("orders")));
+        WindowOrder window =
+                new WindowOrder(before.addAll(node.list("partitions")), before.addOrders(node.list("orders")));
         return new WindowCall(node, window, arguments, node.find("filter_expr").map(before::add));
     }
 
@@ -102,14 +107,20 @@ final class WindowCutter {
         Sql function = Sql.of(name, "(", Sql.list(call.arguments), ignoresNulls ? " IGNORE NULLS)" : ")");
         Sql frame = Sql.of();
         if (OF_THE_FRAME.contains(name)) {
-            boolean isFirstOfPartition = name.equals("first_value") && !ignoresNulls && call.startsAtFirstRow()
+            boolean isFirstOfPartition = name.equals("first_value")
+                    && !ignoresNulls
+                    && call.startsAtFirstRow()
                     && call.node.text("end").equals("CURRENT_ROW_RANGE");
             if (!call.countsRows() && !call.spansPartition() && !isFirstOfPartition) {
                 throw RefusedQueryException.unsupported(name + " over this frame", "give the window a frame of ROWS");
             }
             frame = frame(call);
         }
-        return define(function, RANKS.contains(name) ? call.window : withoutTies(call.window), frame, Expressions.typeOf(call.node));
+        return define(
+                function,
+                RANKS.contains(name) ? call.window : withoutTies(call.window),
+                frame,
+                Expressions.typeOf(call.node));
     }
 
     private Symbol addAggregate(WindowCall call) {
@@ -120,10 +131,12 @@ final class WindowCutter {
                 String what = "the function " + call.node.text("name");
                 throw accumulator.merge().isEmpty()
                         ? RefusedQueryException.unsupported(what + " over a window")
-                        : RefusedQueryException.unsupported(what + " of DOUBLE over a moving frame", "cast its argument to DECIMAL");
+                        : RefusedQueryException.unsupported(
+                                what + " of DOUBLE over a moving frame", "cast its argument to DECIMAL");
             }
             Sql function = accumulator.call(call.node.is("distinct"), call.arguments, List.of(), call.filter);
-            WindowOrder window = call.countsRows() ? withoutTies(call.window)
+            WindowOrder window = call.countsRows()
+                    ? withoutTies(call.window)
                     : call.spansPartition() ? new WindowOrder(call.window.partitions, List.of()) : call.window;
             values.add(define(function, window, frame(call), accumulator.type()));
         }
@@ -145,7 +158,7 @@ final class WindowCutter {
         Symbol number = graph.newSymbol("BIGINT");
         Relation before = rows;
         rows = before.withQuery((wanted, reads) -> {
-            List<SortKey> order = before.totalOrder(window.order, wanted.headSet(number));
+            List<SortKey> order = before.totalOrder(window.order, new TreeSet<>(wanted).headSet(number, false));
             Sql call = over(Sql.of("row_number()"), new WindowOrder(window.partitions, order), Sql.of());
             return before.select(Map.of(number, call), Sql.of()).query().write(wanted, reads);
         });
@@ -159,14 +172,21 @@ final class WindowCutter {
     }
 
     private static Sql over(Sql function, WindowOrder window, Sql frame) {
-        return Sql.of(function, " OVER (", Sql.clause("PARTITION BY", window.partitions), SortKey.clause(window.order), frame, ")");
+        return Sql.of(
+                function,
+                " OVER (",
+                Sql.clause("PARTITION BY", window.partitions),
+                SortKey.clause(window.order),
+                frame,
+                ")");
     }
 
     private Sql frame(WindowCall call) {
         if (call.spansPartition()) {
             return Sql.of(" ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING");
         }
-        boolean countsGroups = call.node.text("start").endsWith("_GROUPS") || call.node.text("end").endsWith("_GROUPS");
+        boolean countsGroups = call.node.text("start").endsWith("_GROUPS")
+                || call.node.text("end").endsWith("_GROUPS");
         String unit = call.countsRows() ? " ROWS" : countsGroups ? " GROUPS" : " RANGE";
         return Sql.of(unit, " BETWEEN ", bound(call.node, "start"), " AND ", bound(call.node, "end"));
     }
@@ -180,15 +200,18 @@ final class WindowCutter {
         return (call.text(end).endsWith("_RANGE") ? distanceIn(expression, call) : Optional.of(expression))
                 .filter(distance -> distance.type().equals("VALUE_CONSTANT"))
                 .map(distance -> Literals.of(distance.get("value")) + bound.substring("EXPR".length()))
-                .orElseThrow(() -> RefusedQueryException.unsupported("this bound of a window's frame", "use a constant above zero, or CURRENT ROW"));
+                .orElseThrow(() -> RefusedQueryException.unsupported(
+                        "this bound of a window's frame", "use a constant above zero, or CURRENT ROW"));
     }
 
     /** The plan holds a bound of RANGE as the sort key plus or minus the distance. */
     private Optional<PlanNode> distanceIn(PlanNode bound, PlanNode call) {
         Sql key = input.expressions().sql(uncast(call.list("orders").get(0).get("expression")));
         return Optional.of(uncast(bound))
-                .filter(sum -> List.of("+", "-").contains(sum.text("name")) && sum.children().size() == 2)
-                .filter(sum -> input.expressions().sql(uncast(sum.children().get(0))).equals(key))
+                .filter(sum -> List.of("+", "-").contains(sum.text("name"))
+                        && sum.children().size() == 2)
+                .filter(sum ->
+                        input.expressions().sql(uncast(sum.children().get(0))).equals(key))
                 .map(sum -> sum.children().get(1));
     }
 

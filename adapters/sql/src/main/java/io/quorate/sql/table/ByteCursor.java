@@ -1,9 +1,10 @@
 package io.quorate.sql.table;
 
+import io.quorate.api.RawSplit;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import io.quorate.api.RawSplit;
+
 /** Reads a range of a split's file, which may reach beyond the split. */
 final class ByteCursor {
     static final int END = -1;

@@ -1,25 +1,26 @@
 package io.quorate.sql.table;
 
-import java.util.OptionalLong;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.stream.Collectors;
-import io.quorate.sql.DuckDb;
-import io.quorate.sql.TableSchema.FileFormat;
-import java.util.HashSet;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Optional;
-import java.nio.file.Path;
-import java.util.regex.Pattern;
-import io.quorate.sql.QueryTable;
+import static io.quorate.sql.SqlText.literal;
+
 import io.quorate.api.RawSplit;
-import java.sql.SQLException;
-import java.util.Set;
+import io.quorate.sql.DuckDb;
+import io.quorate.sql.QueryTable;
 import io.quorate.sql.TableColumn;
 import io.quorate.sql.TableSchema;
-import static io.quorate.sql.SqlText.literal;
+import io.quorate.sql.TableSchema.FileFormat;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** CSV as in RFC 4180, with the delimiter that DuckDB finds. DuckDB parses it into texts, and {@link TextTypes} types them. */
 final class CsvReader implements FormatReader {
@@ -48,13 +49,16 @@ final class CsvReader implements FormatReader {
         String delimiter = dialect.get(0);
         int width = declared.isEmpty() ? Integer.parseInt(dialect.get(1)) : declared.size();
         // The sample may end inside a quoted value, so only a first row that is malformed fails here.
-        Optional<TextRows.Misfit> malformed = firstMalformedRow(file, delimiter, width).filter(row -> row.row() == 0);
+        Optional<TextRows.Misfit> malformed =
+                firstMalformedRow(file, delimiter, width).filter(row -> row.row() == 0);
         if (malformed.isPresent()) {
             throw head.misfit(1, malformed.get().problem());
         }
         TextRows.load(db, "FROM " + parse(file, delimiter, width, "ignore_errors = true"));
         long rows = head.extrapolate(TextRows.count(db));
-        List<String> first = db.rows("FROM " + TextRows.TABLE + " LIMIT 1").stream().findFirst().orElse(List.of());
+        List<String> first = db.rows("FROM " + TextRows.TABLE + " LIMIT 1").stream()
+                .findFirst()
+                .orElse(List.of());
         if (!declared.isEmpty() && !isHeader(first, declared)) {
             requireData(head, first, declared);
         }
@@ -66,8 +70,12 @@ final class CsvReader implements FormatReader {
     private void requireData(LineRange head, List<String> first, List<TableColumn> declared) throws SQLException {
         boolean sharesName = IntStream.range(0, first.size())
                 .anyMatch(index -> declared.get(index).name().equalsIgnoreCase(first.get(index)));
-        if (sharesName || TextRows.firstMisfit(db, declared, 0).filter(misfit -> misfit.row() == 0).isPresent()) {
-            throw head.misfit(1, "this is neither a header with the names that --columns gives, nor a row of those types");
+        if (sharesName
+                || TextRows.firstMisfit(db, declared, 0)
+                        .filter(misfit -> misfit.row() == 0)
+                        .isPresent()) {
+            throw head.misfit(
+                    1, "this is neither a header with the names that --columns gives, nor a row of those types");
         }
     }
 
@@ -80,18 +88,21 @@ final class CsvReader implements FormatReader {
                 && top.contains(TextTypes.TEXT)
                 && (untyped.containsAll(top)
                         || IntStream.range(0, width)
-                                .anyMatch(index -> top.get(index).equals(TextTypes.TEXT) && !untyped.contains(below.get(index))));
+                                .anyMatch(index ->
+                                        top.get(index).equals(TextTypes.TEXT) && !untyped.contains(below.get(index))));
         List<String> names = names(hasHeader ? first : Collections.nCopies(width, ""));
         return IntStream.range(0, width)
                 .mapToObj(index -> new TableColumn(
-                        names.get(index), hasHeader ? below.get(index) : TextTypes.wider(top.get(index), below.get(index))))
+                        names.get(index),
+                        hasHeader ? below.get(index) : TextTypes.wider(top.get(index), below.get(index))))
                 .toList();
     }
 
     private List<String> typesOfRows(String condition, int width) throws SQLException {
         List<String> types = new ArrayList<>(Collections.nCopies(width, TextTypes.UNKNOWN));
         for (List<String> row : db.rows("SELECT DISTINCT place, " + TextTypes.typeOf("text")
-                + " FROM (SELECT DISTINCT unnest(range(" + width + ")) AS place, unnest(list_value(*COLUMNS(*))) AS text FROM "
+                + " FROM (SELECT DISTINCT unnest(range(" + width
+                + ")) AS place, unnest(list_value(*COLUMNS(*))) AS text FROM "
                 + TextRows.TABLE + " WHERE " + condition + ")")) {
             int place = Integer.parseInt(row.get(0));
             types.set(place, TextTypes.wider(types.get(place), row.get(1)));
@@ -115,7 +126,8 @@ final class CsvReader implements FormatReader {
     }
 
     private static boolean isHeader(List<String> row, List<TableColumn> columns) {
-        return row.stream().anyMatch(field -> field != null && !field.isBlank()) && TableColumn.areNamed(columns, names(row));
+        return row.stream().anyMatch(field -> field != null && !field.isBlank())
+                && TableColumn.areNamed(columns, names(row));
     }
 
     @Override
@@ -126,18 +138,24 @@ final class CsvReader implements FormatReader {
             return Optional.empty();
         }
         Optional<List<String>> header = header(schema);
-        List<String> order = header.orElse(TableColumn.names(schema.stored())).stream().map(TableColumn::fold).toList();
+        List<String> order = header.orElse(TableColumn.names(schema.stored())).stream()
+                .map(TableColumn::fold)
+                .toList();
         String select = FormatReader.selectList(
                 columns, column -> "csv." + FormatReader.valueColumn(order.indexOf(TableColumn.fold(column.name()))));
         String delimiter = schema.delimiter();
         Path file = lines.copyTo(db.file("lines"), delimiter);
         try {
-            TextRows.load(db, "SELECT " + select + " FROM " + parse(file, delimiter, order.size(), "ignore_errors = false"));
+            TextRows.load(
+                    db, "SELECT " + select + " FROM " + parse(file, delimiter, order.size(), "ignore_errors = false"));
         } catch (SQLException e) {
-            TextRows.Misfit malformed = firstMalformedRow(file, delimiter, order.size()).orElseThrow(() -> e);
-            throw lines.misfit(LineRange.lineOfRow(file, malformed.row(), delimiter, true).orElse(1), malformed.problem());
+            TextRows.Misfit malformed =
+                    firstMalformedRow(file, delimiter, order.size()).orElseThrow(() -> e);
+            throw lines.misfit(
+                    LineRange.lineOfRow(file, malformed.row(), delimiter, true).orElse(1), malformed.problem());
         }
-        // DuckDB ends without a word at a quote that is never closed. Its parallel reader says so, but guesses where rows start.
+        // DuckDB ends without a word at a quote that is never closed. Its parallel reader says so, but guesses where
+        // rows start.
         boolean blankIsRow = order.size() == 1;
         OptionalLong unread = LineRange.lineOfRow(file, TextRows.count(db), delimiter, blankIsRow);
         if (unread.isPresent()) {
@@ -146,7 +164,10 @@ final class CsvReader implements FormatReader {
         int firstRow = header.isPresent() && lines.isFirst() ? 1 : 0;
         Optional<TextRows.Misfit> misfit = TextRows.firstMisfit(db, columns, firstRow);
         if (misfit.isPresent()) {
-            throw lines.misfit(LineRange.lineOfRow(file, misfit.get().row(), delimiter, blankIsRow).orElse(1), misfit.get().problem());
+            throw lines.misfit(
+                    LineRange.lineOfRow(file, misfit.get().row(), delimiter, blankIsRow)
+                            .orElse(1),
+                    misfit.get().problem());
         }
         return Optional.of("FROM " + TextRows.TABLE + " WHERE rowid >= " + firstRow);
     }
@@ -154,7 +175,9 @@ final class CsvReader implements FormatReader {
     /** The names in this file's order, if its first row has them. */
     private Optional<List<String>> header(TableSchema schema) throws IOException, SQLException {
         Path head = LineRange.between(split, 0, HEADER_BYTES).copyTo(db.file("head"), schema.delimiter());
-        return db.rows("FROM " + parse(head, schema.delimiter(), schema.stored().size(), "ignore_errors = true") + " LIMIT 1")
+        return db
+                .rows("FROM " + parse(head, schema.delimiter(), schema.stored().size(), "ignore_errors = true")
+                        + " LIMIT 1")
                 .stream()
                 .filter(row -> isHeader(row, schema.stored()))
                 .map(CsvReader::names)
@@ -174,7 +197,8 @@ final class CsvReader implements FormatReader {
                 .mapToObj(index -> FormatReader.valueColumn(index) + ": 'VARCHAR'")
                 .collect(Collectors.joining(", "));
         return "read_csv(" + literal(file) + ", auto_detect = false, header = false, hive_partitioning = false,"
-                + " parallel = false, quote = '\"', escape = '\"', delim = " + literal(delimiter) + ", columns = {" + columns
+                + " parallel = false, quote = '\"', escape = '\"', delim = " + literal(delimiter) + ", columns = {"
+                + columns
                 + "}, " + onError + ") AS csv";
     }
 }

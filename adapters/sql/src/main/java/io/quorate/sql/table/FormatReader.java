@@ -1,15 +1,16 @@
 package io.quorate.sql.table;
 
-import java.util.function.Function;
-import java.io.IOException;
 import io.quorate.api.InvalidInputException;
-import java.util.List;
-import java.util.Optional;
 import io.quorate.sql.QueryTable;
-import java.sql.SQLException;
-import java.util.StringJoiner;
 import io.quorate.sql.TableColumn;
 import io.quorate.sql.TableSchema;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.StringJoiner;
+import java.util.function.Function;
+
 /** Reads one split of a file in one format. What is wrong with the file is thrown as {@link InvalidInputException}. */
 interface FormatReader {
     /** The schema of the whole file, without its folders' columns. Text is judged by its first rows. */

@@ -1,22 +1,23 @@
 package io.quorate.sql.table;
 
-import java.util.stream.Collectors;
+import static io.quorate.sql.SqlText.literal;
+
+import io.quorate.api.InvalidInputException;
+import io.quorate.api.RawSplit;
 import io.quorate.sql.DuckDb;
+import io.quorate.sql.QueryTable;
+import io.quorate.sql.SqlText;
+import io.quorate.sql.TableColumn;
+import io.quorate.sql.TableSchema;
 import io.quorate.sql.TableSchema.FileFormat;
 import java.io.IOException;
-import io.quorate.api.InvalidInputException;
+import java.sql.SQLException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import io.quorate.sql.QueryTable;
-import io.quorate.api.RawSplit;
-import java.sql.SQLException;
-import io.quorate.sql.SqlText;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import io.quorate.sql.TableColumn;
-import io.quorate.sql.TableSchema;
-import static io.quorate.sql.SqlText.literal;
 
 /** One JSON object on each line. Its keys are the columns, and a nested value is its JSON text. */
 final class JsonLinesReader implements FormatReader {
@@ -33,21 +34,25 @@ final class JsonLinesReader implements FormatReader {
         LineRange head = LineRange.between(split, 0, TextTypes.SAMPLE_BYTES);
         load(head, "json", "NULL", "NULL");
         long rows = head.extrapolate(TextRows.count(db));
-        return new TableSchema(FileFormat.JSON_LINES, "", false, declared.isEmpty() ? inferColumns() : declared, List.of(), rows);
+        return new TableSchema(
+                FileFormat.JSON_LINES, "", false, declared.isEmpty() ? inferColumns() : declared, List.of(), rows);
     }
 
     /** In the order in which the keys first occur. A string can be a date or a time, but is never a number. */
     private List<TableColumn> inferColumns() throws SQLException {
-        String members = "SELECT rowid AS line, unnest(json_keys(json)) AS name, generate_subscripts(json_keys(json), 1) AS place,"
-                + " unnest(json_type(json, '$.*')) AS kind, unnest(json_extract_string(json, '$.*')) AS text FROM "
-                + TextRows.TABLE + " WHERE rowid < " + TextTypes.SAMPLE_ROWS;
+        String members =
+                "SELECT rowid AS line, unnest(json_keys(json)) AS name, generate_subscripts(json_keys(json), 1) AS place,"
+                        + " unnest(json_type(json, '$.*')) AS kind, unnest(json_extract_string(json, '$.*')) AS text FROM "
+                        + TextRows.TABLE + " WHERE rowid < " + TextTypes.SAMPLE_ROWS;
         Map<String, String> types = new LinkedHashMap<>();
         for (List<String> row : db.rows("SELECT name, kind, " + TextTypes.typeOf("text") + " FROM (" + members
                 + ") GROUP BY ALL ORDER BY min([line, place])")) {
             boolean staysText = row.get(1).equals("VARCHAR") && !row.get(2).matches("DATE|TIME.*");
             types.merge(row.get(0), staysText ? TextTypes.TEXT : row.get(2), TextTypes::wider);
         }
-        return types.entrySet().stream().map(each -> new TableColumn(each.getKey(), each.getValue())).toList();
+        return types.entrySet().stream()
+                .map(each -> new TableColumn(each.getKey(), each.getValue()))
+                .toList();
     }
 
     @Override
@@ -56,7 +61,8 @@ final class JsonLinesReader implements FormatReader {
         if (lines.isEmpty()) {
             return Optional.empty();
         }
-        Stream<String> pointers = columns.stream().map(column -> "/" + column.name().replace("~", "~0").replace("/", "~1"));
+        Stream<String> pointers = columns.stream()
+                .map(column -> "/" + column.name().replace("~", "~0").replace("/", "~1"));
         String unknownKey = "list_filter(json_keys(json), lambda name: NOT list_contains("
                 + list(TableColumn.names(table.schema().stored()).stream()) + ", name))[1]";
         load(
@@ -64,7 +70,8 @@ final class JsonLinesReader implements FormatReader {
                 FormatReader.selectList(columns, column -> "members[" + (columns.indexOf(column) + 1) + "]"),
                 columns.isEmpty() ? "NULL" : "json_extract_string(json, " + list(pointers) + ")",
                 table.source().declared().isEmpty()
-                        ? "'the key ' || left(" + unknownKey + ", 60) || ' is in no file''s first rows; name the keys to read with --columns'"
+                        ? "'the key ' || left(" + unknownKey
+                                + ", 60) || ' is in no file''s first rows; name the keys to read with --columns'"
                         : "NULL");
         Optional<TextRows.Misfit> misfit = TextRows.firstMisfit(db, columns, 0);
         if (misfit.isPresent()) {
@@ -81,18 +88,23 @@ final class JsonLinesReader implements FormatReader {
      */
     private void load(LineRange lines, String select, String members, String problem) throws IOException, SQLException {
         // With ignore_errors, a malformed line is a row of NULL.
-        TextRows.load(db, "SELECT " + select + ", CASE WHEN json_type(json) = 'OBJECT' THEN " + problem
-                + " ELSE 'this is not one JSON object' END AS problem FROM (SELECT json, " + members
-                + " AS members FROM read_ndjson_objects(" + literal(lines.copyTo(db.file("lines"), ""))
-                + ", ignore_errors = true, hive_partitioning = false))");
-        List<List<String>> first = db.rows("SELECT rowid, problem FROM " + TextRows.TABLE + " WHERE problem IS NOT NULL ORDER BY rowid LIMIT 1");
+        TextRows.load(
+                db,
+                "SELECT " + select + ", CASE WHEN json_type(json) = 'OBJECT' THEN " + problem
+                        + " ELSE 'this is not one JSON object' END AS problem FROM (SELECT json, " + members
+                        + " AS members FROM read_ndjson_objects(" + literal(lines.copyTo(db.file("lines"), ""))
+                        + ", ignore_errors = true, hive_partitioning = false))");
+        List<List<String>> first = db.rows(
+                "SELECT rowid, problem FROM " + TextRows.TABLE + " WHERE problem IS NOT NULL ORDER BY rowid LIMIT 1");
         if (!first.isEmpty()) {
-            throw failure(lines, Long.parseLong(first.get(0).get(0)), first.get(0).get(1));
+            throw failure(
+                    lines, Long.parseLong(first.get(0).get(0)), first.get(0).get(1));
         }
     }
 
     private InvalidInputException failure(LineRange lines, long row, String problem) throws IOException {
-        return lines.misfit(LineRange.lineOfRow(db.file("lines"), row, "", false).orElse(1), problem);
+        return lines.misfit(
+                LineRange.lineOfRow(db.file("lines"), row, "", false).orElse(1), problem);
     }
 
     private static String list(Stream<String> texts) {

@@ -1,18 +1,19 @@
 package io.quorate.sql.table;
 
-import java.io.InputStream;
-import java.util.OptionalLong;
-import java.util.Arrays;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.io.IOException;
-import io.quorate.api.InvalidInputException;
-import java.util.Optional;
-import java.io.OutputStream;
-import java.nio.file.Path;
-import io.quorate.api.RawSplit;
 import static io.quorate.sql.table.ByteCursor.END;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.quorate.api.InvalidInputException;
+import io.quorate.api.RawSplit;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.OptionalLong;
 
 /** Whole lines of a text file, without its byte order mark. */
 record LineRange(RawSplit file, long startBytes, long endBytes) {
@@ -62,7 +63,8 @@ record LineRange(RawSplit file, long startBytes, long endBytes) {
         ByteCursor cursor = cursor();
         for (int next = cursor.read(); next != END; next = cursor.read()) {
             if (next > ' ') {
-                return Optional.of(new String(ByteCursor.bytesAt(file, cursor.position() - 1, FIRST_WORDS_BYTES), UTF_8));
+                return Optional.of(
+                        new String(ByteCursor.bytesAt(file, cursor.position() - 1, FIRST_WORDS_BYTES), UTF_8));
             }
         }
         return Optional.empty();

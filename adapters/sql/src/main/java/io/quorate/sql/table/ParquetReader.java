@@ -1,29 +1,30 @@
 package io.quorate.sql.table;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.util.Collection;
-import io.quorate.sql.DuckDb;
-import io.quorate.sql.TableSchema.FileFormat;
-import java.nio.file.Files;
-import java.io.IOException;
-import io.quorate.api.InvalidInputException;
-import java.util.List;
-import java.util.Optional;
-import java.nio.file.Path;
-import io.quorate.sql.QueryTable;
-import java.io.RandomAccessFile;
-import io.quorate.api.RawSplit;
-import java.sql.SQLException;
-import java.util.SortedMap;
-import io.quorate.sql.TableColumn;
-import io.quorate.sql.TableSchema;
-import java.util.TreeMap;
 import static io.quorate.sql.SqlText.identifier;
 import static io.quorate.sql.SqlText.literal;
 import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.quorate.api.InvalidInputException;
+import io.quorate.api.RawSplit;
+import io.quorate.sql.DuckDb;
+import io.quorate.sql.QueryTable;
+import io.quorate.sql.TableColumn;
+import io.quorate.sql.TableSchema;
+import io.quorate.sql.TableSchema.FileFormat;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * Parquet. A split has the row groups that start in it. DuckDB reads a sparse copy of the file, which holds the footer and
@@ -81,7 +82,8 @@ final class ParquetReader implements FormatReader {
         long startBytes = 0;
         for (List<ColumnChunk> group : rowGroups()) {
             // Never decreasing, so that a split's row groups follow each other whatever the footer says.
-            startBytes = splits ? Math.max(startBytes, Math.min(group.get(0).startBytes, split.fileLengthBytes() - 1)) : 0;
+            startBytes =
+                    splits ? Math.max(startBytes, Math.min(group.get(0).startBytes, split.fileLengthBytes() - 1)) : 0;
             boolean isOwn = startBytes >= split.offsetBytes() && startBytes < split.offsetBytes() + split.lengthBytes();
             firstRow += startBytes < split.offsetBytes() ? group.get(0).rows : 0;
             ownRows += isOwn ? group.get(0).rows : 0;
@@ -93,18 +95,25 @@ final class ParquetReader implements FormatReader {
                 }
             }
         }
-        String select = "SELECT " + FormatReader.selectList(columns, column -> "file." + identifier(column.name())) + " FROM " + rows + " AS file";
+        String select = "SELECT " + FormatReader.selectList(columns, column -> "file." + identifier(column.name()))
+                + " FROM " + rows + " AS file";
         String range = " WHERE " + ROW_NUMBER + " >= " + firstRow + " AND " + ROW_NUMBER + " < " + (firstRow + ownRows);
         return ownRows == 0 ? Optional.empty() : Optional.of(splits ? select + range : select);
     }
 
     private record ColumnChunk(
-            String column, long rows, long startBytes, long lengthBytes, long filterStartBytes, long filterLengthBytes) {}
+            String column,
+            long rows,
+            long startBytes,
+            long lengthBytes,
+            long filterStartBytes,
+            long filterLengthBytes) {}
 
     private Collection<List<ColumnChunk>> rowGroups() throws SQLException {
         // Older writers give no length for a Bloom filter. It ends before the next one starts.
-        String filterLength = "coalesce(bloom_filter_length, lead(bloom_filter_offset) OVER (ORDER BY bloom_filter_offset)"
-                + " - bloom_filter_offset, " + split.fileLengthBytes() + " - bloom_filter_offset, 0)";
+        String filterLength =
+                "coalesce(bloom_filter_length, lead(bloom_filter_offset) OVER (ORDER BY bloom_filter_offset)"
+                        + " - bloom_filter_offset, " + split.fileLengthBytes() + " - bloom_filter_offset, 0)";
         SortedMap<Long, List<ColumnChunk>> groups = new TreeMap<>();
         for (List<String> row : db.rows("SELECT path_in_schema, row_group_id, row_group_num_rows,"
                 + " coalesce(least(nullif(dictionary_page_offset, 0), nullif(data_page_offset, 0)), 0), total_compressed_size,"
@@ -122,9 +131,10 @@ final class ParquetReader implements FormatReader {
         if (trailerStart < MAGIC.length || !endsWithMagic(split)) {
             throw damaged();
         }
-        long footerBytes = Integer.toUnsignedLong(ByteBuffer.wrap(ByteCursor.bytesAt(split, trailerStart, Integer.BYTES))
-                .order(ByteOrder.LITTLE_ENDIAN)
-                .getInt());
+        long footerBytes =
+                Integer.toUnsignedLong(ByteBuffer.wrap(ByteCursor.bytesAt(split, trailerStart, Integer.BYTES))
+                        .order(ByteOrder.LITTLE_ENDIAN)
+                        .getInt());
         Files.deleteIfExists(copy);
         copy(0, MAGIC.length);
         copy(trailerStart - footerBytes, footerBytes + TRAILER_BYTES);
@@ -144,6 +154,7 @@ final class ParquetReader implements FormatReader {
     }
 
     private InvalidInputException damaged() {
-        return new InvalidInputException(split.path() + " starts as Parquet, but is cut short or damaged; deliver it again");
+        return new InvalidInputException(
+                split.path() + " starts as Parquet, but is cut short or damaged; deliver it again");
     }
 }

@@ -1,20 +1,21 @@
 package io.quorate.sql.table;
 
-import java.util.ArrayList;
-import java.util.Comparator;
-import io.quorate.sql.DuckDb;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.quorate.api.InvalidInputException;
-import java.util.List;
-import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.sql.SQLException;
-import java.util.SortedMap;
+import io.quorate.sql.DuckDb;
 import io.quorate.sql.SqlText;
 import io.quorate.sql.TableColumn;
-import java.util.TreeMap;
 import java.net.URLDecoder;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The columns that Hive's folders, such as {@code day=2027-01-04/}, give to every row of the files under them. */
 final class PartitionFolders {
@@ -29,7 +30,8 @@ final class PartitionFolders {
         for (Matcher folder = FOLDER.matcher(path); folder.find(); ) {
             String value = NULLS.contains(folder.group(2)) ? "NULL" : SqlText.literal(unescape(folder.group(2)));
             if (values.put(unescape(folder.group(1)), SqlText.cast(value, TextTypes.TEXT)) != null) {
-                throw new InvalidInputException(path + " lies under two folders for " + folder.group(1) + "; rename one");
+                throw new InvalidInputException(
+                        path + " lies under two folders for " + folder.group(1) + "; rename one");
             }
         }
         return values;

@@ -1,21 +1,22 @@
 package io.quorate.sql.table;
 
-import io.quorate.sql.TableSchema.FileFormat;
 import io.quorate.api.InvalidInputException;
+import io.quorate.sql.TableColumn;
+import io.quorate.sql.TableSchema;
+import io.quorate.sql.TableSchema.FileFormat;
+import io.quorate.sql.TableSource;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import io.quorate.sql.TableColumn;
-import io.quorate.sql.TableSchema;
-import io.quorate.sql.TableSource;
+
 /** Joins the schemas of a table's files into one, or names two files that do not belong in one table. */
 public final class SchemaMerger {
     /** JSON whose keys are data would otherwise have a column for each row. */
     private static final int MAX_COLUMNS = 2_000;
 
-    private static final List<List<String>> PARQUET_WIDENINGS = List.of(
-            List.of("TINYINT", "SMALLINT", "INTEGER", "BIGINT"), List.of("FLOAT", "DOUBLE"));
+    private static final List<List<String>> PARQUET_WIDENINGS =
+            List.of(List.of("TINYINT", "SMALLINT", "INTEGER", "BIGINT"), List.of("FLOAT", "DOUBLE"));
 
     private final TableSource source;
     private final Map<String, TableColumn> stored = new LinkedHashMap<>();
@@ -40,10 +41,12 @@ public final class SchemaMerger {
         }
         requireAlike(path, first.get(), file);
         for (TableColumn column : file.stored()) {
-            stored.merge(TableColumn.fold(column.name()), column, (one, other) -> merge(path, file.format(), one, other));
+            stored.merge(
+                    TableColumn.fold(column.name()), column, (one, other) -> merge(path, file.format(), one, other));
         }
         for (TableColumn column : file.folders()) {
-            folders.merge(TableColumn.fold(column.name()), column, (one, other) -> merge(path, FileFormat.CSV, one, other));
+            folders.merge(
+                    TableColumn.fold(column.name()), column, (one, other) -> merge(path, FileFormat.CSV, one, other));
         }
         if (stored.size() > MAX_COLUMNS) {
             throw new InvalidInputException("with " + path + " the table has more than " + MAX_COLUMNS + " columns");
@@ -59,9 +62,14 @@ public final class SchemaMerger {
             throw unlike(path, "delimiters", "'" + expected.delimiter() + "'", "'" + file.delimiter() + "'");
         }
         if (!TableColumn.areNamed(expected.folders(), TableColumn.names(file.folders()))) {
-            throw unlike(path, "partition folders", TableColumn.names(expected.folders()), TableColumn.names(file.folders()));
+            throw unlike(
+                    path,
+                    "partition folders",
+                    TableColumn.names(expected.folders()),
+                    TableColumn.names(file.folders()));
         }
-        if (file.format() != FileFormat.JSON_LINES && !TableColumn.areNamed(expected.stored(), TableColumn.names(file.stored()))) {
+        if (file.format() != FileFormat.JSON_LINES
+                && !TableColumn.areNamed(expected.stored(), TableColumn.names(file.stored()))) {
             throw unlike(
                     path,
                     file.format() == FileFormat.CSV ? "headers (if they have none, give --columns)" : "columns",
@@ -79,26 +87,30 @@ public final class SchemaMerger {
                 known.name(),
                 format == FileFormat.PARQUET
                         ? TextTypes.widerAmong(PARQUET_WIDENINGS, known.type(), added.type())
-                                .orElseThrow(() -> unlike(path, "types for " + known.name(), known.type(), added.type()))
+                                .orElseThrow(
+                                        () -> unlike(path, "types for " + known.name(), known.type(), added.type()))
                         : TextTypes.wider(known.type(), added.type()));
     }
 
     private InvalidInputException unlike(String path, String what, Object expected, Object found) {
-        return new InvalidInputException(firstPath + " and " + path + " have different " + what + ": " + expected + " and "
-                + found + ". To read only some files, use --table NAME=DATASET/PATH");
+        return new InvalidInputException(firstPath + " and " + path + " have different " + what + ": " + expected
+                + " and " + found + ". To read only some files, use --table NAME=DATASET/PATH");
     }
 
     public TableSchema finish() {
         if (stored.isEmpty() && source.declared().isEmpty()) {
             throw new InvalidInputException("its files are empty, so they show no columns; name those with --columns");
         }
-        return first.map(any -> new TableSchema(any.format(), any.delimiter(), multiline, typed(stored), typed(folders), rows))
+        return first.map(any ->
+                        new TableSchema(any.format(), any.delimiter(), multiline, typed(stored), typed(folders), rows))
                 .orElse(new TableSchema(FileFormat.CSV, ",", false, source.declared(), List.of(), 0));
     }
 
     private static List<TableColumn> typed(Map<String, TableColumn> columns) {
         return columns.values().stream()
-                .map(column -> column.type().equals(TextTypes.UNKNOWN) ? new TableColumn(column.name(), TextTypes.TEXT) : column)
+                .map(column -> column.type().equals(TextTypes.UNKNOWN)
+                        ? new TableColumn(column.name(), TextTypes.TEXT)
+                        : column)
                 .toList();
     }
 }

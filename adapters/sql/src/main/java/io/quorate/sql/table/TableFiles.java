@@ -1,23 +1,23 @@
 package io.quorate.sql.table;
 
-import java.util.ArrayList;
-import io.quorate.sql.DuckDb;
-import io.quorate.sql.TableSchema.FileFormat;
-import io.quorate.sql.Fragment;
-import java.io.IOException;
+import static io.quorate.sql.SqlText.cast;
+
 import io.quorate.api.InvalidInputException;
-import java.util.List;
-import java.util.Optional;
-import io.quorate.sql.QueryTable;
 import io.quorate.api.RawSplit;
-import java.sql.SQLException;
-import java.util.SortedSet;
-import java.util.StringJoiner;
+import io.quorate.sql.DuckDb;
+import io.quorate.sql.Fragment;
+import io.quorate.sql.QueryTable;
 import io.quorate.sql.TableColumn;
 import io.quorate.sql.TableSchema;
+import io.quorate.sql.TableSchema.FileFormat;
 import io.quorate.sql.TableSource;
-import static io.quorate.sql.SqlText.cast;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.StringJoiner;
 
 /** The way from a split to its schema or its rows, in any format. DuckDB sees only copies of bytes that were checked. */
 public final class TableFiles {
@@ -57,7 +57,8 @@ public final class TableFiles {
 
     private static FileFormat formatOf(RawSplit text, String start) {
         if (start.matches("(?s)\\[\\s*[{\\]].*")) {
-            throw new InvalidInputException(text.path() + " is a JSON array; save it as JSON lines, one object on each");
+            throw new InvalidInputException(
+                    text.path() + " is a JSON array; save it as JSON lines, one object on each");
         }
         return start.matches("(?s)\\{\\s*[\"}].*") ? FileFormat.JSON_LINES : FileFormat.CSV;
     }
@@ -85,7 +86,8 @@ public final class TableFiles {
         }
         Optional<String> rows = identified.get().reader(db).read(table, stored);
         if (rows.isPresent()) {
-            db.execute("CREATE OR REPLACE TEMP VIEW " + Fragment.SPLIT_VIEW + " AS SELECT " + select + " FROM (" + rows.get() + ")");
+            db.execute("CREATE OR REPLACE TEMP VIEW " + Fragment.SPLIT_VIEW + " AS SELECT " + select + " FROM ("
+                    + rows.get() + ")");
         }
         return rows.isPresent();
     }

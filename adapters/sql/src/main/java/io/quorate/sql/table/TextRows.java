@@ -1,12 +1,13 @@
 package io.quorate.sql.table;
 
+import io.quorate.sql.DuckDb;
+import io.quorate.sql.TableColumn;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
-import io.quorate.sql.DuckDb;
 import java.util.List;
 import java.util.Optional;
-import java.sql.SQLException;
-import io.quorate.sql.TableColumn;
+
 /** A split of CSV or JSON lines as a table of texts, whose {@code rowid}s follow the file's order. */
 final class TextRows {
     static final String TABLE = "texts";
@@ -33,9 +34,10 @@ final class TextRows {
             TableColumn column = columns.get(index);
             String text = FormatReader.valueColumn(index);
             if (!column.type().equals(TextTypes.TEXT)) {
-                for (List<String> row : db.rows("SELECT rowid, left(" + text + ", " + SHOWN_CHARACTERS + ") FROM " + TABLE
-                        + " WHERE rowid >= " + firstRow + " AND NOT " + TextTypes.fits(text, column.type())
-                        + " ORDER BY rowid LIMIT 1")) {
+                for (List<String> row :
+                        db.rows("SELECT rowid, left(" + text + ", " + SHOWN_CHARACTERS + ") FROM " + TABLE
+                                + " WHERE rowid >= " + firstRow + " AND NOT " + TextTypes.fits(text, column.type())
+                                + " ORDER BY rowid LIMIT 1")) {
                     found.add(new Misfit(
                             Long.parseLong(row.get(0)),
                             "'" + row.get(1) + "' does not fit column " + column.name() + ", which is " + column.type()

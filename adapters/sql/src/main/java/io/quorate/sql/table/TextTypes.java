@@ -1,9 +1,10 @@
 package io.quorate.sql.table;
 
+import static io.quorate.sql.SqlText.literal;
+
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import static io.quorate.sql.SqlText.literal;
 
 /**
  * Which type a text has, and which texts fit a type. DuckDB's casts cannot say that by themselves, since they round 1.5 to

@@ -1,22 +1,23 @@
 package io.quorate.sql.job;
 
-import org.junit.jupiter.api.AfterAll;
-import io.quorate.sql.planner.AllowedFunctions;
-import org.junit.jupiter.api.BeforeAll;
-import java.util.function.Function;
-import io.quorate.api.InvalidInputException;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.util.regex.Pattern;
-import io.quorate.sql.ResultFormat;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.quorate.api.InvalidInputException;
+import io.quorate.sql.ResultFormat;
 import io.quorate.sql.job.Warehouse.Cutting;
+import io.quorate.sql.planner.AllowedFunctions;
+import java.nio.file.Path;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every allowed function, type and constant, and the traps that are known. */
 class FunctionsAgainstDuckDbTest {
@@ -65,12 +66,19 @@ class FunctionsAgainstDuckDbTest {
     @BeforeAll
     static void open(@TempDir Path folder) throws Exception {
         warehouse = new Warehouse(folder, 8);
-        warehouse.create("t", 2, "SELECT row_number() OVER () AS n, a, b, d, f, ' É_,' || s AS s, DATE '2026-12-30' + a * 47 AS day,"
-                + " make_timestamp(1800000000000000 + b * 987654321987) AS ts, ts::TIMESTAMPTZ AS zoned, make_timestamp_ns(b) AS nanos,"
-                + " ts::TIME AS clock, md5(a::VARCHAR)::UUID AS id, unhex(md5(b::VARCHAR)) AS bytes, a::SMALLINT AS small,"
-                + " (b + 1)::UBIGINT AS unsigned, f::FLOAT AS single, a > b AS flag FROM (" + RandomQueries.table(60, 8, 7) + ")");
-        warehouse.create("big", 1, "SELECT range AS n, range % 50000 AS k, md5(range::VARCHAR) || md5((-range)::VARCHAR) AS s,"
-                + " (hash(range) % 1000) / 7 * CASE WHEN range % 2 = 0 THEN 1e9 ELSE -1 END AS f FROM range(600000)");
+        warehouse.create(
+                "t",
+                2,
+                "SELECT row_number() OVER () AS n, a, b, d, f, ' É_,' || s AS s, DATE '2026-12-30' + a * 47 AS day,"
+                        + " make_timestamp(1800000000000000 + b * 987654321987) AS ts, ts::TIMESTAMPTZ AS zoned, make_timestamp_ns(b) AS nanos,"
+                        + " ts::TIME AS clock, md5(a::VARCHAR)::UUID AS id, unhex(md5(b::VARCHAR)) AS bytes, a::SMALLINT AS small,"
+                        + " (b + 1)::UBIGINT AS unsigned, f::FLOAT AS single, a > b AS flag FROM ("
+                        + RandomQueries.table(60, 8, 7) + ")");
+        warehouse.create(
+                "big",
+                1,
+                "SELECT range AS n, range % 50000 AS k, md5(range::VARCHAR) || md5((-range)::VARCHAR) AS s,"
+                        + " (hash(range) % 1000) / 7 * CASE WHEN range % 2 = 0 THEN 1e9 ELSE -1 END AS f FROM range(600000)");
     }
 
     @AfterAll
@@ -81,8 +89,14 @@ class FunctionsAgainstDuckDbTest {
     static Stream<String> queries() {
         return Stream.of(
                         SCALARS.lines().map(list -> "SELECT " + list + " FROM t ORDER BY n"),
-                        AGGREGATES.lines().flatMap(list -> Stream.of("GROUP BY a ORDER BY a", "WHERE n > 99").map(rest -> "SELECT " + list + " FROM t " + rest)),
-                        WINDOWS.lines().map(list -> "SELECT " + list + " FROM t WINDOW v AS (PARTITION BY a ORDER BY b), w AS (PARTITION BY a ORDER BY n) ORDER BY n"),
+                        AGGREGATES
+                                .lines()
+                                .flatMap(list -> Stream.of("GROUP BY a ORDER BY a", "WHERE n > 99")
+                                        .map(rest -> "SELECT " + list + " FROM t " + rest)),
+                        WINDOWS.lines()
+                                .map(
+                                        list -> "SELECT " + list
+                                                + " FROM t WINDOW v AS (PARTITION BY a ORDER BY b), w AS (PARTITION BY a ORDER BY n) ORDER BY n"),
                         Stream.of(
                                 "SELECT count(*) FROM t x JOIN t y USING (id, bytes, zoned, nanos, clock, single, unsigned, flag, day)",
                                 "SELECT n AS c1, s AS c0, a AS part, b AS result FROM t ORDER BY c0, c1 DESC",
@@ -106,14 +120,19 @@ class FunctionsAgainstDuckDbTest {
     @ParameterizedTest
     @MethodSource("queries")
     void theCutPlanGivesPlainDuckDbsRows(String query) throws Exception {
-        assertThat(warehouse.cutRows(query, HASHED)).as("%s", query).isNotEmpty().isEqualTo(warehouse.plainRows(query));
+        assertThat(warehouse.cutRows(query, HASHED))
+                .as("%s", query)
+                .isNotEmpty()
+                .isEqualTo(warehouse.plainRows(query));
     }
 
     @Test
     void everyAllowedFunctionIsCompared() {
         assertThat(AllowedFunctions.all())
-                .filteredOn(name -> !Pattern.compile("(?<!\\w)" + Pattern.quote(name) + (name.matches("\\w+") ? "\\(" : ""))
-                        .matcher(SCALARS + AGGREGATES + WINDOWS).find())
+                .filteredOn(
+                        name -> !Pattern.compile("(?<!\\w)" + Pattern.quote(name) + (name.matches("\\w+") ? "\\(" : ""))
+                                .matcher(SCALARS + AGGREGATES + WINDOWS)
+                                .find())
                 .as("those that only DuckDB's own rewrites use")
                 .containsExactly("constant_or_null", "error", "row");
     }
@@ -121,35 +140,52 @@ class FunctionsAgainstDuckDbTest {
     @ParameterizedTest
     @ValueSource(strings = {"SELECT (SELECT n FROM t) FROM t", "SELECT (SELECT y.n FROM t y WHERE y.a = x.a) FROM t x"})
     void aScalarSubqueryWithTwoRowsFails(String query) {
-        assertThatThrownBy(() -> warehouse.csv(query, HASHED)).isInstanceOf(InvalidInputException.class).hasMessageContaining("ore than one row");
+        assertThatThrownBy(() -> warehouse.csv(query, HASHED))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContaining("ore than one row");
     }
 
     @Test
     void thereIsOneZeroAndOneNan() throws Exception {
-        assertThat(warehouse.csv("SELECT DISTINCT f * 0, (f * 0)::VARCHAR, concat(f * 0), (f - f) / 0 FROM t WHERE f < 0", HASHED)).isEqualTo("0.0,0.0,0.0,nan\n");
+        assertThat(warehouse.csv(
+                        "SELECT DISTINCT f * 0, (f * 0)::VARCHAR, concat(f * 0), (f - f) / 0 FROM t WHERE f < 0",
+                        HASHED))
+                .isEqualTo("0.0,0.0,0.0,nan\n");
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "SELECT n, s FROM t ORDER BY a LIMIT 11",
-        "SELECT s, n FROM t LIMIT 5",
-        "SELECT DISTINCT ON (a) a, n FROM t",
-        "SELECT a, any_value(n), last(n), string_agg(n), arg_min(n, b) FROM t GROUP BY a",
-        "SELECT n, row_number() OVER (ORDER BY a), lag(n) OVER (PARTITION BY b), sum(n) OVER (ORDER BY a ROWS 1 PRECEDING) FROM t"
-    })
+    @ValueSource(
+            strings = {
+                "SELECT n, s FROM t ORDER BY a LIMIT 11",
+                "SELECT s, n FROM t LIMIT 5",
+                "SELECT DISTINCT ON (a) a, n FROM t",
+                "SELECT a, any_value(n), last(n), string_agg(n), arg_min(n, b) FROM t GROUP BY a",
+                "SELECT n, row_number() OVER (ORDER BY a), lag(n) OVER (PARTITION BY b), sum(n) OVER (ORDER BY a ROWS 1 PRECEDING) FROM t"
+            })
     void whatSqlLeavesOpenDoesNotDependOnTheCutting(String query) throws Exception {
-        assertThat(warehouse.csv(query, new Cutting(5, 1 << 30, 0)).lines()).containsExactlyInAnyOrderElementsOf(warehouse.csv(query.replace("FROM t", "FROM (SELECT DISTINCT * FROM t)"), Cutting.USUAL).lines().toList());
+        assertThat(warehouse.csv(query, new Cutting(5, 1 << 30, 0)).lines())
+                .containsExactlyInAnyOrderElementsOf(warehouse
+                        .csv(query.replace("FROM t", "FROM (SELECT DISTINCT * FROM t)"), Cutting.USUAL)
+                        .lines()
+                        .toList());
     }
 
     @Test
     void everyTasksBytesAreTheSameWhenDuckDbSpills() throws Exception {
-        String query = "SELECT x.k, y.s, sum(x.f) OVER (PARTITION BY x.k), row_number() OVER (PARTITION BY x.k) FROM big x JOIN big y USING (s)";
+        String query =
+                "SELECT x.k, y.s, sum(x.f) OVER (PARTITION BY x.k), row_number() OVER (PARTITION BY x.k) FROM big x JOIN big y USING (s)";
         long roomy = warehouse.run(query, HASHED, ResultFormat.PARQUET).checksum.getValue();
-        assertThat(warehouse.run(query, new Cutting(2, 1 << 30, 0, 130 << 20), ResultFormat.PARQUET).checksum.getValue()).isEqualTo(roomy);
+        assertThat(warehouse
+                        .run(query, new Cutting(2, 1 << 30, 0, 130 << 20), ResultFormat.PARQUET)
+                        .checksum
+                        .getValue())
+                .isEqualTo(roomy);
     }
 
     @Test
     void duckDbsLackOfMemoryIsNotVotedOnAsTheQuerysFailure() {
-        assertThatThrownBy(() -> warehouse.csv("SELECT length(string_agg(s)) FROM big", new Cutting(1, 1 << 30, 0, 8 << 20))).isInstanceOf(OutOfMemoryError.class);
+        assertThatThrownBy(() ->
+                        warehouse.csv("SELECT length(string_agg(s)) FROM big", new Cutting(1, 1 << 30, 0, 8 << 20)))
+                .isInstanceOf(OutOfMemoryError.class);
     }
 }

@@ -1,33 +1,35 @@
 package io.quorate.sql.job;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.MoreFiles;
 import io.quorate.api.AdapterContext;
-import java.util.ArrayList;
+import io.quorate.api.Bytes;
+import io.quorate.api.Format;
+import io.quorate.api.Keys;
+import io.quorate.api.PartitionReducer;
+import io.quorate.api.Plan;
+import io.quorate.api.RawSplit;
+import io.quorate.api.Round;
+import io.quorate.api.SplitMapper;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
-import io.quorate.api.Bytes;
-import java.util.stream.Collectors;
-import java.nio.file.Files;
-import io.quorate.api.Format;
 import java.io.IOException;
-import io.quorate.api.Keys;
+import java.io.UncheckedIOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import io.quorate.api.PartitionReducer;
-import java.nio.file.Path;
-import io.quorate.api.Plan;
-import java.lang.reflect.Proxy;
-import io.quorate.api.RawSplit;
-import io.quorate.api.Round;
 import java.util.SortedMap;
-import io.quorate.api.SplitMapper;
-import java.util.stream.Stream;
 import java.util.TreeMap;
-import java.io.UncheckedIOException;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import com.google.common.io.MoreFiles;
-import java.lang.reflect.InvocationHandler;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.zip.CRC32;
+
 /** Runs a job's tasks one after another, over whole files and with the shuffle in a sorted map. Far quicker than a trial. */
 final class InMemoryRun {
     final List<byte[]> parts = new ArrayList<>();
@@ -37,6 +39,7 @@ final class InMemoryRun {
 
     private final Path scratch;
     private final String shipped;
+    private String mappedPath = "";
     private SortedMap<Bytes, List<Bytes>> emitted = new TreeMap<>();
 
     InMemoryRun(Path scratch, String shipped) {
@@ -49,9 +52,10 @@ final class InMemoryRun {
         int index = 0;
         try (Stream<Path> files = Files.walk(dataset)) {
             for (Path file : files.filter(Files::isRegularFile).sorted().toList()) {
+                mappedPath = dataset.relativize(file).toString();
                 byte[] content = Files.readAllBytes(file);
                 for (long offset = 0; offset == 0 || offset < content.length; offset += splitBytes) {
-                    RawSplit split = split(dataset.relativize(file).toString(), content, offset, Math.min(splitBytes, content.length - offset));
+                    RawSplit split = split(mappedPath, content, offset, Math.min(splitBytes, content.length - offset));
                     ((SplitMapper) plan.mapper().get()).mapSplit(split, context(index++, sizes.get(0)));
                 }
             }
@@ -64,7 +68,8 @@ final class InMemoryRun {
             emitted = new TreeMap<>();
             for (int partition = 0; partition < size; partition++) {
                 ((PartitionReducer) round.reducer().get())
-                        .reducePartition(new ListedKeys(inputs.getOrDefault(partition, List.of())), context(partition, size));
+                        .reducePartition(
+                                new ListedKeys(inputs.getOrDefault(partition, List.of())), context(partition, size));
                 if (number == sizes.size() - 1) {
                     writePart(plan.format());
                 }
@@ -89,6 +94,8 @@ final class InMemoryRun {
         }
         return fake(AdapterContext.class, (self, method, arguments) -> switch (method.getName()) {
             case "index" -> index;
+            case "inputDataset" -> Warehouse.DATASET;
+            case "inputPath" -> mappedPath;
             case "partitions" -> partitions;
             case "spillFolder" -> Files.createDirectories(folder);
             case "openFile" -> new ByteArrayInputStream(shipped.getBytes(UTF_8));
@@ -108,14 +115,15 @@ final class InMemoryRun {
     private static RawSplit split(String path, byte[] content, long offset, long length) {
         return fake(RawSplit.class, (self, method, arguments) -> switch (method.getName()) {
             case "path" -> path;
-            case "dataset" -> Warehouse.DATASET;
+
             case "fileLengthBytes" -> (long) content.length;
             case "offsetBytes" -> offset;
             case "lengthBytes" -> length;
             case "decoded" -> Optional.of(self);
             case "requireText" -> null;
-            case "read" -> new ByteArrayInputStream(content, Math.toIntExact((long) arguments[0]), content.length)
-                    .read((byte[]) arguments[1], (int) arguments[2], (int) arguments[3]);
+            case "read" ->
+                new ByteArrayInputStream(content, Math.toIntExact((long) arguments[0]), content.length)
+                        .read((byte[]) arguments[1], (int) arguments[2], (int) arguments[3]);
             default -> throw new UnsupportedOperationException(method.getName());
         });
     }

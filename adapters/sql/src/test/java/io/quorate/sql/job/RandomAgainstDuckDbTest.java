@@ -1,17 +1,18 @@
 package io.quorate.sql.job;
 
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.sql.job.Warehouse.Cutting;
+import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.sql.SQLException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.quorate.sql.job.Warehouse.Cutting;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** {@code -Dquorate.sql.firstSeed=N} draws other queries. */
 class RandomAgainstDuckDbTest {
@@ -27,7 +28,10 @@ class RandomAgainstDuckDbTest {
         // The planner shares DuckDB's optimiser, so the reference goes without it.
         warehouse.execute("PRAGMA disable_optimizer");
         warehouse.create("large", 3, RandomQueries.table(120, 9, 8));
-        warehouse.create("medium", 2, "FROM (" + RandomQueries.table(20, 4, 4) + "), (SELECT 1 FROM range(2)) SELECT a, b, d, f, s");
+        warehouse.create(
+                "medium",
+                2,
+                "FROM (" + RandomQueries.table(20, 4, 4) + "), (SELECT 1 FROM range(2)) SELECT a, b, d, f, s");
         warehouse.create("small", 1, RandomQueries.table(4, 5, 5));
         warehouse.create("solid", 2, RandomQueries.table(15, 7, 1_000_000));
         warehouse.create("vacant", 1, RandomQueries.table(0, 1, 1));
@@ -46,9 +50,13 @@ class RandomAgainstDuckDbTest {
     @MethodSource("seeds")
     void theCutPlanGivesPlainDuckDbsRows(long seed) throws Exception {
         RandomQueries queries = new RandomQueries(seed);
-        Cutting cutting = new Cutting(List.of(2, 3, 2, 5, 1, 3, 4).get((int) (seed % 7)), 1 << 30, List.of(0, 0, 2, 10, 1_000).get((int) (seed % 5)));
+        Cutting cutting = new Cutting(
+                List.of(2, 3, 2, 5, 1, 3, 4).get((int) (seed % 7)),
+                1 << 30,
+                List.of(0, 0, 2, 10, 1_000).get((int) (seed % 5)));
         boolean ordered = seed % 3 == 0;
-        String query = ordered ? "SELECT * FROM (" + queries.query() + ") ORDER BY " + queries.totalOrder() : queries.query();
+        String query =
+                ordered ? "SELECT * FROM (" + queries.query() + ") ORDER BY " + queries.totalOrder() : queries.query();
         String what = "seed " + seed + ", " + cutting + ": " + query;
         try {
             List<String> expected = warehouse.plainRows(query);

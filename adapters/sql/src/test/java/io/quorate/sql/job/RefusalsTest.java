@@ -1,20 +1,21 @@
 package io.quorate.sql.job;
 
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.quorate.sql.DuckDb;
-import java.nio.file.Files;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import io.quorate.sql.RefusedQueryException;
-import io.quorate.sql.ResultFormat;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.quorate.sql.DuckDb;
+import io.quorate.sql.RefusedQueryException;
+import io.quorate.sql.ResultFormat;
 import io.quorate.sql.job.Warehouse.Cutting;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RefusalsTest {
     private static Warehouse warehouse;
@@ -68,9 +69,11 @@ class RefusalsTest {
 
     @Test
     void aPlanWithTooManyRoundsGivesMoreToSingleTasksAndIsRefusedOnlyIfThatFails() throws Exception {
-        String regrouped = "SELECT max(a) AS a FROM (SELECT max(b) AS a, min(b) AS b FROM (SELECT max(b) AS a, min(b) AS b FROM t GROUP BY a) GROUP BY a) GROUP BY b ORDER BY 1";
+        String regrouped =
+                "SELECT max(a) AS a FROM (SELECT max(b) AS a, min(b) AS b FROM (SELECT max(b) AS a, min(b) AS b FROM t GROUP BY a) GROUP BY a) GROUP BY b ORDER BY 1";
         assertThat(warehouse.cutRows(regrouped, new Cutting(2, 1 << 30, 0))).isEqualTo(warehouse.plainRows(regrouped));
-        String shared = "WITH u AS MATERIALIZED (FROM t), v AS MATERIALIZED (FROM u), w AS MATERIALIZED (FROM v) FROM w";
+        String shared =
+                "WITH u AS MATERIALIZED (FROM t), v AS MATERIALIZED (FROM u), w AS MATERIALIZED (FROM v) FROM w";
         assertThatThrownBy(() -> warehouse.csv(shared, Cutting.USUAL)).hasMessageContaining("needs 3 rounds");
     }
 
@@ -79,8 +82,11 @@ class RefusalsTest {
         Path secret = Files.writeString(folder.resolve("secret.csv"), "a\n1\n");
         Path own = Files.createDirectory(folder.resolve("own"));
         try (DuckDb db = new DuckDb(own, 100 << 20, () -> {})) {
-            for (String sql : List.of("FROM read_csv('" + secret + "')", "FROM read_csv('" + own + "/../secret.csv')",
-                    "COPY (SELECT 1) TO '" + secret + "'", "LOAD '" + own + "/x.duckdb_extension'")) {
+            for (String sql : List.of(
+                    "FROM read_csv('" + secret + "')",
+                    "FROM read_csv('" + own + "/../secret.csv')",
+                    "COPY (SELECT 1) TO '" + secret + "'",
+                    "LOAD '" + own + "/x.duckdb_extension'")) {
                 assertThatThrownBy(() -> db.execute(sql)).as(sql).hasMessageContaining("Permission Error");
             }
         }

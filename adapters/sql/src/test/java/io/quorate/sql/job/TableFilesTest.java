@@ -1,24 +1,24 @@
 package io.quorate.sql.job;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.Arrays;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.nio.file.Files;
-import java.io.IOException;
-import io.quorate.api.InvalidInputException;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import io.quorate.sql.planner.QueryPlanner;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.quorate.api.InvalidInputException;
 import io.quorate.sql.job.Warehouse.Cutting;
+import io.quorate.sql.planner.QueryPlanner;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Files as people save them give the same rows however they are split, or a message with the file and the line. */
 class TableFilesTest {
@@ -55,7 +55,8 @@ class TableFilesTest {
         for (Cutting cutting : SPLITS) {
             assertThat(warehouse.csv("FROM t", cutting)).as("%s", cutting).isEqualTo(rows);
         }
-        assertThat(warehouse.csv("SELECT count(*) FROM t", Cutting.USUAL)).isEqualTo(warehouse.cutRows("FROM t", Cutting.USUAL).size() + "\n");
+        assertThat(warehouse.csv("SELECT count(*) FROM t", Cutting.USUAL))
+                .isEqualTo(warehouse.cutRows("FROM t", Cutting.USUAL).size() + "\n");
     }
 
     private void assertFails(String declared, String query, String... words) {
@@ -68,14 +69,15 @@ class TableFilesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "id,name\n1,ab\n2,\"c,;\"\"d\"\n",
-        "\uFEFFid,name\r\n1,ab\r\n2,\"c,;\"\"d\"",
-        "id;name\r\n1;ab\n\n2;\"c,;\"\"d\"\r\n\r\n",
-        "\"id\"\t\"name\"\n\"1\"\t\"ab\"\n\"2\"\t\"c,;\"\"d\"\n",
-        "id| name\r1|ab\r2|\"c,;\"\"d\"\r",
-        "\n\n\n\n\n\n\n\n\n\n\n\n\nid,name\n1,ab\n2,\"c,;\"\"d\"\n"
-    })
+    @ValueSource(
+            strings = {
+                "id,name\n1,ab\n2,\"c,;\"\"d\"\n",
+                "\uFEFFid,name\r\n1,ab\r\n2,\"c,;\"\"d\"",
+                "id;name\r\n1;ab\n\n2;\"c,;\"\"d\"\r\n\r\n",
+                "\"id\"\t\"name\"\n\"1\"\t\"ab\"\n\"2\"\t\"c,;\"\"d\"\n",
+                "id| name\r1|ab\r2|\"c,;\"\"d\"\r",
+                "\n\n\n\n\n\n\n\n\n\n\n\n\nid,name\n1,ab\n2,\"c,;\"\"d\"\n"
+            })
     void csvIsReadAsProgramsSaveIt(String content) throws Exception {
         write("a.csv", content);
         assertTable("", "id BIGINT, name VARCHAR", "1,ab\n2,\"c,;\"\"d\"\n");
@@ -99,7 +101,9 @@ class TableFilesTest {
         write("b.csv", "CODE,big,day,n\n007,99999999999999999999,2027-01-05 10:00:00,2.5\n");
         write("c.csv", "n,day,code,big\n");
         write("d.csv", "");
-        assertTable("", "n DOUBLE, day TIMESTAMP, code VARCHAR, big DECIMAL(38,0)",
+        assertTable(
+                "",
+                "n DOUBLE, day TIMESTAMP, code VARCHAR, big DECIMAL(38,0)",
                 "1.0,2027-01-04 00:00:00,12,1\n2.5,2027-01-05 10:00:00,007,99999999999999999999\n");
     }
 
@@ -116,7 +120,8 @@ class TableFilesTest {
         write("b.csv", "USD,2.250\n");
         assertTable("currency text, rate decimal(9,2)", "currency VARCHAR, rate DECIMAL(9,2)", "EUR,1.50\nUSD,2.25\n");
         write("c.csv", "code,price\nGBP,1\n");
-        assertFails("currency text, rate decimal(9,2)", "SELECT count(*) FROM t", "t/c.csv, line 1", "neither a header");
+        assertFails(
+                "currency text, rate decimal(9,2)", "SELECT count(*) FROM t", "t/c.csv, line 1", "neither a header");
     }
 
     @Test
@@ -127,15 +132,18 @@ class TableFilesTest {
     }
 
     @ParameterizedTest
-    @CsvSource(delimiter = '|', value = {
-        "1.5,2027-01-04 | '1.5' does not fit column n",
-        "one,2027-01-04 | does not fit column n, which is BIGINT",
-        "1,2027-01-04 10:00:00 | does not fit column day",
-        "1,2027-02-30 | does not fit column day",
-        "1 | Expected Number of Columns",
-        "1,2027-01-04,x | Expected Number of Columns",
-        "1,\"2027 | unterminated quote"
-    }, quoteCharacter = '`')
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "1.5,2027-01-04 | '1.5' does not fit column n",
+                "one,2027-01-04 | does not fit column n, which is BIGINT",
+                "1,2027-01-04 10:00:00 | does not fit column day",
+                "1,2027-02-30 | does not fit column day",
+                "1 | Expected Number of Columns",
+                "1,2027-01-04,x | Expected Number of Columns",
+                "1,\"2027 | unterminated quote"
+            },
+            quoteCharacter = '`')
     void aRowThatDoesNotFitFailsWithItsFileAndLine(String row, String problem) throws Exception {
         write("a.csv", "n,day\r\n" + "1,2027-01-04\r\n".repeat(LATE) + "\r\n" + row + "\r\n1,2027-01-04\r\n");
         assertFails("", "SELECT sum(n), max(day) FROM t", "t/a.csv, line " + (LATE + 3) + ":", problem);
@@ -174,8 +182,12 @@ class TableFilesTest {
     void jsonLinesHaveTheKeysOfAllFiles() throws Exception {
         write("a.jsonl", "\uFEFF{\"n\": 1, \"code\": \"12\", \"a/b\": true}\r\n\r\n{\"code\": null, \"n\": 2.5}");
         write("b.jsonl", "{\"day\": \"2027-01-04\", \"more\": {\"x\": [1]}}\n");
-        assertTable("", "n DOUBLE, code VARCHAR, a/b BOOLEAN, day DATE, more VARCHAR", "1.0,12,true,,\n2.5,,,,\n,,,2027-01-04,\"{\"\"x\"\":[1]}\"\n");
-        assertThat(warehouse.csv("SELECT max(more ->> '$.x[0]') FROM t", Cutting.USUAL)).isEqualTo("1\n");
+        assertTable(
+                "",
+                "n DOUBLE, code VARCHAR, a/b BOOLEAN, day DATE, more VARCHAR",
+                "1.0,12,true,,\n2.5,,,,\n,,,2027-01-04,\"{\"\"x\"\":[1]}\"\n");
+        assertThat(warehouse.csv("SELECT max(more ->> '$.x[0]') FROM t", Cutting.USUAL))
+                .isEqualTo("1\n");
     }
 
     @ParameterizedTest
@@ -187,13 +199,19 @@ class TableFilesTest {
 
     @Test
     void everyRowGroupBelongsToOneSplit() throws Exception {
-        warehouse.create("t", 1, "SELECT range AS n, 'k' || range % 50 AS k, md5(range::VARCHAR) AS h, [range] AS list FROM range(40000)");
-        for (String query : List.of("SELECT count(*) FROM t", "SELECT count(*), sum(n), max(h) FROM t WHERE k = 'k7'")) {
+        warehouse.create(
+                "t",
+                1,
+                "SELECT range AS n, 'k' || range % 50 AS k, md5(range::VARCHAR) AS h, [range] AS list FROM range(40000)");
+        for (String query :
+                List.of("SELECT count(*) FROM t", "SELECT count(*), sum(n), max(h) FROM t WHERE k = 'k7'")) {
             for (long splitBytes : List.of(90_000, 400_000)) {
-                assertThat(warehouse.cutRows(query, new Cutting(1, splitBytes, 0))).isEqualTo(warehouse.plainRows(query));
+                assertThat(warehouse.cutRows(query, new Cutting(1, splitBytes, 0)))
+                        .isEqualTo(warehouse.plainRows(query));
             }
         }
-        assertThatThrownBy(() -> warehouse.csv("FROM t", Cutting.USUAL)).hasMessageContaining("the column t.list of type BIGINT[]");
+        assertThatThrownBy(() -> warehouse.csv("FROM t", Cutting.USUAL))
+                .hasMessageContaining("the column t.list of type BIGINT[]");
     }
 
     @Test

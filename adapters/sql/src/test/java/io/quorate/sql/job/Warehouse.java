@@ -1,30 +1,31 @@
 package io.quorate.sql.job;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.util.Locale;
-import java.util.Map;
+import static io.quorate.sql.SqlText.literal;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.quorate.api.Parameters;
-import java.nio.file.Path;
 import io.quorate.api.Plan;
 import io.quorate.sql.QueryPlan;
-import io.quorate.sql.planner.QueryPlanner;
 import io.quorate.sql.QueryTable;
 import io.quorate.sql.ResultFormat;
+import io.quorate.sql.TableSchema;
+import io.quorate.sql.TableSource;
+import io.quorate.sql.planner.QueryPlanner;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.StringJoiner;
-import io.quorate.sql.TableSchema;
-import io.quorate.sql.TableSource;
 import java.util.TreeMap;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static io.quorate.sql.SqlText.literal;
+import java.util.stream.Collectors;
 
 /** Tables as files, on which a query can run both as a cut plan and in one plain DuckDB. */
 final class Warehouse implements AutoCloseable {
@@ -77,9 +78,13 @@ final class Warehouse implements AutoCloseable {
 
     /** Makes a table of the files in the folder with this name. */
     void adopt(String name, String columns) throws Exception {
-        TableSource source = new TableSource(DATASET, name, columns.isEmpty() ? List.of() : planner(QueryPlanner.FEW_ROWS).parseColumns(columns));
+        TableSource source = new TableSource(
+                DATASET,
+                name,
+                columns.isEmpty() ? List.of() : planner(QueryPlanner.FEW_ROWS).parseColumns(columns));
         Plan plan = new SchemaJob().plan(new Parameters(SchemaJob.parameters(source)));
-        byte[] schema = new InMemoryRun(folder, "").run(plan, files, 50_000, 1).parts.get(0);
+        byte[] schema =
+                new InMemoryRun(folder, "").run(plan, files, 50_000, 1).parts.get(0);
         tables.put(name, new QueryTable(name, source, TableSchema.decode(new String(schema, UTF_8))));
     }
 
@@ -105,7 +110,9 @@ final class Warehouse implements AutoCloseable {
     }
 
     String csv(String query, Cutting cutting) throws Exception {
-        return run(query, cutting, ResultFormat.CSV).parts.stream().map(part -> new String(part, UTF_8)).collect(Collectors.joining());
+        return run(query, cutting, ResultFormat.CSV).parts.stream()
+                .map(part -> new String(part, UTF_8))
+                .collect(Collectors.joining());
     }
 
     /** The cut plan's rows, in the order of its parts. */
@@ -127,7 +134,10 @@ final class Warehouse implements AutoCloseable {
             while (result.next()) {
                 StringJoiner row = new StringJoiner(" | ");
                 for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
-                    row.add(result.getObject(column) instanceof Double number ? String.format(Locale.ROOT, "%.10e", number * OFF_THE_TIES + 0.0) : result.getString(column));
+                    row.add(
+                            result.getObject(column) instanceof Double number
+                                    ? String.format(Locale.ROOT, "%.10e", number * OFF_THE_TIES + 0.0)
+                                    : result.getString(column));
                 }
                 rows.add(row.toString());
             }

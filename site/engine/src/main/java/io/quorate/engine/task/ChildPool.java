@@ -1,5 +1,6 @@
 package io.quorate.engine.task;
 
+import io.quorate.api.AdapterContext;
 import io.quorate.sandbox.ScratchMemory;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -52,6 +53,14 @@ final class ChildPool {
 
     static long usualHeapBytes(int cores) {
         return budgetBytes(LARGEST_HEAP_BYTES, cores) / HEAPS_PER_CORE / cores;
+    }
+
+    /** The part of a child's memory that is its heap. A job that declares native memory has the other half for that. */
+    static long javaHeapBytes(long childBytes, TaskSpec spec) {
+        boolean isNative = spec.job().specification().getParametersList().stream()
+                .anyMatch(each -> each.getName().equals(AdapterContext.NATIVE_MEMORY)
+                        && each.getValue().equals("true"));
+        return isNative ? childBytes / 2 : childBytes;
     }
 
     /** For all children of an executor together. */

@@ -98,7 +98,11 @@ final class IsolatingTaskExecutor implements TaskExecutor {
             setChild(taken);
             needsFreshJvm = false;
             AttemptOutcome outcome = taken.compute(
-                    spec.withMemoryAtMost((long) (heapBytes * KERNEL_SHARE)), store, input, output, progress);
+                    spec.withMemoryAtMost((long) (ChildPool.javaHeapBytes(heapBytes, spec) * KERNEL_SHARE)),
+                    store,
+                    input,
+                    output,
+                    progress);
             return failureIn(outcome)
                             .map(failure -> isConfirmed(failure.getResult(), taken))
                             .orElse(true)

@@ -1,0 +1,103 @@
+package io.quorate.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import io.quorate.client.Client;
+import io.quorate.client.JobCode;
+import io.quorate.client.JobRequest;
+import io.quorate.client.JobState;
+import io.quorate.client.Outcome;
+import io.quorate.client.QuorateException;
+import io.quorate.client.Untrusted;
+import io.quorate.sql.TableColumn;
+import io.quorate.sql.TableSchema;
+import io.quorate.sql.TableSource;
+import io.quorate.sql.job.SchemaJob;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Supplier;
+
+/**
+ * Tables in datasets. A schema is the verified result of a {@link SchemaJob}, whose ID follows from the table and the code.
+ * So only the first query on a table runs one, and every later query is planned from the same schema.
+ */
+record SiteCatalog(Client client, SiteOptions sites, Terminal terminal, Supplier<Optional<Duration>> timeLeft)
+        implements QueryOptions.Catalog {
+    /** An ID is spoilt if its job was cancelled, its output removed, or another job bound to it. After these, a random one serves. */
+    private static final int FIXED_IDS = 4;
+
+    private static final int ID_DIGITS = 16;
+
+    @Override
+    public TableSource locate(String table, String location, List<TableColumn> declared) {
+        String[] parts = location.replaceFirst("/+$", "").split("/", 2);
+        TableSource source = new TableSource(parts[0], parts.length > 1 ? parts[1] : "", declared);
+        if (parts.length > 1
+                && client.filesOf(source.dataset()).keySet().stream().noneMatch(source::holds)) {
+            throw QuorateException.refused("dataset " + source.dataset() + " has no file at "
+                    + Untrusted.line(source.path()) + "; see `quorate dataset files " + source.dataset() + "`");
+        }
+        return source;
+    }
+
+    @Override
+    public TableSchema schemaOf(String table, TableSource source) throws IOException {
+        JobCode code = JobCode.onClassPath(SchemaJob.class.getName());
+        String digest = Hashing.sha256()
+                .newHasher()
+                .putBytes(Files.readAllBytes(code.jar()))
+                .putString(source.encode(), UTF_8)
+                .hash()
+                .toString();
+        for (int attempt = 0; ; attempt++) {
+            String id = "sql-schema-" + digest.substring(0, ID_DIGITS) + "-"
+                    + (attempt < FIXED_IDS ? attempt : UUID.randomUUID());
+            JobRequest request = JobRequest.of(id, source.dataset(), code);
+            SchemaJob.parameters(source).forEach(request::parameter);
+            sites.applyTo(request);
+            Optional<TableSchema> schema = commits(table, id, request) ? fetch(id) : Optional.empty();
+            if (schema.isPresent() || attempt == FIXED_IDS) {
+                return schema.orElseThrow(
+                        () -> QuorateException.noAnswer("job " + id + " gave no columns for table " + table));
+            }
+        }
+    }
+
+    private boolean commits(String table, String id, JobRequest request) {
+        try {
+            if (!SubmitCommand.bind(client, request, timeLeft.get()).repeated()) {
+                terminal.note("job " + id + " finds the columns of table " + table);
+            }
+        } catch (QuorateException e) {
+            if (e.kind() != QuorateException.Kind.CONFLICT) {
+                throw e;
+            }
+            return false;
+        }
+        Outcome outcome = client.await(id, timeLeft.get().orElse(Client.FOREVER))
+                .orElseThrow(() -> QuorateException.noAnswer("job " + id + " has not found the columns of table "
+                        + table + " yet, so the query is not submitted; repeat the command"));
+        if (outcome.state() == JobState.FAILED) {
+            throw QuorateException.refused(
+                    "table " + table + " cannot be read: " + outcome.reason().orElseThrow());
+        }
+        return outcome.state() == JobState.COMMITTED;
+    }
+
+    private Optional<TableSchema> fetch(String id) throws IOException {
+        try (TemporaryFolder folder = TemporaryFolder.create()) {
+            client.get(id, folder.path());
+            return Optional.of(SchemaJob.readResult(folder.path()));
+        } catch (QuorateException e) {
+            if (e.kind() != QuorateException.Kind.REFUSED) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+    }
+}
