@@ -27,11 +27,9 @@ record AggregateCutter(FragmentGraph graph) {
                 aggregate.list("grouping_sets").stream().map(PlanNode::numbers).toList();
         List<Scalar> expressions = input.expressions().scalars(aggregate.list("groups"));
         boolean hasSets = sets.size() > 1 || sets.stream().anyMatch(set -> set.size() < expressions.size());
-        List<Symbol> groups = expressions.stream().map(before::add).toList();
+        // Two keys that are always equal still differ in a set that has only one of them.
+List<Symbol> groups = expressions.stream().map(key -> hasSets ? before.addCopy(key) : before.add(key)).toList();
         List<Symbol> keys = groups.stream().distinct().toList();
-        if (hasSets && keys.size() < groups.size()) {
-            throw RefusedQueryException.unsupported("grouping sets with two keys that are always equal");
-        }
         Accumulation accumulation = new Accumulation();
         List<Scalar> results = aggregate.list("expressions").stream()
                 .map(call -> accumulation.add(call, before, input.order()))

@@ -52,7 +52,6 @@ final class JoinCutter {
     private final Relation right;
 
     JoinCutter(FragmentGraph graph, PlanNode join, Relation leftInput, Relation rightInput) {
-        join.refuseAny("left_projection_map", "right_projection_map", "predicate");
         this.graph = graph;
         String type = join.type().equals("LOGICAL_CROSS_PRODUCT") ? "INNER" : join.text("join_type");
         this.kind = Stream.of(JoinKind.values())

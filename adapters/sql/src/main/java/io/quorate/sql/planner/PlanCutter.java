@@ -28,7 +28,6 @@ final class PlanCutter {
     }
 
     Relation cut(PlanNode operator) {
-        operator.refuseAny("projections");
         String type = operator.type().replaceFirst("^LOGICAL_", "");
         return switch (type) {
             case "GET" -> scans.cut(operator);

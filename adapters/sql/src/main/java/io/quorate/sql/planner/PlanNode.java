@@ -1,17 +1,32 @@
 package io.quorate.sql.planner;
 
+import java.util.Collections;
+import java.util.Set;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonParser;
 import io.quorate.sql.RefusedQueryException;
 import java.util.List;
+import java.util.IdentityHashMap;
 import java.util.Optional;
 import java.util.function.Consumer;
 
-/** A part of the JSON in which DuckDB shows a statement or a plan. It leaves out fields that have no value. */
-record PlanNode(JsonElement json) {
+/**
+ * A part of the JSON in which DuckDB shows a statement or a plan.
+ *
+ * @param read the values of the whole document that have been asked for
+ */
+record PlanNode(JsonElement json, Set<JsonElement> read) {
+    /** Fields that change no row, or only repeat what others say. */
+    private static final Set<String> INCIDENTAL = AllowedFunctions.words("""
+            alias query_location type name expression_class return_type returned_types names types arguments
+            original_arguments catalog_name schema_name has_serialize is_operator function_data parquet_options
+            table_index group_index aggregate_index groupings_index window_index mark_index mark_types chunk_types
+            bound_columns bindings ctename materialize column_count allow_out_of_order distinct_type distinct_validity
+            child_filter ordinality_idx total_files filtered_files constant_integer constant_percentage has_index index_type""");
+
     /** Throws DuckDB's complaint, if the document is one. */
     static PlanNode parse(String document) {
-        PlanNode root = new PlanNode(JsonParser.parseString(document));
+        PlanNode root = new PlanNode(JsonParser.parseString(document), Collections.newSetFromMap(new IdentityHashMap<>()));
         if (root.is("error")) {
             throw new RefusedQueryException(root.text("error_message"));
         }
@@ -19,9 +34,13 @@ record PlanNode(JsonElement json) {
     }
 
     Optional<PlanNode> find(String field) {
-        return Optional.ofNullable(json.getAsJsonObject().get(field))
-                .filter(value -> !value.isJsonNull())
-                .map(PlanNode::new);
+        Optional<JsonElement> found = Optional.ofNullable(json.getAsJsonObject().get(field)).filter(value -> !value.isJsonNull());
+        found.ifPresent(read::add);
+        return found.map(this::part);
+    }
+
+    private PlanNode part(JsonElement value) {
+        return new PlanNode(value, read);
     }
 
     PlanNode get(String field) {
@@ -50,7 +69,7 @@ record PlanNode(JsonElement json) {
     }
 
     List<PlanNode> items() {
-        return json.getAsJsonArray().asList().stream().map(PlanNode::new).toList();
+        return json.getAsJsonArray().asList().stream().map(this::part).toList();
     }
 
     List<Integer> numbers() {
@@ -69,20 +88,24 @@ record PlanNode(JsonElement json) {
     void walk(Consumer<PlanNode> visitor) {
         if (json.isJsonObject()) {
             visitor.accept(this);
-            json.getAsJsonObject().asMap().values().forEach(value -> new PlanNode(value).walk(visitor));
+            json.getAsJsonObject().asMap().values().forEach(value -> part(value).walk(visitor));
         } else if (json.isJsonArray()) {
             items().forEach(item -> item.walk(visitor));
         }
     }
 
-    /** Refuses a node with a field whose meaning the cutter would drop. */
-    void refuseAny(String... fields) {
-        for (String field : fields) {
-            if (find(field)
-                    .filter(value -> !value.json.isJsonArray() || !value.items().isEmpty())
-                    .isPresent()) {
-                throw RefusedQueryException.unsupported(type() + " with " + field);
-            }
+    /** Refuses a plan that says something which the cutter has not looked at, and so would drop. */
+    void requireAllRead() {
+        if (json.isJsonArray()) {
+            items().forEach(PlanNode::requireAllRead);
+        } else if (json.isJsonObject()) {
+            json.getAsJsonObject().asMap().forEach((field, value) -> {
+                if (read.contains(value)) {
+                    part(value).requireAllRead();
+                } else if (!INCIDENTAL.contains(field) && !List.of("null", "false", "[]", "\"\"").contains(value.toString())) {
+                    throw RefusedQueryException.unsupported((type() + " with " + field).strip());
+                }
+            });
         }
     }
 }

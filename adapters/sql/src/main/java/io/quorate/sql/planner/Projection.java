@@ -10,6 +10,7 @@ final class Projection {
     private final FragmentGraph graph;
     private final Relation input;
     private final Map<Scalar, Symbol> symbols = new LinkedHashMap<>();
+private final Map<Symbol, Sql> definitions = new TreeMap<>();
 
     Projection(FragmentGraph graph, Relation input) {
         this.graph = graph;
@@ -17,7 +18,14 @@ final class Projection {
     }
 
     Symbol add(Scalar scalar) {
-        return scalar.asSymbol().orElseGet(() -> symbols.computeIfAbsent(scalar, each -> graph.newSymbol(each.type())));
+        return scalar.asSymbol().orElseGet(() -> symbols.computeIfAbsent(scalar, this::addCopy));
+    }
+
+    /** With a symbol that no other expression has. */
+    Symbol addCopy(Scalar scalar) {
+        Symbol symbol = graph.newSymbol(scalar.type());
+        definitions.put(symbol, scalar.canonical());
+        return symbol;
     }
 
     Symbol add(PlanNode expression) {
@@ -35,8 +43,6 @@ final class Projection {
     }
 
     Relation relation() {
-        Map<Symbol, Sql> definitions = new TreeMap<>();
-        symbols.forEach((scalar, symbol) -> definitions.put(symbol, scalar.canonical()));
         return definitions.isEmpty() ? input : input.select(definitions, Sql.of());
     }
 }

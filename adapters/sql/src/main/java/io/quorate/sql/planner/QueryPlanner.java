@@ -96,7 +96,8 @@ public final class QueryPlanner implements AutoCloseable {
         for (double few = fewRows; ; few = Math.max(1, few) * 4) {
             FragmentGraph graph = new FragmentGraph(few);
             QueryPlan plan = graph.finish(new PlanCutter(graph, tablesByFile).cut(root), names, format);
-            int rounds = new ChainLayout(plan).lastRound();
+            root.requireAllRead();
+int rounds = new ChainLayout(plan).lastRound();
             if (rounds <= maxRounds) {
                 plan.fragments().forEach(this::checkBinds);
                 return plan;

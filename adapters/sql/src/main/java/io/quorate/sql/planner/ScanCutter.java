@@ -25,8 +25,7 @@ record ScanCutter(FragmentGraph graph, Map<String, QueryTable> tablesByFile) {
                 .flatMap(file -> Stream.ofNullable(tablesByFile.get(file.json().getAsString())))
                 .findFirst()
                 .orElseThrow(() -> RefusedQueryException.unsupported("the table function " + scan.text("name")));
-        scan.refuseAny("children", "projected_input");
-        scan.get("extra_info").refuseAny("sample_options");
+        scan.get("extra_info").requireAllRead();
         Map<Integer, Symbol> fields = new TreeMap<>();
         IntFunction<Symbol> field = place -> fields.computeIfAbsent(place, any -> symbolFor(table, place));
         List<Sql> filters = scan.get("table_filters").list("filters").stream()

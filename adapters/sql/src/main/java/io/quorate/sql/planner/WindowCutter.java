@@ -88,7 +88,7 @@ final class WindowCutter {
         node.find("default_expr").map(before::add).ifPresent(arguments::add);
         WindowOrder window =
                 new WindowOrder(before.addAll(node.list("partitions")), before.addOrders(node.list("orders")));
-        return new WindowCall(node, window, arguments, node.find("filter_expr").map(before::add));
+        return new WindowCall(node, window, arguments, node.find("filters").map(before::add));
     }
 
     private Symbol add(WindowCall call) {
@@ -100,12 +100,15 @@ final class WindowCutter {
         if (!NAMES.contains(name)) {
             throw AllowedFunctions.refusal(name);
         }
-        if (name.equals("row_number")) {
+        // The other functions take no notice of a frame.
+Sql asked = frame(call);
+Sql frame = OF_THE_FRAME.contains(name) ? asked : Sql.of();
+if (name.equals("row_number")) {
             return rowNumber(call.window);
         }
         boolean ignoresNulls = call.node.is("ignore_nulls");
         Sql function = Sql.of(name, "(", Sql.list(call.arguments), ignoresNulls ? " IGNORE NULLS)" : ")");
-        Sql frame = Sql.of();
+        
         if (OF_THE_FRAME.contains(name)) {
             boolean isFirstOfPartition = name.equals("first_value")
                     && !ignoresNulls
@@ -114,7 +117,7 @@ final class WindowCutter {
             if (!call.countsRows() && !call.spansPartition() && !isFirstOfPartition) {
                 throw RefusedQueryException.unsupported(name + " over this frame", "give the window a frame of ROWS");
             }
-            frame = frame(call);
+            
         }
         return define(
                 function,

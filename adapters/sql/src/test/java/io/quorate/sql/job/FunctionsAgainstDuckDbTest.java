@@ -58,7 +58,7 @@ class FunctionsAgainstDuckDbTest {
     private static final String WINDOWS = """
             rank() OVER v, dense_rank() OVER v, rank_dense() OVER v, percent_rank() OVER v, cume_dist() OVER v, avg(d) OVER v, avg(f) OVER (PARTITION BY a)
             row_number() OVER w, ntile(2) OVER w, lag(s) OVER w, lead(b, 2, -1) OVER w, lag(b IGNORE NULLS) OVER w, first_value(s) OVER w, last_value(s) OVER (w ROWS 1 PRECEDING), nth_value(s, 2) OVER (w ROWS 2 PRECEDING)
-            count(*) OVER (ORDER BY day RANGE INTERVAL 100 DAYS PRECEDING), sum(d) OVER (ORDER BY d DESC RANGE BETWEEN 0.5 PRECEDING AND 1 FOLLOWING)
+            count(*) OVER (ORDER BY day RANGE INTERVAL 100 DAYS PRECEDING), sum(d) OVER (ORDER BY d DESC RANGE BETWEEN 0.5 PRECEDING AND 1 FOLLOWING), sum(b) FILTER (WHERE flag) OVER v, sum(f) FILTER (WHERE flag) OVER ()
             """;
 
     private static Warehouse warehouse;
