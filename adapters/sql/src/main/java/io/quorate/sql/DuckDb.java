@@ -31,6 +31,10 @@ public final class DuckDb implements AutoCloseable {
 
     private static final long HEARTBEAT_MILLIS = 200;
 
+    /** The driver puts this before some errors, where it hides their class and tells a user nothing. */
+    private static final String DRIVERS_PREFACE =
+            "Invalid Input Error: Attempting to execute an unsuccessful or closed pending query result\nError: ";
+
     private final Connection connection;
     private final Path folder;
     private final Runnable heartbeat;
@@ -132,7 +136,7 @@ public final class DuckDb implements AutoCloseable {
                 throw new CancellationException("interrupted while DuckDB ran");
             } catch (ExecutionException e) {
                 if (e.getCause() instanceof SQLException failure) {
-                    throw failure;
+                    throw new SQLException(String.valueOf(failure.getMessage()).replace(DRIVERS_PREFACE, ""), failure);
                 }
                 throw new IllegalStateException(e.getCause());
             }

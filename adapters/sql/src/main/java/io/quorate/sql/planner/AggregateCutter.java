@@ -2,7 +2,6 @@ package io.quorate.sql.planner;
 
 import static io.quorate.sql.planner.Relation.concat;
 
-import io.quorate.sql.RefusedQueryException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +27,9 @@ record AggregateCutter(FragmentGraph graph) {
         List<Scalar> expressions = input.expressions().scalars(aggregate.list("groups"));
         boolean hasSets = sets.size() > 1 || sets.stream().anyMatch(set -> set.size() < expressions.size());
         // Two keys that are always equal still differ in a set that has only one of them.
-List<Symbol> groups = expressions.stream().map(key -> hasSets ? before.addCopy(key) : before.add(key)).toList();
+        List<Symbol> groups = expressions.stream()
+                .map(key -> hasSets ? before.addCopy(key) : before.add(key))
+                .toList();
         List<Symbol> keys = groups.stream().distinct().toList();
         Accumulation accumulation = new Accumulation();
         List<Scalar> results = aggregate.list("expressions").stream()

@@ -1,13 +1,13 @@
 package io.quorate.sql.planner;
 
-import java.util.Collections;
-import java.util.Set;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonParser;
 import io.quorate.sql.RefusedQueryException;
-import java.util.List;
+import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -26,7 +26,8 @@ record PlanNode(JsonElement json, Set<JsonElement> read) {
 
     /** Throws DuckDB's complaint, if the document is one. */
     static PlanNode parse(String document) {
-        PlanNode root = new PlanNode(JsonParser.parseString(document), Collections.newSetFromMap(new IdentityHashMap<>()));
+        PlanNode root =
+                new PlanNode(JsonParser.parseString(document), Collections.newSetFromMap(new IdentityHashMap<>()));
         if (root.is("error")) {
             throw new RefusedQueryException(root.text("error_message"));
         }
@@ -34,7 +35,8 @@ record PlanNode(JsonElement json, Set<JsonElement> read) {
     }
 
     Optional<PlanNode> find(String field) {
-        Optional<JsonElement> found = Optional.ofNullable(json.getAsJsonObject().get(field)).filter(value -> !value.isJsonNull());
+        Optional<JsonElement> found =
+                Optional.ofNullable(json.getAsJsonObject().get(field)).filter(value -> !value.isJsonNull());
         found.ifPresent(read::add);
         return found.map(this::part);
     }
@@ -102,7 +104,8 @@ record PlanNode(JsonElement json, Set<JsonElement> read) {
             json.getAsJsonObject().asMap().forEach((field, value) -> {
                 if (read.contains(value)) {
                     part(value).requireAllRead();
-                } else if (!INCIDENTAL.contains(field) && !List.of("null", "false", "[]", "\"\"").contains(value.toString())) {
+                } else if (!INCIDENTAL.contains(field)
+                        && !List.of("null", "false", "[]", "\"\"").contains(value.toString())) {
                     throw RefusedQueryException.unsupported((type() + " with " + field).strip());
                 }
             });

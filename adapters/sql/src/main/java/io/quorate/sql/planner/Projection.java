@@ -10,7 +10,7 @@ final class Projection {
     private final FragmentGraph graph;
     private final Relation input;
     private final Map<Scalar, Symbol> symbols = new LinkedHashMap<>();
-private final Map<Symbol, Sql> definitions = new TreeMap<>();
+    private final Map<Symbol, Sql> definitions = new TreeMap<>();
 
     Projection(FragmentGraph graph, Relation input) {
         this.graph = graph;

@@ -97,7 +97,7 @@ public final class QueryPlanner implements AutoCloseable {
             FragmentGraph graph = new FragmentGraph(few);
             QueryPlan plan = graph.finish(new PlanCutter(graph, tablesByFile).cut(root), names, format);
             root.requireAllRead();
-int rounds = new ChainLayout(plan).lastRound();
+            int rounds = new ChainLayout(plan).lastRound();
             if (rounds <= maxRounds) {
                 plan.fragments().forEach(this::checkBinds);
                 return plan;

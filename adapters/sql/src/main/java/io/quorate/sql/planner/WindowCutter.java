@@ -101,14 +101,14 @@ final class WindowCutter {
             throw AllowedFunctions.refusal(name);
         }
         // The other functions take no notice of a frame.
-Sql asked = frame(call);
-Sql frame = OF_THE_FRAME.contains(name) ? asked : Sql.of();
-if (name.equals("row_number")) {
+        Sql asked = frame(call);
+        Sql frame = OF_THE_FRAME.contains(name) ? asked : Sql.of();
+        if (name.equals("row_number")) {
             return rowNumber(call.window);
         }
         boolean ignoresNulls = call.node.is("ignore_nulls");
         Sql function = Sql.of(name, "(", Sql.list(call.arguments), ignoresNulls ? " IGNORE NULLS)" : ")");
-        
+
         if (OF_THE_FRAME.contains(name)) {
             boolean isFirstOfPartition = name.equals("first_value")
                     && !ignoresNulls
@@ -117,7 +117,6 @@ if (name.equals("row_number")) {
             if (!call.countsRows() && !call.spansPartition() && !isFirstOfPartition) {
                 throw RefusedQueryException.unsupported(name + " over this frame", "give the window a frame of ROWS");
             }
-            
         }
         return define(
                 function,
