@@ -95,7 +95,6 @@ class TpcdsAgainstDuckDbTest {
                     .replaceAll("\\b(returns|at|year)\\b", "\"$1\"");
         }
         List<String> expected = warehouse.plainRows(withoutTies(query));
-        if (expected.isEmpty()) System.out.println("EMPTY " + name);
         for (Cutting cutting : CUTTINGS) {
             assertThat(warehouse.cutRows(query, cutting))
                     .as("query %s, %s", name, cutting)
