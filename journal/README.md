@@ -143,6 +143,8 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [zeros-at-a-lines-end](zeros-at-a-lines-end.md) | How is UTF-16 found anywhere in a file? |
 | [test-tiers](test-tiers.md) | How do half an hour of tests become six minutes for a newcomer, with none dropped? |
 | [a-slow-quorum](a-slow-quorum.md) | How long may a bare quorum of slow sites take to decide? |
+| [several-inputs](several-inputs.md) | How does a job read several datasets without a copy? |
+| [maps-packed-by-bytes](maps-packed-by-bytes.md) | How do maps follow bytes, and still survive a correction? |
 
 ## Bugs
 
