@@ -9,8 +9,10 @@ import java.io.Serializable;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 
-/** The SHA-256 and the {@linkplain StoreKey#chunkTag tag} of some consecutive chunks of a file: 40 bytes for each 64 KiB. */
+/** The SHA-256 and the {@linkplain ChunkTag tag} of some consecutive chunks of a file: 40 bytes for each 64 KiB. */
 public final class ChunkSums implements Serializable {
     private static final long serialVersionUID = 1;
 
@@ -34,11 +36,21 @@ public final class ChunkSums implements Serializable {
         return all;
     }
 
-    /** The tag answers for every chunk that this site has hashed itself. If it does not match, SHA-256 decides. */
-    static boolean matches(StoreKey key, byte[] sum, byte[] chunk, int offset, int length) {
-        return ByteBuffer.wrap(sum).getLong(Digests.BYTES)
-                        == key.chunkTag(sum, key.universalHash(chunk, offset, length))
-                || Arrays.equals(sha256(chunk, offset, length), 0, Digests.BYTES, sum, 0, Digests.BYTES);
+    /**
+     * The tag answers for every chunk that this site has hashed itself. If it does not match, SHA-256 decides.
+     *
+     * @param kinds a tag does not say its kind, so the one that matches is moved to the front, for the next chunk
+     */
+    static boolean matches(List<ChunkTag> kinds, byte[] sum, byte[] chunk, int offset, int length) {
+        long tag = ByteBuffer.wrap(sum).getLong(Digests.BYTES);
+        for (int index = 0; index < kinds.size() && tag != 0; index++) {
+            ChunkTag kind = kinds.get(index);
+            if (tag == kind.of(sum, kind.universalHash(chunk, offset, length))) {
+                Collections.swap(kinds, 0, index);
+                return true;
+            }
+        }
+        return Arrays.equals(sha256(chunk, offset, length), 0, Digests.BYTES, sum, 0, Digests.BYTES);
     }
 
     private static byte[] sha256(byte[] chunk, int offset, int length) {
@@ -57,9 +69,10 @@ public final class ChunkSums implements Serializable {
 
     static byte[] sumOf(StoreKey key, byte[] chunk, int offset, int length) {
         // The tag's hash comes first: a bit that flips between the two then spoils the digest, where it is noticed.
-        long universalHash = key.universalHash(chunk, offset, length);
+        ChunkTag kind = key.chunkTags().get(0);
+        byte[] universalHash = kind.universalHash(chunk, offset, length);
         byte[] sum = Arrays.copyOf(sha256(chunk, offset, length), BYTES);
-        ByteBuffer.wrap(sum).putLong(Digests.BYTES, key.chunkTag(sum, universalHash));
+        ByteBuffer.wrap(sum).putLong(Digests.BYTES, kind.of(sum, universalHash));
         return sum;
     }
 

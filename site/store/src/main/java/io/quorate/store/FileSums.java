@@ -1,5 +1,6 @@
 package io.quorate.store;
 
+import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Manifests;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -40,8 +41,9 @@ public final class FileSums {
                     chunk.intValue() / PAGE_CHUNKS,
                     page -> new byte[(int) Math.min(PAGE_CHUNKS, chunks) * ChunkSums.BYTES]);
             int at = chunk.intValue() % PAGE_CHUNKS * ChunkSums.BYTES;
+            // Not the tags, whose kind depends on the machine.
             conflicting |=
-                    present.get(chunk.intValue()) && !Arrays.equals(sums, at, at + sum.length, sum, 0, sum.length);
+                    present.get(chunk.intValue()) && !Arrays.equals(sums, at, at + Digests.BYTES, sum, 0, Digests.BYTES);
             present.set(chunk.intValue());
             System.arraycopy(sum, 0, sums, at, sum.length);
         });

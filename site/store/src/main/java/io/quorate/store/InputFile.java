@@ -10,6 +10,8 @@ import io.quorate.protocol.wire.ManifestFile;
 import java.io.Closeable;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.Lock;
@@ -25,6 +27,7 @@ public final class InputFile implements Closeable {
 
     private final Volume volume;
     private final StoreKey key;
+    private final List<ChunkTag> tagKinds;
     private final String path;
     private final ManifestFile file;
     private final byte[] sum = new byte[ChunkSums.BYTES];
@@ -40,6 +43,7 @@ public final class InputFile implements Closeable {
         this.readAhead = readAhead;
         this.volume = volume;
         this.key = key;
+        this.tagKinds = new ArrayList<>(key.chunkTags());
         this.path = StorePaths.input(root, file);
         this.file = file;
         this.held = new byte[(int) Math.min(CHUNK_BYTES, file.getLengthBytes())];
@@ -174,7 +178,7 @@ public final class InputFile implements Closeable {
 
     private boolean matches(byte[] buffer, int offset, int length) {
         return index.isPresent()
-                ? ChunkSums.matches(key, sum, buffer, offset, length)
+                ? ChunkSums.matches(tagKinds, sum, buffer, offset, length)
                 : Digests.sha256(Digests.sha256(ByteString.copyFrom(buffer, offset, length)))
                         .equals(file.getDigest());
     }

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
+import com.google.common.collect.Lists;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -12,6 +13,7 @@ import io.quorate.protocol.model.Digests;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.List;
 
 /**
  * The secret with which a site recognises what it wrote into its own store. Others write there too, such as the banks
@@ -23,14 +25,18 @@ public final class StoreKey {
 
     private final byte[] secret;
     private final HashFunction hmac;
-    private final Hasher64 universalHash;
+    private final List<ChunkTag> chunkTags;
 
     private StoreKey(byte[] secret) {
+        this(secret, GhashTag.IS_FAST);
+    }
+
+    StoreKey(byte[] secret, boolean prefersGhash) {
         checkArgument(secret.length == BYTES, "a store's key has %s bytes, not %s", BYTES, secret.length);
         this.secret = secret;
         this.hmac = Hashing.hmacSha256(secret);
-        ByteBuffer seeds = ByteBuffer.wrap(newTag("universal hash").hash().asBytes());
-        this.universalHash = polymurHash2_0(0, seeds.getLong(), seeds.getLong());
+        List<ChunkTag> kinds = List.of(new GhashTag(this), new PolymurTag(this));
+        this.chunkTags = prefersGhash ? kinds : Lists.reverse(kinds);
     }
 
     public static StoreKey of(byte[] secret) {
@@ -53,21 +59,9 @@ public final class StoreKey {
         return HexFormat.of().formatHex(secret);
     }
 
-    /**
-     * Costs under a third of SHA-256. It is proven that two chunks which were chosen without the key have the same
-     * value once in 2^44 at most. That holds only while nobody sees a value, so store none but through {@link #chunkTag}.
-     */
-    long universalHash(byte[] chunk, int offset, int length) {
-        return universalHash.hashBytesToLong(chunk, offset, length);
-    }
-
-    /** Says that this site saw a chunk with this SHA-256, the array's first 32 bytes, and this {@link #universalHash}. */
-    long chunkTag(byte[] sha256, long universalHashOfChunk) {
-        return newTag("chunk")
-                .putBytes(sha256, 0, Digests.BYTES)
-                .putLong(universalHashOfChunk)
-                .hash()
-                .asLong();
+    /** Every machine can check every kind. It writes the first, which is the cheapest here. */
+    List<ChunkTag> chunkTags() {
+        return chunkTags;
     }
 
     /** Starts an HMAC. The purpose comes first, so that a tag made for one purpose is worthless for another. */
