@@ -26,6 +26,7 @@
             <configuration>
               <excludes>
                 <exclude>**/VectorLoops.java</exclude>
+                <exclude>**/VectorSha256.java</exclude>
               </excludes>
             </configuration>
           </execution>
@@ -38,6 +39,7 @@
             <configuration>
               <includes>
                 <include>**/VectorLoops.java</include>
+                <include>**/VectorSha256.java</include>
               </includes>
               <failOnWarning>false</failOnWarning>
               <showWarnings>false</showWarnings>

@@ -1,87 +1,75 @@
 package io.quorate.api.simd;
 
-import java.lang.System.Logger.Level;
+import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 
-/**
- * Chooses this process's loops. Vector code is a hundred times slower until it is compiled, so no task runs it before
- * that: once the process has read enough text, a thread takes each loop through a {@link LoopDrill}, and only then puts
- * it to use. The figures are in journal/vector-instructions.md.
- */
+/** Which {@link VectorCode} this process uses. */
 public final class LoopChoice {
-    /** The first that was measured to gain. JDK 17 cannot turn a mask into bits quickly. */
-    private static final int FIRST_JDK = 25;
+    private static final int AVX2_BYTES = 32;
+    private static final int AVX512_BYTES = 64;
 
-    private static final String MODULE = "jdk.incubator.vector";
+    /** What one question of a job stands for: a hundred lines or so. */
+    private static final int BATCH_BYTES = 16 * 1024;
 
-    /** A process that runs only tiny jobs would never earn back the drills' CPU time. */
-    private static final long DRILL_AFTER_BYTES = 64L << 20;
-
-    private static final TextLoops PLAIN = new PlainLoops();
-    private static final boolean IS_POSSIBLE = Runtime.version().feature() >= FIRST_JDK
-            && "amd64".equals(System.getProperty("os.arch"))
-            && ModuleLayer.boot().findModule(MODULE).isPresent();
-
-    private static final AtomicLong bytesRead = new AtomicLong();
-    private static volatile Optional<TextLoops> forLineFeeds = Optional.empty();
-    private static volatile Optional<TextLoops> forParsing = Optional.empty();
-    private static boolean isChosen;
+    private static final VectorCode<TextLoops> LINE_FEEDS = new VectorCode<>(
+            "line ends", () -> textLoops(AVX2_BYTES).filter(loops -> new LoopDrill(loops).mastersLineFeeds()));
+    private static final VectorCode<TextLoops> PARSING = new VectorCode<>(
+            "parsing", () -> textLoops(AVX512_BYTES).filter(loops -> new LoopDrill(loops).mastersParsing()));
+    private static final VectorCode<Sha256Lanes> SHA_256 = new VectorCode<>(
+            "SHA-256",
+            () -> textLoops(AVX512_BYTES).map(wideEnough -> loadVectorSha256()).filter(Sha256Drill::masters));
+    private static final List<VectorCode<?>> ALL = List.of(LINE_FEEDS, PARSING, SHA_256);
 
     private LoopChoice() {}
 
     /** The vector loops, if they are ready to search so many more bytes for LFs. */
     public static Optional<TextLoops> forLineFeeds(int bytes) {
-        if (IS_POSSIBLE && bytesRead.get() < DRILL_AFTER_BYTES) {
-            long before = bytesRead.getAndAdd(bytes);
-            if (before < DRILL_AFTER_BYTES && before + bytes >= DRILL_AFTER_BYTES) {
-                Thread thread = new Thread(LoopChoice::choose, "vector-warm-up");
-                thread.setDaemon(true);
-                thread.start();
-            }
-        }
-        return forLineFeeds;
+        return LINE_FEEDS.ifReadyFor(bytes);
+    }
+
+    public static Optional<Sha256Lanes> forSha256(int bytes) {
+        return SHA_256.ifReadyFor(bytes);
     }
 
     public static TextLoops forParsing() {
-        return forParsing.orElse(PLAIN);
+        return PARSING.ifReadyFor(BATCH_BYTES).orElseGet(PlainLoops::new);
     }
 
     public static boolean parsesWithVectors() {
-        return forParsing.isPresent();
+        return PARSING.ifReadyFor(BATCH_BYTES).isPresent();
     }
 
-    /** By name, since that class is compiled after the others: see the module's pom. */
+    /** For an idle process: chooses in the background, without waiting for work. */
+    public static void chooseSoon() {
+        ALL.forEach(VectorCode::startDrill);
+    }
+
+    /** Returns once the choice is final. */
+    public static void choose() {
+        ALL.forEach(VectorCode::awaitDrill);
+    }
+
+    private static Optional<TextLoops> textLoops(int leastWidthBytes) {
+        return Optional.of(loadVectorLoops()).filter(loops -> loops.widthBytes() >= leastWidthBytes);
+    }
+
     static TextLoops loadVectorLoops() {
+        return load("VectorLoops", TextLoops.class);
+    }
+
+    static Sha256Lanes loadVectorSha256() {
+        return load("VectorSha256", Sha256Lanes.class);
+    }
+
+    /** By name, since these classes are compiled after the others: see the module's pom. */
+    private static <T> T load(String name, Class<T> type) {
         try {
-            return Class.forName(LoopChoice.class.getPackageName() + ".VectorLoops")
-                    .asSubclass(TextLoops.class)
+            return Class.forName(type.getPackageName() + "." + name)
+                    .asSubclass(type)
                     .getDeclaredConstructor()
                     .newInstance();
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("the job API's jar is incomplete", e);
         }
-    }
-
-    /** Returns once the choice is final. */
-    public static synchronized void choose() {
-        if (isChosen || !IS_POSSIBLE) {
-            return;
-        }
-        isChosen = true;
-        TextLoops vectors = loadVectorLoops();
-        LoopDrill drill = new LoopDrill(vectors);
-        if (vectors.widthBytes() >= TextLoops.WINDOW_BYTES && drill.mastersParsing()) {
-            forParsing = Optional.of(vectors);
-        }
-        if (vectors.widthBytes() >= TextLoops.WINDOW_BYTES / 2 && drill.mastersLineFeeds()) {
-            forLineFeeds = Optional.of(vectors);
-        }
-        System.getLogger(LoopChoice.class.getName())
-                .log(
-                        Level.INFO,
-                        "Vector instructions for line ends: {0}; for parsing: {1}",
-                        forLineFeeds.isPresent(),
-                        forParsing.isPresent());
     }
 }

@@ -34,6 +34,23 @@ class VectorLoopsTest {
                 : 0;
         assertThat(LoopChoice.parsesWithVectors()).isEqualTo(widthBytes >= 64);
         assertThat(LoopChoice.forLineFeeds(0).isPresent()).isEqualTo(widthBytes >= 32);
+        assertThat(LoopChoice.forSha256(0).isPresent()).isEqualTo(widthBytes >= 64);
+    }
+
+    @Property(tries = 30)
+    void hashesAsTheJdkDoes(@ForAll long seed) {
+        Random random = new Random(seed);
+        int messageBytes = Sha256Lanes.BLOCK_BYTES * random.nextInt(1 << random.nextInt(9));
+        byte[] messages = new byte[Sha256Lanes.LANES * messageBytes];
+        random.nextBytes(messages);
+        byte[] digests = new byte[Sha256Lanes.LANES * Sha256Lanes.DIGEST_BYTES];
+        LoopChoice.loadVectorSha256()
+                .digest(
+                        messages,
+                        messageBytes,
+                        random.ints(Sha256Lanes.SCRATCH_INTS).toArray(),
+                        digests);
+        assertThat(digests).isEqualTo(Sha256Drill.digestOneByOne(messages, messageBytes));
     }
 
     @Property(tries = 300)

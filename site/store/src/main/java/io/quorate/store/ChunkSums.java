@@ -53,7 +53,7 @@ public final class ChunkSums implements Serializable {
         return Arrays.equals(sha256(chunk, offset, length), 0, Digests.BYTES, sum, 0, Digests.BYTES);
     }
 
-    private static byte[] sha256(byte[] chunk, int offset, int length) {
+    static byte[] sha256(byte[] chunk, int offset, int length) {
         MessageDigest sha256 = Hasher.newSha256();
         sha256.update(chunk, offset, length);
         return sha256.digest();
@@ -69,10 +69,13 @@ public final class ChunkSums implements Serializable {
 
     static byte[] sumOf(StoreKey key, byte[] chunk, int offset, int length) {
         // The tag's hash comes first: a bit that flips between the two then spoils the digest, where it is noticed.
-        ChunkTag kind = key.chunkTags().get(0);
-        byte[] universalHash = kind.universalHash(chunk, offset, length);
-        byte[] sum = Arrays.copyOf(sha256(chunk, offset, length), BYTES);
-        ByteBuffer.wrap(sum).putLong(Digests.BYTES, kind.of(sum, universalHash));
+        byte[] universalHash = key.chunkTag().universalHash(chunk, offset, length);
+        return sumOf(key, sha256(chunk, offset, length), universalHash);
+    }
+
+    static byte[] sumOf(StoreKey key, byte[] sha256, byte[] universalHash) {
+        byte[] sum = Arrays.copyOf(sha256, BYTES);
+        ByteBuffer.wrap(sum).putLong(Digests.BYTES, key.chunkTag().of(sum, universalHash));
         return sum;
     }
 

@@ -13,8 +13,12 @@ interface ChunkTag {
 
     Hasher newHmac();
 
-    /** @param sha256 the array's first 32 bytes */
+    /** The digest is its array's first 32 bytes. */
     default long of(byte[] sha256, byte[] universalHash) {
-        return newHmac().putBytes(sha256, 0, Digests.BYTES).putBytes(universalHash).hash().asLong();
+        return newHmac()
+                .putBytes(sha256, 0, Digests.BYTES)
+                .putBytes(universalHash)
+                .hash()
+                .asLong();
     }
 }

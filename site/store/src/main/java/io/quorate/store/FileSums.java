@@ -35,6 +35,7 @@ public final class FileSums {
     }
 
     public void add(ChunksRead read) {
+        conflicting |= read.isUnfinished;
         stamps.addAll(read.stamps);
         read.sums.forEach((chunk, sum) -> {
             byte[] sums = pages.computeIfAbsent(
@@ -42,8 +43,8 @@ public final class FileSums {
                     page -> new byte[(int) Math.min(PAGE_CHUNKS, chunks) * ChunkSums.BYTES]);
             int at = chunk.intValue() % PAGE_CHUNKS * ChunkSums.BYTES;
             // Not the tags, whose kind depends on the machine.
-            conflicting |=
-                    present.get(chunk.intValue()) && !Arrays.equals(sums, at, at + Digests.BYTES, sum, 0, Digests.BYTES);
+            conflicting |= present.get(chunk.intValue())
+                    && !Arrays.equals(sums, at, at + Digests.BYTES, sum, 0, Digests.BYTES);
             present.set(chunk.intValue());
             System.arraycopy(sum, 0, sums, at, sum.length);
         });

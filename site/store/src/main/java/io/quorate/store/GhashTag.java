@@ -29,7 +29,8 @@ final class GhashTag implements ChunkTag {
     private static final GCMParameterSpec NONCE = nonce(0);
     private static final GCMParameterSpec OTHER_NONCE = nonce(1);
     private static final ThreadLocal<Cipher> CIPHER = ThreadLocal.withInitial(GhashTag::newCipher);
-    private static final ThreadLocal<byte[]> CIPHERTEXT = ThreadLocal.withInitial(() -> new byte[SLICE_BYTES + 2 * BLOCK_BYTES]);
+    private static final ThreadLocal<byte[]> CIPHERTEXT =
+            ThreadLocal.withInitial(() -> new byte[SLICE_BYTES + 2 * BLOCK_BYTES]);
 
     private final StoreKey key;
     private final SecretKeySpec aesKey;
@@ -80,7 +81,8 @@ final class GhashTag implements ChunkTag {
         try (Stream<String> lines = Files.lines(Path.of("/proc/cpuinfo"))) {
             return lines.filter(line -> line.startsWith("flags"))
                     .limit(1)
-                    .anyMatch(flags -> Splitter.on(' ').splitToList(flags).containsAll(List.of("avx512vl", "vaes", "vpclmulqdq")));
+                    .anyMatch(flags ->
+                            Splitter.on(' ').splitToList(flags).containsAll(List.of("avx512vl", "vaes", "vpclmulqdq")));
         } catch (IOException | UncheckedIOException unknown) {
             return false;
         }

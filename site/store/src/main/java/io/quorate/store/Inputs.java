@@ -146,15 +146,18 @@ public final class Inputs {
 
     /** Hashes a range that starts at a multiple of the chunk size, and ends at one or at the end of the file. */
     public ChunkSums hash(String root, String path, long offsetBytes, long lengthBytes) throws IOException {
-        return hashWithStamp(root, path, offsetBytes, lengthBytes).sums();
+        return hashWithStamp(root, path, offsetBytes, lengthBytes, BulkSha256.NONE)
+                .sums();
     }
 
     /** The stamp is that of the file which was really read, once it had been. */
     public record Stamped(ChunkSums sums, Stamp stamp) {}
 
-    public Stamped hashWithStamp(String root, String path, long offsetBytes, long lengthBytes) throws IOException {
+    public Stamped hashWithStamp(String root, String path, long offsetBytes, long lengthBytes, BulkSha256 bulk)
+            throws IOException {
         checkArgument(offsetBytes % CHUNK_BYTES == 0, "a range cannot start inside a chunk, at %s", offsetBytes);
         ChunkSums sums = new ChunkSums();
+        ChunkHasher hasher = new ChunkHasher(key, bulk);
         byte[] chunk = new byte[(int) Math.min(CHUNK_BYTES, lengthBytes)];
         try (Volume.Source source = volume.openToHash(StorePaths.input(root, path))) {
             if (offsetBytes == 0) {
@@ -166,8 +169,9 @@ public final class Inputs {
                 if (source.read(offsetBytes + done, chunk, 0, length) != length) {
                     throw new IOException(path + " shrank while it was hashed; try again when its delivery is over");
                 }
-                sums.addChunk(key, chunk, 0, length);
+                hasher.add(chunk, 0, length, sum -> sums.addSum(sum, 0));
             }
+            hasher.flush();
             return new Stamped(sums, source.stamp());
         }
     }

@@ -1,16 +1,12 @@
 package io.quorate.store;
 
-import static com.dynatrace.hash4j.hashing.Hashing.polymurHash2_0;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
 import com.google.common.collect.Lists;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
-import io.quorate.protocol.model.Digests;
-import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
@@ -59,7 +55,12 @@ public final class StoreKey {
         return HexFormat.of().formatHex(secret);
     }
 
-    /** Every machine can check every kind. It writes the first, which is the cheapest here. */
+    /** The kind that this machine writes, since it is the cheapest here. */
+    ChunkTag chunkTag() {
+        return chunkTags.get(0);
+    }
+
+    /** Every machine can check every kind. */
     List<ChunkTag> chunkTags() {
         return chunkTags;
     }

@@ -9,10 +9,9 @@ import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.ManifestFile;
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.Optional;
 
-/** A delivered file whose digest is not known yet. Each chunk is hashed in the buffer in which it is handed out. Not thread-safe. */
+/** A delivered file whose digest is not known yet. Each chunk is hashed from the buffer in which it is handed out. Not thread-safe. */
 public final class UnhashedFile implements Closeable {
     /** Stands for such a file's digest in a manifest. */
     public static final ByteString NO_DIGEST = ByteString.copyFrom(new byte[Digests.BYTES]);
@@ -52,11 +51,7 @@ public final class UnhashedFile implements Closeable {
             }
             if (noted.isPresent()) {
                 noted.get().stamps.add(stamp);
-                byte[] sum = ChunkSums.sumOf(key, buffer, offset + done, step);
-                byte[] earlier = noted.get().sums.putIfAbsent(at / CHUNK_BYTES, sum);
-                if (earlier != null && !Arrays.equals(earlier, sum)) {
-                    throw new IOException(path + " changed while it was read");
-                }
+                noted.get().add(key, path, at / CHUNK_BYTES, buffer, offset + done, step);
             }
         }
     }

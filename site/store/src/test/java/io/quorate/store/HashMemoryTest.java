@@ -183,8 +183,9 @@ class HashMemoryTest {
             Files.move(folder.resolve("original"), folder.resolve("inbox"));
             assertThat(listed.isConfirmedBy(correction.stamp())).isFalse();
         }
-        assertThat(listed.isConfirmedBy(
-                        store.inputs().hashWithStamp("inbox", "bank", 0, 3).stamp()))
+        assertThat(listed.isConfirmedBy(store.inputs()
+                        .hashWithStamp("inbox", "bank", 0, 3, BulkSha256.NONE)
+                        .stamp()))
                 .isEqualTo(stampsAreTrusted);
     }
 

@@ -59,7 +59,9 @@ class ModuleRulesIT {
     @ParameterizedTest
     @ValueSource(strings = {"api", "jobs"})
     void aJobsAuthorNeedsOnlyTheJdk(String module) {
-        assertThat(typesUsedBy(module)).allMatch(type -> type.matches("(java|io\\.quorate)\\..*"));
+        assertThat(typesUsedBy(module))
+                .allMatch(type ->
+                        type.matches("(java|jdk\\.incubator\\.vector|com\\.sun\\.management|io\\.quorate)\\..*"));
     }
 
     /** These read what peers and clients send. */

@@ -93,7 +93,7 @@ final class CheckedDataset implements Closeable {
     /** Returns the place where all that is read of this split's file is noted from now on, if it has no digest yet. */
     ChunksRead startHashing(Split split) throws IOException {
         hashedFile = split.file();
-        chunksRead = new ChunksRead();
+        chunksRead = new ChunksRead(new VectorHashing());
         if (isUnhashed(split.file()) && split.offsetBytes() == 0) {
             progress.waitForSite();
             open(split.file());
@@ -113,6 +113,7 @@ final class CheckedDataset implements Closeable {
                 read(split.file(), at, chunk, 0, (int) Math.min(chunk.length, lengthBytes(split.file()) - at));
             }
         }
+        chunksRead.finish();
     }
 
     /** The file that was read last, or that could not be. It need not be the split's, if the job samples. */

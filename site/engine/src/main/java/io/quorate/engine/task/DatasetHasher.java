@@ -59,8 +59,9 @@ final class DatasetHasher {
         Map<Range, ChunkSums> ranges = new HashMap<>();
         Map<String, Stamp> stamps = new HashMap<>();
         for (Range range : step.ranges()) {
-            Inputs.Stamped read =
-                    store.inputs().hashWithStamp(step.root(), range.path(), range.offsetBytes(), range.lengthBytes());
+            Inputs.Stamped read = store.inputs()
+                    .hashWithStamp(
+                            step.root(), range.path(), range.offsetBytes(), range.lengthBytes(), new VectorHashing());
             // A step has at most one range of each file.
             stamps.put(range.path(), read.stamp());
             if (range.isWholeFile()) {

@@ -1,5 +1,6 @@
 package io.quorate.engine.task;
 
+import io.quorate.api.simd.LoopChoice;
 import io.quorate.engine.model.MachineInfo;
 import io.quorate.protocol.wire.Parameter;
 import io.quorate.protocol.wire.Specification;
@@ -47,6 +48,7 @@ final class JitWarmUp {
     synchronized boolean run(int number, boolean isLast, MachineInfo machine, BooleanSupplier mustGiveWay) {
         try {
             if (number == 0) {
+                LoopChoice.chooseSoon();
                 job = new BuiltInJob(folder, WarmUpJob.class, JitWarmUp::writeLines);
             }
             job.run(specificationOf(number), machine, mustGiveWay);

@@ -22,7 +22,7 @@ public final class Command {
     private final Path out;
     private final Path err;
 
-    Command(Path home, Path workingFolder, Path transcripts, List<String> words) {
+    Command(Path home, Path workingFolder, Path transcripts, List<String> words, Map<String, String> environment) {
         this.words = words;
         try {
             out = Files.createTempFile(transcripts, words.get(0) + "-", ".out");
@@ -35,6 +35,7 @@ public final class Command {
                     .redirectError(err.toFile());
             builder.command().addAll(words);
             builder.environment().putAll(Map.of("QUORATE_HOME", home.toString(), "QUORATE_NO_BUILD", "1"));
+            builder.environment().putAll(environment);
             process = builder.start();
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -109,7 +109,18 @@ public final class Lab {
         List<String> words = Arrays.stream(line.trim().split(" +", -1))
                 .map(word -> word.equals("%s") ? next.next().toString() : word)
                 .toList();
-        return new Command(home(), workingFolder, folder, words);
+        return new Command(home(), workingFolder, folder, words, Map.of());
+    }
+
+    /** With another JDK, which the processes that it starts then have too. */
+    public Finished runOn(Path jdk, String line) {
+        return new Command(
+                        home(),
+                        Path.of("."),
+                        folder,
+                        List.of(line.split(" +", -1)),
+                        Map.of("JAVA_HOME", jdk.toString()))
+                .await();
     }
 
     @CanIgnoreReturnValue

@@ -36,6 +36,14 @@ public final class Tools {
                 "the tests on other Sparks, since target/spark/" + version + " is missing; .ci/run assembles it");
     }
 
+    /** Likewise for the JDK of this major version, which the variable {@code JAVA_HOME_<version>} names. */
+    public static Path requireJdk(int version) {
+        String variable = "JAVA_HOME_" + version;
+        return require(
+                Optional.ofNullable(System.getenv(variable)).map(Path::of),
+                "the test of unlike JDKs, since " + variable + " is not set; .ci/run sets it");
+    }
+
     /** Likewise for a bubblewrap that can make a task's sandbox. A lab runs its tasks without one otherwise. */
     public static void requireSandbox() throws IOException, InterruptedException {
         Path program = require("a test of the tasks' sandbox", "bwrap");

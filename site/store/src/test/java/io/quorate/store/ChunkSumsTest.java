@@ -1,0 +1,115 @@
+package io.quorate.store;
+
+import static io.quorate.protocol.model.Manifests.CHUNK_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.quorate.protocol.model.Digests;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** Machines differ in the kind of tag that they write, and in how they compute SHA-256. */
+class ChunkSumsTest {
+    private static final StoreKey POLYMUR = new StoreKey(new byte[32], false);
+    private static final StoreKey GHASH = new StoreKey(new byte[32], true);
+    private static final BulkSha256 BULK = () -> Optional.of(chunks -> {
+        ByteBuffer digests = ByteBuffer.allocate(BulkSha256.CHUNKS * Digests.BYTES);
+        for (int at = 0; at < chunks.length; at += CHUNK_BYTES) {
+            digests.put(ChunkSums.sha256(chunks, at, CHUNK_BYTES));
+        }
+        return digests.array();
+    });
+
+    private final byte[] chunk = new byte[CHUNK_BYTES];
+
+    ChunkSumsTest() {
+        new Random(1).nextBytes(chunk);
+    }
+
+    @Test
+    void polymurTagsAreThoseOfStoredIndexes() {
+        assertThat(HexFormat.of().formatHex(ChunkSums.sumOf(POLYMUR, chunk, 0, CHUNK_BYTES)))
+                .isEqualTo("96e633b75e0ebfbdfce81f8a171ff51b2b773329f65375e28b0d7187395098a66f81d7cddba4fa0f");
+    }
+
+    @Test
+    void everyMachineChecksEveryKindOfTagAndSeesAFlipInAnyByte() {
+        for (StoreKey writer : List.of(POLYMUR, GHASH)) {
+            for (int length : new int[] {1, 15, 16, 8191, 8193, CHUNK_BYTES - 3}) {
+                // Not the chunk's digest, so that only the tag can match.
+                byte[] sum = ChunkSums.sumOf(
+                        writer, new byte[Digests.BYTES], writer.chunkTag().universalHash(chunk, 3, length));
+                for (StoreKey reader : List.of(POLYMUR, GHASH)) {
+                    List<ChunkTag> kinds = new ArrayList<>(reader.chunkTags());
+                    assertThat(ChunkSums.matches(kinds, sum, chunk, 3, length)).isTrue();
+                    assertThat(kinds.get(0)).hasSameClassAs(writer.chunkTag());
+                    assertThat(ChunkSums.matches(kinds, sum, chunk, 3, length - 1))
+                            .isFalse();
+                    for (int index = length - 1; index >= 0; index -= 509) {
+                        chunk[3 + index] ^= 1;
+                        assertThat(ChunkSums.matches(kinds, sum, chunk, 3, length))
+                                .isFalse();
+                        chunk[3 + index] ^= 1;
+                    }
+                }
+                assertThat(ChunkSums.matches(new ArrayList<>(StoreKey.random().chunkTags()), sum, chunk, 3, length))
+                        .isFalse();
+            }
+        }
+    }
+
+    @Test
+    void aSeriesOfAnyLengthHasTheSumsOfItsChunksInOrder() {
+        Random random = new Random(2);
+        for (int count : new int[] {1, 5, 19, 20, 21, 70}) {
+            ChunkHasher hasher = new ChunkHasher(GHASH, BULK);
+            List<byte[]> expected = new ArrayList<>();
+            List<byte[]> sums = new ArrayList<>();
+            for (int index = 0; index < count; index++) {
+                random.nextBytes(chunk);
+                int length = index == 40 ? 100 : CHUNK_BYTES;
+                expected.add(ChunkSums.sumOf(GHASH, chunk, 0, length));
+                hasher.add(chunk, 0, length, sums::add);
+            }
+            hasher.flush();
+            assertThat(sums).containsExactlyElementsOf(expected);
+        }
+    }
+
+    @Test
+    void unlikeMachinesMayHashOneFileButEachMustFinish() throws IOException {
+        FileSums file = new FileSums(CHUNK_BYTES);
+        for (StoreKey key : List.of(POLYMUR, GHASH)) {
+            ChunksRead read = new ChunksRead(BULK);
+            read.add(key, "f", 0, chunk, 0, CHUNK_BYTES);
+            read.finish();
+            file.add(read);
+        }
+        assertThat(file.whole()).isPresent();
+
+        ChunksRead unfinished = new ChunksRead(BULK);
+        unfinished.add(GHASH, "f", 0, chunk, 0, CHUNK_BYTES);
+        file.add(unfinished);
+        assertThat(file.whole()).isEmpty();
+    }
+
+    @Test
+    void aChunkThatChangedIsNoticedEvenIfItWasStillHeld() {
+        ChunksRead read = new ChunksRead(BULK);
+        assertThatThrownBy(() -> {
+                    for (int number = 0; number < 8; number++) {
+                        read.add(GHASH, "f", number, chunk, 0, CHUNK_BYTES);
+                    }
+                    chunk[0] ^= 1;
+                    read.add(GHASH, "f", 7, chunk, 0, CHUNK_BYTES);
+                    read.finish();
+                })
+                .hasMessage("f changed while it was read");
+    }
+}
