@@ -48,7 +48,7 @@ public final class ChunksRead implements Serializable {
         refuseChange();
     }
 
-    /** @throws IOException if a chunk was read twice, with different bytes */
+    /** Fails if a chunk was read twice, with different bytes. */
     public void finish() throws IOException {
         if (hasher != null) {
             hasher.flush();

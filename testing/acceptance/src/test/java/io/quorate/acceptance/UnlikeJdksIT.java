@@ -20,7 +20,8 @@ class UnlikeJdksIT {
         Lab lab = Lab.unstarted("with two JDKs");
         lab.runOn(
                         plain,
-                        "lab up --cores 2 --heap 768M --rtt 2ms --set engine.rehearsal_scenes=0 --set a:engine.rehearsal_scenes=1")
+                        "lab up --cores 2 --heap 768M --rtt 2ms --set engine.rehearsal_scenes=0 --set a:engine.rehearsal_scenes=1"
+                                + Outvoting.PATIENT)
                 .expect(0);
         lab.run("lab kill a").expect(0);
         lab.runOn(vectors, "lab restart a").expect(0);
@@ -33,6 +34,7 @@ class UnlikeJdksIT {
         String expected = lab.generate("night", "--size 64M --night dirty");
         Finished.Status status = lab.commit("both", "--input night --job settlement --stripes 1 --prefer a,b");
 
+        assertThat(status.activeSites()).containsExactlyInAnyOrder("a", "b");
         assertThat(status.disputes()).isZero();
         assertThat(lab.result("both")).isEqualTo(expected);
     }
