@@ -396,6 +396,10 @@ final class Job {
         return claims;
     }
 
+    boolean needsQuickHeartbeats() {
+        return takeovers.needQuickHeartbeats();
+    }
+
     void blameTheSilent() {
         stripes.forEach(Stripe::blameTheSilent);
     }
