@@ -21,7 +21,6 @@ import java.util.Map;
 final class ShuffleInput {
     private static final class Source {
         final OutputSnapshot.Source wanted;
-        int stride = 1;
         int blocks;
         int expectedBlocks = 1;
         boolean whole;
@@ -61,7 +60,6 @@ final class ShuffleInput {
         for (boolean open = reader.open(blocks, place); open; open = reader.wasWhole() && reader.openNext(place)) {
             Source source = byRun.getOrDefault(reader.run(), unwanted);
             source.blocks++;
-            source.stride = stride;
             for (Piece piece = reader.next(); piece != null; piece = reader.next()) {
                 int index = Collections.binarySearch(source.wanted.writtenAs(), piece.task());
                 if (index >= 0) {
