@@ -401,12 +401,8 @@ public final class JobStages {
         } else if (outcome instanceof AttemptOutcome.Killed killed && isolatedRetries.isKilledAgain(task)) {
             failed(run.stage, killed.attempt());
         } else if (outcome instanceof AttemptOutcome.DamagedSegment damage) {
-            // Nothing is replaced if the output that the reduce has read has been replaced already.
-            List<Long> makers = rounds.before(stages.roundOf(run.stage)).output(damage.upstreamTask()).stream()
-                    .filter(output -> run.stage.input().wanted().sources().stream()
-                            .anyMatch(source -> source.run() == output.place().writer()))
-                    .map(RoundState.Output::run)
-                    .toList();
+            List<Long> makers =
+                    rounds.before(stages.roundOf(run.stage)).makerOf(damage.upstreamTask(), run.stage.input());
             readFailed(run, task, makers, true, damage.description());
         } else {
             isolatedRetries.suspect(task);
@@ -432,14 +428,7 @@ public final class JobStages {
 
     /** Spark could not fetch what this run wrote. If its executor has died, Spark's recomputation is all that is needed. */
     void fetchFailed(long writer) {
-        for (RoundState round : rounds.all()) {
-            for (long runId : round.runsWrittenBy(Set.of(writer))) {
-                round.holderOf(runId)
-                        .filter(executors::isAlive)
-                        .ifPresent(holder -> readFailures.replace(
-                                round, runId, holder.name(), false, "Spark could not fetch a block"));
-            }
-        }
+        rounds.all().forEach(round -> readFailures.fetchFailed(round, writer, executors));
     }
 
     private boolean reportsFailures(Stage stage) {

@@ -78,6 +78,14 @@ final class ReadFailures {
         return false;
     }
 
+    void fetchFailed(RoundState round, long writer, ExecutorRegistry executors) {
+        for (long run : round.runsWrittenBy(Set.of(writer))) {
+            round.holderOf(run)
+                    .filter(executors::isAlive)
+                    .ifPresent(holder -> replace(round, run, holder.name(), false, "Spark could not fetch a block"));
+        }
+    }
+
     /** Has the wanted outputs of this run made again, if possible on another machine. */
     void replace(RoundState round, long run, String holder, boolean blamed, String description) {
         for (int task : round.tasksOf(run)) {

@@ -265,6 +265,15 @@ final class RoundState {
                 .toList();
     }
 
+    /** The run that computed the task's output in this input. Empty if that output has been replaced. */
+    List<Long> makerOf(int task, RoundInput input) {
+        return output(task).stream()
+                .filter(output -> input.wanted().sources().stream()
+                        .anyMatch(source -> source.run() == output.place().writer()))
+                .map(Output::run)
+                .toList();
+    }
+
     /** The run's outputs are lost. */
     void makeAgain(long run, Stage.Request request) {
         for (int task : tasksOf(run)) {

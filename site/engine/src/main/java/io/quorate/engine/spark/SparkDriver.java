@@ -13,11 +13,9 @@ import io.quorate.engine.model.HashingStep;
 import io.quorate.engine.model.JobHandle;
 import io.quorate.engine.model.MachineInfo;
 import io.quorate.engine.model.ShuffleId;
-import io.quorate.engine.plan.Heartbeat;
 import io.quorate.engine.plan.JobStages;
 import io.quorate.engine.plan.Planner;
 import io.quorate.engine.plan.Stage;
-import io.quorate.engine.task.MachineSettings;
 import io.quorate.protocol.wire.ChecksumFiles;
 import io.quorate.protocol.wire.Checksummed;
 import io.quorate.protocol.wire.SurveyFiles;
@@ -42,14 +40,8 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import org.apache.spark.SparkContext;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
-import org.apache.spark.api.plugin.DriverPlugin;
-import org.apache.spark.api.plugin.PluginContext;
-import org.apache.spark.scheduler.SparkListener;
-import org.apache.spark.scheduler.SparkListenerExecutorAdded;
-import org.apache.spark.scheduler.SparkListenerExecutorRemoved;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -71,6 +63,13 @@ public final class SparkDriver {
         /** Empty if Spark is stopping, when nothing that it says counts. */
         <T> Optional<T> decide(Function<Planner, T> decision);
 
+        default void tell(Consumer<Planner> news) {
+            decide(planner -> {
+                news.accept(planner);
+                return true;
+            });
+        }
+
         void runStarted(Assignment assignment);
 
         void runEnded(long run);
@@ -81,7 +80,7 @@ public final class SparkDriver {
 
     private final EngineProperties settings;
     private final Owner owner;
-    private final DynamicAllocation allocation;
+    private final DriverEndpoint endpoint;
     private final AtomicBoolean awaitingExecutor = new AtomicBoolean();
     private final AtomicBoolean probingScheduler = new AtomicBoolean();
     private final ShuffleWarmUp warmUp = new ShuffleWarmUp();
@@ -103,14 +102,11 @@ public final class SparkDriver {
     private final ExecutorService threads = Executors.newCachedThreadPool(
             new ThreadFactoryBuilder().setNameFormat("stage-%d").setDaemon(true).build());
 
-    /** A core's share of the heap of the executor that joined last. Until one has, the least that is advised. */
-    private volatile long shareBytes = 256 << 20;
-
     public SparkDriver(EngineProperties settings, Path scratch, Owner owner) throws IOException {
         this.settings = settings;
         this.owner = owner;
-        this.allocation = new DynamicAllocation(settings);
-        EnginePlugin.setDriver(new Endpoint());
+        this.endpoint = new DriverEndpoint(settings, owner, warmUp, keptShuffles::containsKey);
+        EnginePlugin.setDriver(endpoint);
         this.spark = new JavaSparkContext(SparkSettings.of(settings, scratch));
         SparkPorts.guardBlocks();
         if (!settings.isEmbedded()) {
@@ -232,7 +228,7 @@ public final class SparkDriver {
     private int slicesOf(JobHandle job) {
         List<Integer> maps = IntStream.range(0, job.layout().size(0)).boxed().toList();
         long bytes = owner.inputBytes(job, maps).orElse(0L) * (job.preparing() ? JobHandle.EXPECTED_GROWTH : 1);
-        return SlicedShuffle.countFor(job.specification(), bytes, shareBytes);
+        return SlicedShuffle.countFor(job.specification(), bytes, endpoint.shareBytes());
     }
 
     /**
@@ -391,117 +387,7 @@ public final class SparkDriver {
         return locationsOf(owner.decide(Planner::restriction).orElse(List.of()));
     }
 
-    private void tell(Consumer<Planner> news) {
-        owner.decide(planner -> {
-            news.accept(planner);
-            return true;
-        });
-    }
-
     private void tellJob(int serial, Consumer<JobStages> news) {
-        tell(planner -> planner.find(serial).ifPresent(news));
-    }
-
-    /** Hears from Spark of executors that come and go, and from their agents of all else. */
-    private final class Endpoint extends SparkListener implements DriverPlugin {
-        private final Map<String, Messages.Welcome> executors = new ConcurrentHashMap<>();
-        private volatile long executorHeapBytes;
-
-        @Override
-        public Map<String, String> init(SparkContext starting, PluginContext unused) {
-            executorHeapBytes = starting.getConf().getSizeAsMb("spark.executor.memory") << 20;
-            starting.addSparkListener(this);
-            SparkPorts.guardCalls();
-            return Map.of();
-        }
-
-        @Override
-        public void onExecutorAdded(SparkListenerExecutorAdded added) {
-            String host = added.executorInfo().executorHost();
-            int cores = added.executorInfo().totalCores();
-            long heapBytes = settings.isEmbedded() ? Runtime.getRuntime().maxMemory() : executorHeapBytes;
-            shareBytes = MachineSettings.shareBytes(heapBytes, cores);
-            int warmUpJobs = allocation.keepsExecutors() ? settings.warmUpJobs() : 0;
-            warmUp.executorJoined(warmUpJobs);
-            executors.put(
-                    added.executorId(),
-                    new Messages.Welcome(host, cores, warmUpJobs, settings.keyProbe(), settings.machineSettings()));
-        }
-
-        @Override
-        public void onExecutorRemoved(SparkListenerExecutorRemoved removed) {
-            LOG.info("Executor {} is gone: {}", removed.executorId(), removed.reason());
-            executors.remove(removed.executorId());
-            if (allocation.isRelease(removed)) {
-                tell(planner -> planner.executorReleased(removed.executorId()));
-            } else {
-                tell(planner -> planner.executorRemoved(removed.executorId()));
-            }
-        }
-
-        @Override
-        public Object receive(Object message) {
-            if (message instanceof Messages.RunEnded ended) {
-                tell(planner -> {
-                    owner.runEnded(ended.run());
-                    planner.find(ended.job()).ifPresent(job -> {
-                        ended.last().forEach(report -> job.taskEnded(ended.run(), report));
-                        if (ended.fetchFailed()) {
-                            job.runFailedToFetch(ended.run());
-                        } else {
-                            job.runEnded(ended.run(), ended.succeeded());
-                        }
-                    });
-                });
-            } else if (message instanceof Messages.FetchFailed failure) {
-                tell(planner -> planner.fetchFailed(failure.run()));
-            } else {
-                return owner.decide(planner -> answer(planner, message)).orElseGet(Messages.Refused::new);
-            }
-            // Those two may be one-way, and Spark warns of any answer to such a message.
-            return null;
-        }
-
-        private Object answer(Planner planner, Object message) {
-            if (message instanceof Messages.TasksEnded ended) {
-                return planner.find(ended.job())
-                        .map(job -> job.tasksEnded(ended.run(), ended.reports()))
-                        .orElse(JobStages.Next.FAIL);
-            }
-            if (message instanceof Messages.RunStarted run) {
-                if (keptShuffles.containsKey(new ShuffleId(run.job(), run.stage()))) {
-                    return new Messages.WriteNothing();
-                }
-                Optional<Assignment> assignment = planner.find(run.job())
-                        .flatMap(job -> job.start(run.stage(), run.batch(), run.run(), run.executor()));
-                assignment.ifPresent(owner::runStarted);
-                return assignment.isPresent() ? assignment.get() : new Messages.Refused();
-            }
-            if (message instanceof Messages.OutputHeld output) {
-                return planner.find(output.job())
-                        .map(job -> job.leavesOutput(output.run(), output.held(), output.last()))
-                        .orElse(false);
-            }
-            if (message instanceof Messages.WritingStarts writing) {
-                return new Messages.LeftOutputs(planner.find(writing.job())
-                        .map(job -> job.startsWriting(writing.run()))
-                        .orElse(List.of()));
-            }
-            if (message instanceof Messages.DiskFailed failure) {
-                planner.diskFailed(failure.job(), failure.run(), failure.description());
-                return true;
-            }
-            if (message instanceof Messages.IsExecutorAwaited) {
-                return planner.awaitsExecutor();
-            }
-            if (message instanceof Heartbeat beat) {
-                // An executor that Spark has given up may wake once more.
-                return executors.containsKey(beat.machine().executor())
-                        ? planner.heartbeat(beat)
-                        : new Messages.Refused();
-            }
-            Object welcome = executors.get(((Messages.Hello) message).executor());
-            return welcome != null ? welcome : new Messages.Refused();
-        }
+        owner.tell(planner -> planner.find(serial).ifPresent(news));
     }
 }

@@ -1,0 +1,145 @@
+package io.quorate.engine.spark;
+
+import io.quorate.engine.EngineProperties;
+import io.quorate.engine.model.Assignment;
+import io.quorate.engine.model.ShuffleId;
+import io.quorate.engine.plan.Heartbeat;
+import io.quorate.engine.plan.JobStages;
+import io.quorate.engine.plan.Planner;
+import io.quorate.engine.task.MachineSettings;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import org.apache.spark.SparkContext;
+import org.apache.spark.api.plugin.DriverPlugin;
+import org.apache.spark.api.plugin.PluginContext;
+import org.apache.spark.scheduler.SparkListener;
+import org.apache.spark.scheduler.SparkListenerExecutorAdded;
+import org.apache.spark.scheduler.SparkListenerExecutorRemoved;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Hears from Spark of executors that come and go, and from their agents of all else. */
+final class DriverEndpoint extends SparkListener implements DriverPlugin {
+    private static final Logger LOG = LoggerFactory.getLogger(DriverEndpoint.class);
+
+    private final Map<String, Messages.Welcome> executors = new ConcurrentHashMap<>();
+    private final EngineProperties settings;
+    private final SparkDriver.Owner owner;
+    private final DynamicAllocation allocation;
+    private final ShuffleWarmUp warmUp;
+    private final Predicate<ShuffleId> isKept;
+    private volatile long executorHeapBytes;
+    private volatile long shareBytes = 256 << 20;
+
+    DriverEndpoint(
+            EngineProperties settings, SparkDriver.Owner owner, ShuffleWarmUp warmUp, Predicate<ShuffleId> isKept) {
+        this.settings = settings;
+        this.owner = owner;
+        this.allocation = new DynamicAllocation(settings);
+        this.warmUp = warmUp;
+        this.isKept = isKept;
+    }
+
+    /** A core's share of the heap of the executor that joined last. Until one has, the least that is advised. */
+    long shareBytes() {
+        return shareBytes;
+    }
+
+    @Override
+    public Map<String, String> init(SparkContext starting, PluginContext unused) {
+        executorHeapBytes = starting.getConf().getSizeAsMb("spark.executor.memory") << 20;
+        starting.addSparkListener(this);
+        SparkPorts.guardCalls();
+        return Map.of();
+    }
+
+    @Override
+    public void onExecutorAdded(SparkListenerExecutorAdded added) {
+        String host = added.executorInfo().executorHost();
+        int cores = added.executorInfo().totalCores();
+        long heapBytes = settings.isEmbedded() ? Runtime.getRuntime().maxMemory() : executorHeapBytes;
+        shareBytes = MachineSettings.shareBytes(heapBytes, cores);
+        int warmUpJobs = allocation.keepsExecutors() ? settings.warmUpJobs() : 0;
+        warmUp.executorJoined(warmUpJobs);
+        executors.put(
+                added.executorId(),
+                new Messages.Welcome(host, cores, warmUpJobs, settings.keyProbe(), settings.machineSettings()));
+    }
+
+    @Override
+    public void onExecutorRemoved(SparkListenerExecutorRemoved removed) {
+        LOG.info("Executor {} is gone: {}", removed.executorId(), removed.reason());
+        executors.remove(removed.executorId());
+        if (allocation.isRelease(removed)) {
+            owner.tell(planner -> planner.executorReleased(removed.executorId()));
+        } else {
+            owner.tell(planner -> planner.executorRemoved(removed.executorId()));
+        }
+    }
+
+    @Override
+    public Object receive(Object message) {
+        if (message instanceof Messages.RunEnded ended) {
+            owner.tell(planner -> {
+                owner.runEnded(ended.run());
+                planner.find(ended.job()).ifPresent(job -> {
+                    ended.last().forEach(report -> job.taskEnded(ended.run(), report));
+                    if (ended.fetchFailed()) {
+                        job.runFailedToFetch(ended.run());
+                    } else {
+                        job.runEnded(ended.run(), ended.succeeded());
+                    }
+                });
+            });
+        } else if (message instanceof Messages.FetchFailed failure) {
+            owner.tell(planner -> planner.fetchFailed(failure.run()));
+        } else {
+            return owner.decide(planner -> answer(planner, message)).orElseGet(Messages.Refused::new);
+        }
+        // Those two may be one-way, and Spark warns of any answer to such a message.
+        return null;
+    }
+
+    private Object answer(Planner planner, Object message) {
+        if (message instanceof Messages.TasksEnded ended) {
+            return planner.find(ended.job())
+                    .map(job -> job.tasksEnded(ended.run(), ended.reports()))
+                    .orElse(JobStages.Next.FAIL);
+        }
+        if (message instanceof Messages.RunStarted run) {
+            if (isKept.test(new ShuffleId(run.job(), run.stage()))) {
+                return new Messages.WriteNothing();
+            }
+            Optional<Assignment> assignment = planner.find(run.job())
+                    .flatMap(job -> job.start(run.stage(), run.batch(), run.run(), run.executor()));
+            assignment.ifPresent(owner::runStarted);
+            return assignment.isPresent() ? assignment.get() : new Messages.Refused();
+        }
+        if (message instanceof Messages.OutputHeld output) {
+            return planner.find(output.job())
+                    .map(job -> job.leavesOutput(output.run(), output.held(), output.last()))
+                    .orElse(false);
+        }
+        if (message instanceof Messages.WritingStarts writing) {
+            return new Messages.LeftOutputs(planner.find(writing.job())
+                    .map(job -> job.startsWriting(writing.run()))
+                    .orElse(List.of()));
+        }
+        if (message instanceof Messages.DiskFailed failure) {
+            planner.diskFailed(failure.job(), failure.run(), failure.description());
+            return true;
+        }
+        if (message instanceof Messages.IsExecutorAwaited) {
+            return planner.awaitsExecutor();
+        }
+        if (message instanceof Heartbeat beat) {
+            // An executor that Spark has given up may wake once more.
+            return executors.containsKey(beat.machine().executor()) ? planner.heartbeat(beat) : new Messages.Refused();
+        }
+        Object welcome = executors.get(((Messages.Hello) message).executor());
+        return welcome != null ? welcome : new Messages.Refused();
+    }
+}
