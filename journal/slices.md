@@ -1,7 +1,7 @@
 # Reducing a large partition in slices
 
 Date: 2027-01-05
-Status: Stands. The figures for the target's disks are arithmetic.
+Status: Stands, but for the size of blocks and of the heap ([large-blocks](large-blocks.md)). The figures for the target's disks are arithmetic.
 Problem: A reduce wrote nearly all that it fetched to its disk and read it again, once its partition was larger than its memory.
 Options: Merge every map's output as a stream; cut each segment at its own quantiles; cut at bounds from a sample of the input.
 Result: The sample, and a task's own quantiles where there is none. Workers write 1.00 to 1.06 times the intermediate data, in place of 1.9.
