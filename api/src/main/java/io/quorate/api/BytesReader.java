@@ -28,9 +28,14 @@ public final class BytesReader {
     }
 
     public String readText() {
+        return readBytes().toString();
+    }
+
+    /** A varint, and then a view of so many bytes. */
+    public Bytes readBytes() {
         int length = Math.toIntExact(readVarint());
         position += length;
-        return new Bytes().viewPart(source, position - length, position).toString();
+        return new Bytes().viewPart(source, position - length, position);
     }
 
     public long readVarint() {

@@ -29,6 +29,7 @@ final class CanonicalDigests {
             JobRunner.class.getName(),
             SegmentWriter.class.getName(),
             CollectedOutput.class.getName(),
+            DealingContext.class.getName(),
             LoadedJob.class.getName());
 
     private final MessageDigest sha256 = sha256();

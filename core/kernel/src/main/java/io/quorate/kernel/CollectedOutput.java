@@ -44,12 +44,14 @@ final class CollectedOutput implements TaskOutput {
         this.round = round;
         this.sorter = sorter;
         this.unwritten = byStripe.entrySet().iterator();
-        startNextStripe();
+        if (unwritten.hasNext()) {
+            startNextStripe();
+        }
     }
 
     @Override
     public Piece next() throws IOException, JobFailure {
-        Piece piece = writers.get(writers.size() - 1).next();
+        Piece piece = writers.isEmpty() ? null : writers.get(writers.size() - 1).next();
         while (piece == null && unwritten.hasNext()) {
             piece = startNextStripe().next();
         }
@@ -93,6 +95,11 @@ final class CollectedOutput implements TaskOutput {
     @Override
     public Optional<LineTally> lines() {
         return Optional.ofNullable(task.lines);
+    }
+
+    @Override
+    public List<Integer> setAside() {
+        return task.setAside;
     }
 
     @Override

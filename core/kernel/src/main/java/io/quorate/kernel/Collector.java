@@ -47,10 +47,7 @@ final class Collector extends TaskContext {
         if (partition < 0 || partition >= partitions) {
             throw new IllegalArgumentException("the partitioner chose partition " + partition + " of " + partitions);
         }
-        if (task.isClosed()) {
-            // Its memory belongs to another task by now.
-            throw new IllegalStateException("this context's task has ended: do not keep a context in a static field");
-        }
+        task.requireOpen();
         task.blame().refuseAfterTrouble();
         try {
             if (repeated == null || !repeated.offer(partition, key, value)) {

@@ -4,12 +4,17 @@ import io.quorate.api.Bytes;
 import io.quorate.api.BytesBuilder;
 import io.quorate.api.Round;
 import io.quorate.api.StripeKey;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * The context of a mapper in a job of several stripes. The mapper sees every line, exactly as it does without stripes,
- * and cannot tell which stripes are computed. Each pair goes to the stripe of its key, or nowhere if this scan is not for
- * that stripe. So whatever the mapper remembers, all stripes together get the pairs of the unstriped job.
+ * and cannot tell which stripes are computed. Each pair goes to the stripe of its key, where it is collected, set aside
+ * or dropped. So whatever the mapper remembers, all stripes together get the pairs of the unstriped job.
  */
 final class DealingContext extends TaskContext {
     private final StripeRanges ranges;
@@ -18,40 +23,57 @@ final class DealingContext extends TaskContext {
 
     /** The stripe key may move the view that it is given. */
     private final Bytes keyView = new Bytes();
-    /** By stripe, and null for those that are skipped. */
-    private final Collector[] collectors;
 
-    DealingContext(Task task, Round round, StripeRanges ranges, Map<Integer, Collector> byStripe) {
+    // By stripe, which has one of the two at most.
+    private final Collector[] collectors;
+    private final SetAsideWriter[] writers;
+
+    DealingContext(
+            Task task,
+            Round round,
+            StripeRanges ranges,
+            Map<Integer, Collector> mapped,
+            Map<Integer, SetAsideWriter> setAside) {
         super(task);
         this.ranges = ranges;
-        this.stripeKey = round.stripeKey();
+        this.stripeKey = ranges.count() == 1 ? StripeKey.ITSELF : round.stripeKey();
         this.collectors = new Collector[ranges.count()];
-        byStripe.forEach((stripe, collector) -> collectors[stripe] = collector);
+        this.writers = new SetAsideWriter[ranges.count()];
+        mapped.forEach((stripe, collector) -> collectors[stripe] = collector);
+        setAside.forEach((stripe, writer) -> writers[stripe] = writer);
     }
 
     @Override
     public void emit(Bytes key, Bytes value) {
         checkSize(key, value);
-        Collector collector = collectors[stripeOf(key)];
-        if (collector != null) {
-            collector.emit(key, value);
-        }
-    }
-
-    private int stripeOf(Bytes key) {
+        task.requireOpen();
         try {
-            return ranges.stripeOf(stripeKey.of(keyView.viewPart(key, 0, key.length()), scratch.clear()));
+            int stripe = ranges.stripeOf(stripeKey.of(keyView.viewPart(key, 0, key.length()), scratch.clear()));
+            if (collectors[stripe] != null) {
+                collectors[stripe].emit(key, value);
+            } else if (writers[stripe] != null) {
+                writers[stripe].add(key, value);
+            }
         } catch (RuntimeException e) {
-            // A mapper that swallowed it would lose a pair that it keeps without stripes.
+            // Only some scans meet this. A mapper that swallowed it could tell them apart.
             throw task.blame().insistOn(e);
         }
     }
 
-    /** Every scan counts the same, so only one stripe may report it. */
-    void giveCountersToLastStripe() {
-        Collector last = collectors[collectors.length - 1];
-        if (last != null) {
-            counters().forEach((name, value) -> last.counter(name).add(value));
+    /** Returns the stripes that were set aside whole. */
+    List<Integer> finish() {
+        List<Integer> whole = new ArrayList<>();
+        for (int stripe = 0; stripe < ranges.count(); stripe++) {
+            // Every scan counts the same, so only one stripe may report it.
+            SortedMap<String, Long> counters = stripe == ranges.count() - 1 ? counters() : new TreeMap<>();
+            if (collectors[stripe] != null) {
+                collectors[stripe].count(counters);
+            } else if (writers[stripe] != null
+                    && writers[stripe].finish(
+                            new ScanSummary(counters, Optional.ofNullable(task.lines), task.reusableWith))) {
+                whole.add(stripe);
+            }
         }
+        return whole;
     }
 }

@@ -33,7 +33,9 @@ record JobSample(List<byte[]> starts, StripeRanges ranges, List<Partitioner> par
                 end++;
             }
             partitioners.add(
-                    first.sorted() ? new RangePartitioner(keys.subList(start, end), partitions) : first.partitioner());
+                    first.sorted()
+                            ? RangePartitioner.cutting(keys.subList(start, end), partitions)
+                            : first.partitioner());
         }
         return new JobSample(starts, ranges, partitioners, cutsPartitions);
     }

@@ -18,12 +18,12 @@ import io.quorate.kernel.input.LineReader;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 
@@ -49,7 +49,7 @@ public final class LoadedJob {
     private volatile AtomicReference<JobSample> keptSample = new AtomicReference<>();
 
     /** By the number of slices. Wrong bounds spoil no output, so these are never forgotten. */
-    private final Map<Integer, Slicer.Bounds> sliceBounds = new HashMap<>();
+    private final Map<Integer, Slicer.Bounds> sliceBounds = new ConcurrentHashMap<>();
 
     /** A job in one stripe. */
     public LoadedJob(Plan plan, List<Integer> partitions, Map<String, Path> files) {
@@ -126,41 +126,107 @@ public final class LoadedJob {
         return map(taskNumber, dataset, List.of(split), List.of(0), resources);
     }
 
+    /** Runs a map that sets nothing aside. */
+    public TaskOutput map(
+            int taskNumber, Dataset dataset, List<Split> splits, List<Integer> mapped, Resources resources)
+            throws IOException, JobFailure {
+        return map(taskNumber, dataset, splits, mapped, SetAside.NONE, resources);
+    }
+
     /**
-     * Runs a map for some of the job's stripes, which share one scan of its splits. The task's number names it in its
-     * pieces, and only a {@code SplitMapper} can see it.
+     * Scans the splits once, runs their map for some of the job's stripes, and sets others aside. The task's number names
+     * it in its pieces, and only a {@code SplitMapper} can see it.
      */
     public TaskOutput map(
-            int taskNumber, Dataset dataset, List<Split> splits, List<Integer> scanned, Resources resources)
+            int taskNumber,
+            Dataset dataset,
+            List<Split> splits,
+            List<Integer> mapped,
+            SetAside aside,
+            Resources resources)
             throws IOException, JobFailure {
         JobSample sample = sample(dataset, resources);
         Task task = new Task(resources, files);
         task.reusableWith = sample.cutsPartitions() ? Optional.empty() : Optional.of(sample.starts());
         try {
-            SortMemory memory = new SortMemory(resources.memoryBytes() - task.mergeBytes(), scanned.size());
+            SortMemory memory = memoryOfMap(task, mapped);
             SortedMap<Integer, Collector> collectors = new TreeMap<>();
-            for (int stripe : scanned) {
+            for (int stripe : mapped) {
                 collectors.put(stripe, collector(task, 1, sample.partitioners().get(stripe), memory));
             }
-            if (stripes == 1) {
+            Map<Integer, SetAsideWriter> writers = new TreeMap<>();
+            for (int stripe : aside.stripes()) {
+                writers.put(
+                        stripe,
+                        new SetAsideWriter(
+                                task, taskNumber, stripe, sample.partitioners().get(stripe), aside.sink()));
+            }
+            if (stripes == 1 && !mapped.isEmpty()) {
                 mapWhole(plan, taskNumber, dataset, splits, collectors.get(0));
             } else {
-                DealingContext dealing = new DealingContext(task, plan.rounds().get(0), sample.ranges(), collectors);
-                mapWhole(plan.mappedBy(this::newMapperOfLines), taskNumber, dataset, splits, dealing);
-                dealing.giveCountersToLastStripe();
+                DealingContext dealing =
+                        new DealingContext(task, plan.rounds().get(0), sample.ranges(), collectors, writers);
+                mapWhole(
+                        stripes == 1 ? plan : plan.mappedBy(this::newMapperOfLines),
+                        taskNumber,
+                        dataset,
+                        splits,
+                        dealing);
+                task.setAside = dealing.finish();
             }
-            return new CollectedOutput(task, taskNumber, Tamper.Point.MAP_OUTPUT, firstRound(), collectors, stripe -> {
-                Slicer slicer = slicer(task, collectors.get(stripe), 1);
-                if (slicer.cutsAnySegment()) {
-                    Slicer.Bounds bounds = sliceBounds(dataset, sample, resources);
-                    slicer.cutAt(partition -> bounds.of(stripe * partitions.get(0) + partition));
-                }
-                return slicer;
-            });
+            return mapOutput(task, taskNumber, collectors, () -> sliceBounds(dataset, sample, resources));
         } catch (Throwable thrown) {
             task.close();
             throw thrown;
         }
+    }
+
+    /**
+     * Makes the output that a scan would have made for stripes that it has set aside. It reads no input, so it cuts slices
+     * by a sample only if this process has taken one.
+     *
+     * @param pieces each stripe's in their order
+     * @throws DamagedSetAsideException before it makes any segment
+     */
+    public TaskOutput mapSetAside(int taskNumber, List<Integer> mapped, PieceSource pieces, Resources resources)
+            throws IOException, JobFailure {
+        Round first = plan.rounds().get(0);
+        Task task = new Task(resources, files);
+        try {
+            SortMemory memory = memoryOfMap(task, mapped);
+            SortedMap<Integer, Collector> collectors = SetAsideReader.read(
+                    task,
+                    taskNumber,
+                    mapped,
+                    pieces,
+                    bounds -> collector(
+                            task, 1, first.sorted() ? new RangePartitioner(bounds) : first.partitioner(), memory));
+            return mapOutput(
+                    task,
+                    taskNumber,
+                    collectors,
+                    () -> sliceBounds.getOrDefault(resources.slicing().slices(), Slicer.Bounds.NONE));
+        } catch (Throwable thrown) {
+            task.close();
+            throw thrown;
+        }
+    }
+
+    private static SortMemory memoryOfMap(Task task, List<Integer> mapped) {
+        return new SortMemory(task.resources().memoryBytes() - task.mergeBytes(), Math.max(1, mapped.size()));
+    }
+
+    private TaskOutput mapOutput(
+            Task task, int taskNumber, SortedMap<Integer, Collector> collectors, Supplier<Slicer.Bounds> sampled)
+            throws IOException, JobFailure {
+        return new CollectedOutput(task, taskNumber, Tamper.Point.MAP_OUTPUT, firstRound(), collectors, stripe -> {
+            Slicer slicer = slicer(task, collectors.get(stripe), 1);
+            if (slicer.cutsAnySegment()) {
+                Slicer.Bounds bounds = sampled.get();
+                slicer.cutAt(partition -> bounds.of(stripe * partitions.get(0) + partition));
+            }
+            return slicer;
+        });
     }
 
     private void mapWhole(Plan mapping, int taskNumber, Dataset dataset, List<Split> splits, TaskContext context)

@@ -4,6 +4,7 @@ import io.quorate.api.Bytes;
 import io.quorate.api.Partitioner;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Cuts the keys into ranges that hold equal shares of a sample. */
 final class RangePartitioner implements Partitioner {
@@ -13,13 +14,21 @@ final class RangePartitioner implements Partitioner {
     /** The first 63 bits of each bound, so that subtracting them cannot overflow. */
     private final long[] prefixes;
 
-    RangePartitioner(List<byte[]> sortedSample, int partitions) {
-        bounds = new byte[sortedSample.isEmpty() ? 0 : partitions - 1][];
-        prefixes = new long[bounds.length];
-        for (int index = 0; index < bounds.length; index++) {
-            bounds[index] = sortedSample.get((int) ((index + 1L) * sortedSample.size() / partitions));
-            prefixes[index] = Records.prefix(bounds[index], 0, bounds[index].length) >>> 1;
-        }
+    RangePartitioner(List<byte[]> bounds) {
+        this.bounds = bounds.toArray(byte[][]::new);
+        this.prefixes = bounds.stream()
+                .mapToLong(bound -> Records.prefix(bound, 0, bound.length) >>> 1)
+                .toArray();
+    }
+
+    static RangePartitioner cutting(List<byte[]> sortedSample, int partitions) {
+        return new RangePartitioner(IntStream.range(1, sortedSample.isEmpty() ? 1 : partitions)
+                .mapToObj(partition -> sortedSample.get((int) ((long) partition * sortedSample.size() / partitions)))
+                .toList());
+    }
+
+    List<byte[]> bounds() {
+        return List.of(bounds);
     }
 
     @Override

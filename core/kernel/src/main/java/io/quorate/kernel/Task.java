@@ -29,6 +29,9 @@ final class Task implements AutoCloseable {
     volatile Optional<List<byte[]>> reusableWith = Optional.empty();
     /** In a map of lines, the tally of the split that is being read, or was read last. Otherwise null. */
     LineTally lines;
+    /** See {@link TaskOutput#setAside}. */
+    List<Integer> setAside = List.of();
+
     /** Only in a reduce of a round that judges files. */
     Optional<RejectLimit> rejectLimit = Optional.empty();
 
@@ -61,6 +64,13 @@ final class Task implements AutoCloseable {
 
     boolean isClosed() {
         return workspace == null;
+    }
+
+    /** Once a task is closed, its memory belongs to another. */
+    void requireOpen() {
+        if (isClosed()) {
+            throw new IllegalStateException("this context's task has ended: do not keep a context in a static field");
+        }
     }
 
     /** The share of memory for reading spills; each of a task's two sorts may take it. */

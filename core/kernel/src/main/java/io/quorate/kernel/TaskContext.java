@@ -11,6 +11,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -74,6 +75,10 @@ abstract class TaskContext implements Context {
     public final RejectLimit rejectLimit() {
         return task.rejectLimit.orElseThrow(
                 () -> new IllegalStateException("only the reducers of a round with Round.judgingFiles have the limit"));
+    }
+
+    final void count(Map<String, Long> counts) {
+        counts.forEach((name, value) -> counter(name).add(value));
     }
 
     /** From now on counters are still made, but stay at zero. */

@@ -32,6 +32,9 @@ public interface TaskOutput extends Closeable {
     /** If this is a map that has read lines, the tally of its last split. */
     Optional<LineTally> lines();
 
+    /** The stripes that this scan has {@linkplain SetAside set aside} whole. It may be asked at once. */
+    List<Integer> setAside();
+
     /** Deletes the spills and gives the memory back. May be called again. */
     @Override
     void close();

@@ -1,0 +1,135 @@
+package io.quorate.kernel;
+
+import io.quorate.api.Bytes;
+import io.quorate.api.BytesBuilder;
+import io.quorate.api.Partitioner;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Streams one stripe's pairs as they are emitted. It runs none of the job's code, and holds one piece. Each piece ends
+ * with a record of its own, the <em>note</em>, whose value says where that record starts:
+ *
+ * <pre>
+ * first piece   note: the bounds of the partitions, if they are ranges
+ * others        pairs, then a note: | where a pair starts | its further copies | ...
+ * last piece    note: | a checksum of all earlier pieces' checksums | {@link ScanSummary} |
+ * </pre>
+ *
+ * In each {@link Trailer} the stripe's complement stands for the partition, so that no segment passes for such a piece.
+ */
+final class SetAsideWriter {
+    private static final System.Logger LOG = System.getLogger(SetAsideWriter.class.getName());
+
+    /** A pair that is more than a hundredth of its stripe is seldom displaced before it comes again. */
+    private static final int SLOT_BITS = 8;
+
+    private static final long ODD_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+    private final int taskNumber;
+    private final int stripe;
+    private final SetAside.Sink sink;
+    private final PieceBuilder builder;
+    private final Cursor recent = new Cursor();
+
+    // By a hash of the key: where a recent pair starts in the piece, or -1, and how often it has come again.
+    private final int[] recentStarts = new int[1 << SLOT_BITS];
+    private final long[] furtherCopies = new long[1 << SLOT_BITS];
+
+    private int pieces;
+    private long chain;
+    private boolean givenUp;
+
+    SetAsideWriter(Task task, int taskNumber, int stripe, Partitioner partitioner, SetAside.Sink sink) {
+        this.taskNumber = taskNumber;
+        this.stripe = stripe;
+        this.sink = sink;
+        this.builder = new PieceBuilder(task.resources().compress());
+        List<byte[]> bounds = partitioner instanceof RangePartitioner ranges ? ranges.bounds() : List.of();
+        send(ScanSummary.writeKeys(bounds, new BytesBuilder()), false);
+    }
+
+    /** Two attempts may emit in different orders, so pieces of both must not pass together. */
+    static long chain(long earlier, int checksum) {
+        return (earlier + Integer.toUnsignedLong(checksum)) * ODD_MULTIPLIER;
+    }
+
+    void add(Bytes key, Bytes value) {
+        int slot = slotOf(key);
+        if (recentStarts[slot] >= 0 && isAt(recentStarts[slot], key, value)) {
+            furtherCopies[slot]++;
+            return;
+        }
+        int start = builder.length();
+        try {
+            builder.add(key, value);
+        } catch (OutOfMemoryError e) {
+            giveUp(e);
+            return;
+        }
+        if (furtherCopies[slot] == 0) {
+            recentStarts[slot] = start;
+        }
+        if (builder.isFull()) {
+            sendPairs();
+        }
+    }
+
+    /** Returns whether the sink has taken every piece. */
+    boolean finish(ScanSummary summary) {
+        if (builder.length() > 0) {
+            sendPairs();
+        }
+        send(summary.writeTo(new BytesBuilder().appendLong(chain)), true);
+        return !givenUp;
+    }
+
+    private static int slotOf(Bytes key) {
+        long mixed = Records.prefix(key.array(), key.offset(), key.length());
+        int last = key.length() - Long.BYTES;
+        if (last > 0) {
+            mixed += 3 * key.longAt(last / 2) + 5 * key.longAt(last);
+        }
+        return (int) (((mixed ^ mixed >>> Integer.SIZE) * ODD_MULTIPLIER) >>> (Long.SIZE - SLOT_BITS));
+    }
+
+    private boolean isAt(int start, Bytes key, Bytes value) {
+        recent.moveTo(builder.records(), start);
+        return recent.hasKey(key.array(), key.offset(), key.length())
+                && recent.valueLength == value.length()
+                && Records.equal(recent.array, recent.valueOffset(), value.array(), value.offset(), value.length());
+    }
+
+    private void sendPairs() {
+        BytesBuilder repeats = new BytesBuilder();
+        for (int slot = 0; slot < furtherCopies.length; slot++) {
+            if (furtherCopies[slot] > 0) {
+                repeats.appendVarint(recentStarts[slot]).appendVarint(furtherCopies[slot]);
+                furtherCopies[slot] = 0;
+            }
+        }
+        send(repeats, false);
+    }
+
+    private void send(Bytes note, boolean last) {
+        try {
+            if (!givenUp) {
+                builder.add(note, new BytesBuilder().appendLong(builder.length()));
+                int checksum = builder.checksum();
+                chain = chain(chain, checksum);
+                Piece piece = builder.build(taskNumber, ~stripe, pieces++, checksum, last);
+                sink.accept(new Piece(taskNumber, stripe, piece.bytes(), piece.offset(), piece.length()));
+            }
+        } catch (Exception | OutOfMemoryError e) {
+            // If the task was cancelled, its next report of progress says so.
+            giveUp(e);
+        }
+        builder.truncate(0);
+        Arrays.fill(recentStarts, -1);
+    }
+
+    private void giveUp(Throwable cause) {
+        givenUp = true;
+        LOG.log(System.Logger.Level.DEBUG, "task " + taskNumber + " does not set stripe " + stripe + " aside", cause);
+    }
+}
