@@ -1,5 +1,7 @@
 package io.quorate.api;
 
+import static java.util.Objects.checkFromIndexSize;
+
 import java.io.InputStream;
 import java.nio.file.Path;
 
@@ -14,6 +16,21 @@ public interface Context {
     /** Convenient, at the price of a few small objects for each pair. */
     default <K, V> void emit(Codec<K> keyCodec, K key, Codec<V> valueCodec, V value) {
         emit(keyCodec.encode(key), valueCodec.encode(value));
+    }
+
+    /** Emits the first so many pairs of the array. In a map this is several times quicker than {@link #emit}. */
+    default void emitAll(PairWidth width, long[] words, int pairs) {
+        BytesBuilder key = new BytesBuilder();
+        BytesBuilder value = new BytesBuilder();
+        checkFromIndexSize(0, pairs, words.length / width.words());
+        for (int pair = 0; pair < pairs; pair++) {
+            for (int word = 0; word < width.words(); word++) {
+                (word < width.keyWords() ? key : value).appendLong(words[pair * width.words() + word]);
+            }
+            emit(key, value);
+            key.clear();
+            value.clear();
+        }
     }
 
     /** Finds or makes a counter. Keep the result if it is used for every record. */

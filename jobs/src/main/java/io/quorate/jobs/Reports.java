@@ -38,7 +38,7 @@ final class Reports {
         return merged;
     }
 
-    private static long merge(long first, long second) {
+    static long merge(long first, long second) {
         if (isCancelled(first | second)) {
             return CANCELLED;
         }

@@ -1,11 +1,16 @@
 package io.quorate.jobs;
 
+import static io.quorate.jobs.ReportBatch.WORDS;
+
+import io.quorate.api.BatchMapper;
+import io.quorate.api.BatchReducer;
 import io.quorate.api.Bytes;
 import io.quorate.api.BytesBuilder;
 import io.quorate.api.Context;
 import io.quorate.api.Format;
 import io.quorate.api.Job;
 import io.quorate.api.LineTally;
+import io.quorate.api.PairWidth;
 import io.quorate.api.Parameters;
 import io.quorate.api.Partitioner;
 import io.quorate.api.Plan;
@@ -13,7 +18,7 @@ import io.quorate.api.Reducer;
 import io.quorate.api.RejectLimit;
 import io.quorate.api.RejectReport;
 import io.quorate.api.Round;
-import io.quorate.api.ValidatingMapper;
+import io.quorate.api.StripeKey;
 import io.quorate.api.Values;
 
 /**
@@ -54,7 +59,7 @@ public final class Settlement implements Job {
                 .stripedBy(Settlement::setOfLine)
                 .reduce(Round.of(Match::new)
                         .judgingFiles()
-                        .stripedBy(Settlement::setOfPayment)
+                        .stripedBy(new StripeKey.Within(SET_OFFSET, SET_OFFSET + 2 * Long.BYTES))
                         .partitionedBy((Partitioner.Spreading) Settlement::partition)
                         .combinedBy(() -> Settlement::mergeReports))
                 .reduce(Round.of(Subtotal::new).gathering(PARTITIONS_PER_SUBTOTAL))
@@ -67,10 +72,6 @@ public final class Settlement implements Job {
         return parser.parse(line) ? set.appendLong(parser.setHigh()).appendLong(parser.setLow()) : set;
     }
 
-    private static Bytes setOfPayment(Bytes key, BytesBuilder set) {
-        return set.appendLong(key.longAt(SET_OFFSET)).appendLong(key.longAt(SET_OFFSET + Long.BYTES));
-    }
-
     /** A key's first word already depends on all the others, so one more product spreads it as well as a hash. */
     private static int partition(Bytes key, int partitions) {
         return (int) ((((key.longAt(0) * ODD_MULTIPLIER) >>> 32) * partitions) >>> 32);
@@ -81,19 +82,49 @@ public final class Settlement implements Job {
         combined.appendLong(Reports.merge(reports));
     }
 
-    private static final class Parse implements ValidatingMapper {
+    private static PairWidth paymentWidth() {
+        return new PairWidth(4, 1);
+    }
+
+    private static final class Parse implements BatchMapper {
+        private final ReportBatch batch = new ReportBatch();
         private final ReportParser parser = new ReportParser();
         private final BytesBuilder key = new BytesBuilder();
         private final BytesBuilder value = new BytesBuilder();
         private final Rejections rejections = new Rejections();
 
         @Override
-        public boolean isValid(Bytes line) {
-            return parser.parse(line);
+        public void mapBatch(Bytes text, int[] starts, int count, boolean[] left, Context context) {
+            long[] words = batch.parse(text, starts, count);
+            int end = 0;
+            for (int line = 0, at = 0; line < count; line++, at += WORDS) {
+                if (words[at + 4] == ReportBatch.REJECTED) {
+                    left[line] = true;
+                    continue;
+                }
+                words[at] = scramble(words[at], words[at + 1], words[at + 2], words[at + 3]);
+                if (end < at) {
+                    System.arraycopy(words, at, words, end, WORDS);
+                }
+                end += WORDS;
+            }
+            context.emitAll(paymentWidth(), words, end / WORDS);
         }
 
         @Override
-        public void mapInvalid(Bytes line, Context context) {
+        public void map(Bytes line, Context context) {
+            if (!parser.parse(line)) {
+                reject(line, context);
+                return;
+            }
+            long setHigh = parser.setHigh();
+            long setLow = parser.setLow();
+            key.clear().appendLong(scramble(parser.uetrHigh(), parser.uetrLow(), setHigh, setLow));
+            key.appendLong(parser.uetrLow()).appendLong(setHigh).appendLong(setLow);
+            context.emit(key, value.clear().appendLong(parser.report()));
+        }
+
+        private void reject(Bytes line, Context context) {
             String reason = rejections.reasonFor(line);
             if (Rejections.isExcused(reason)) {
                 context.excuseLine(reason);
@@ -102,17 +133,12 @@ public final class Settlement implements Job {
             }
         }
 
-        @Override
-        public void mapValid(Bytes line, Context context) {
-            // Sorting is quickest when keys differ early, and UUIDs that hold a time do not. Given the other
-            // words the first can be undone, so distinct payments stay distinct.
-            long setHigh = parser.setHigh();
-            long setLow = parser.setLow();
-            long others = stir(parser.uetrLow()) + stir(stir(setHigh) + setLow);
-            long scrambled = stir(parser.uetrHigh() ^ others);
-            key.clear().appendLong(scrambled).appendLong(parser.uetrLow());
-            key.appendLong(setHigh).appendLong(setLow);
-            context.emit(key, value.clear().appendLong(parser.report()));
+        /**
+         * Sorting is quickest when keys differ early, and UUIDs that hold a time do not. Given the other words this can be
+         * undone, so distinct payments stay distinct.
+         */
+        private static long scramble(long uetrHigh, long uetrLow, long setHigh, long setLow) {
+            return stir(uetrHigh ^ (stir(uetrLow) + stir(stir(setHigh) + setLow)));
         }
 
         private static long stir(long word) {
@@ -130,17 +156,56 @@ public final class Settlement implements Job {
         }
     }
 
-    private static final class Match implements Reducer {
+    private static final class Match implements BatchReducer {
         private final TotalsTable totals = new TotalsTable();
         private final FileJudge judge = new FileJudge();
+
+        /** The last pair of the last batch, with its payment's reports so far. More may come in the next. */
+        private final long[] open = new long[WORDS];
+
+        private boolean isOpen;
+
+        @Override
+        public PairWidth width() {
+            return paymentWidth();
+        }
+
+        @Override
+        public void reduceBatch(long[] words, int pairs, Context context) {
+            if (isOpen) {
+                mergeOrAdd(open, 0, words, 0, context);
+            }
+            int last = (pairs - 1) * WORDS;
+            for (int at = 0; at < last; at += WORDS) {
+                mergeOrAdd(words, at, words, at + WORDS, context);
+            }
+            System.arraycopy(words, last, open, 0, WORDS);
+            isOpen = true;
+        }
+
+        /** Hands a pair's reports on to the next pair if that is of the same payment, and otherwise to the totals. */
+        private void mergeOrAdd(long[] pair, int at, long[] next, int nextAt, Context context) {
+            if (pair[at] == next[nextAt]
+                    && pair[at + 1] == next[nextAt + 1]
+                    && pair[at + 2] == next[nextAt + 2]
+                    && pair[at + 3] == next[nextAt + 3]) {
+                next[nextAt + 4] = Reports.merge(pair[at + 4], next[nextAt + 4]);
+            } else {
+                add(pair[at + 2], pair[at + 3], pair[at + 4], context);
+            }
+        }
 
         @Override
         public void reduce(Bytes key, Values values, Context context) {
             if (FileJudge.isSplitKey(key)) {
                 judge.addSplit(key, values, context);
-                return;
+            } else {
+                add(key.longAt(SET_OFFSET), key.longAt(SET_OFFSET + Long.BYTES), Reports.merge(values), context);
             }
-            totals.add(key.longAt(SET_OFFSET), key.longAt(SET_OFFSET + Long.BYTES), Reports.merge(values));
+        }
+
+        private void add(long setHigh, long setLow, long reports, Context context) {
+            totals.add(setHigh, setLow, reports);
             if (totals.isFull()) {
                 totals.drainTo(context);
             }
@@ -148,6 +213,9 @@ public final class Settlement implements Job {
 
         @Override
         public void finish(Context context) {
+            if (isOpen) {
+                add(open[2], open[3], open[4], context);
+            }
             totals.drainTo(context);
             judge.finish(context);
         }

@@ -64,7 +64,7 @@ class ReversedMapper implements Mapper {
     final <T> T holdingBack(Class<T> type, T context) {
         return type.cast(Proxy.newProxyInstance(
                 type.getClassLoader(), new Class<?>[] {type}, (proxy, method, arguments) -> {
-                    if (method.isDefault() && method.getName().equals("emit")) {
+                    if (method.isDefault() && method.getName().startsWith("emit")) {
                         return InvocationHandler.invokeDefault(proxy, method, arguments);
                     }
                     if (method.getName().equals("emit")) {

@@ -6,7 +6,7 @@ public enum Variation {
     MEMORY("it had less memory", "a key or value that is kept without a copy"),
     ORDER(
             "tasks ran and emitted in another order",
-            "static state that a task changes, and state in a partitioner or a format"),
+            "static state that a task changes, state in a partitioner or a format, and a mapBatch that differs from map"),
     SETS("Set.of and Map.of had another order, as they do in another JVM", "a loop over one of those, or its text"),
     CLOCK("the clock showed another year", "dates and timestamps"),
     LOCALE(

@@ -1,6 +1,9 @@
 package io.quorate.kernel;
 
+import static java.util.Objects.checkFromIndexSize;
+
 import io.quorate.api.Bytes;
+import io.quorate.api.PairWidth;
 import io.quorate.api.Partitioner;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -23,6 +26,12 @@ final class Collector extends TaskContext {
     private final RepeatedPairs repeated;
 
     private final Spills spills;
+    private final Cursor record = new Cursor();
+    private final Bytes keyView = new Bytes();
+    private final Bytes valueView = new Bytes();
+
+    /** Null until there is a batch. */
+    private PieceBuilder batch;
 
     Collector(Task task, Partitioner partitioner, int partitions, boolean combined, SortMemory memory) {
         super(task);
@@ -43,10 +52,8 @@ final class Collector extends TaskContext {
     @Override
     public void emit(Bytes key, Bytes value) {
         checkSize(key, value);
-        int partition = partitioner.partition(key, partitions);
-        if (partition < 0 || partition >= partitions) {
-            throw new IllegalArgumentException("the partitioner chose partition " + partition + " of " + partitions);
-        }
+        // The partitioner may move the view that it is given.
+        int partition = partitionOf(keyView.view(key.array(), key.offset(), key.length()));
         task.requireOpen();
         task.blame().refuseAfterTrouble();
         try {
@@ -58,8 +65,55 @@ final class Collector extends TaskContext {
         }
     }
 
+    @Override
+    public void emitAll(PairWidth width, long[] words, int pairs) {
+        checkFromIndexSize(0, pairs, words.length / width.words());
+        batch = batch == null ? new PieceBuilder(false) : batch;
+        batch.truncate(0);
+        for (int pair = 0; pair < pairs; pair++) {
+            batch.add(width, words, pair * width.words());
+        }
+        emitRecords(batch.records(), 0, batch.length());
+    }
+
+    /** Like {@link #emit}, for each of the {@link Records} in these bytes. */
+    void emitRecords(byte[] records, int start, int end) {
+        task.requireOpen();
+        task.blame().refuseAfterTrouble();
+        for (int position = start; position < end; position = record.end()) {
+            record.moveTo(records, position);
+            int partition = partitionOf(keyView.view(records, record.keyOffset, record.keyLength));
+            try {
+                if (repeated == null || repeated.skipsOne() || !offerRecord(partition)) {
+                    buffer.add(partition, record);
+                    keepWithinMemory();
+                }
+            } catch (Throwable thrown) {
+                throw task.blame().onMachine(thrown);
+            }
+        }
+    }
+
+    private boolean offerRecord(int partition) throws IOException {
+        keyView.view(record.array, record.keyOffset, record.keyLength);
+        return repeated.offer(
+                partition, keyView, valueView.view(record.array, record.valueOffset(), record.valueLength));
+    }
+
+    private int partitionOf(Bytes key) {
+        int partition = partitioner.partition(key, partitions);
+        if (partition < 0 || partition >= partitions) {
+            throw new IllegalArgumentException("the partitioner chose partition " + partition + " of " + partitions);
+        }
+        return partition;
+    }
+
     private void add(int partition, Bytes key, Bytes value) throws IOException {
         buffer.add(partition, key, value);
+        keepWithinMemory();
+    }
+
+    private void keepWithinMemory() throws IOException {
         long roomBytes = limitBytes - fullBytes - (repeated == null ? 0 : repeated.usedBytes());
         if (!buffer.isFull(roomBytes)) {
             return;

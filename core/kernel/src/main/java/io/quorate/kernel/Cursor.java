@@ -1,5 +1,6 @@
 package io.quorate.kernel;
 
+import io.quorate.api.PairWidth;
 import java.util.Arrays;
 
 /** A movable view of one record. The fields are read directly, since every record passes through several. */
@@ -58,6 +59,10 @@ class Cursor {
 
     final int end() {
         return keyOffset + keyLength + valueLength;
+    }
+
+    final boolean hasWidth(PairWidth width) {
+        return keyLength == Long.BYTES * width.keyWords() && valueLength == Long.BYTES * width.valueWords();
     }
 
     final boolean hasKey(byte[] other, int offset, int length) {

@@ -1,15 +1,21 @@
 package io.quorate.kernel;
 
+import static java.util.Objects.checkFromIndexSize;
+
 import io.quorate.api.Bytes;
 import io.quorate.api.BytesBuilder;
+import io.quorate.api.PairWidth;
 import io.quorate.api.Round;
 import io.quorate.api.StripeKey;
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * The context of a mapper in a job of several stripes. The mapper sees every line, exactly as it does without stripes,
@@ -17,6 +23,9 @@ import java.util.TreeMap;
  * or dropped. So whatever the mapper remembers, all stripes together get the pairs of the unstriped job.
  */
 final class DealingContext extends TaskContext {
+    /** The blocks of six stripes stay in the second-level cache. */
+    private static final int BLOCK_BYTES = 16 * 1024;
+
     private final StripeRanges ranges;
     private final StripeKey stripeKey;
     private final BytesBuilder scratch = new BytesBuilder();
@@ -28,6 +37,11 @@ final class DealingContext extends TaskContext {
     private final Collector[] collectors;
     private final SetAsideWriter[] writers;
 
+    /** By stripe, the pairs of batches that wait to be passed on. Which way a pair goes is then no branch to mispredict. */
+    private final PieceBuilder[] blocks;
+
+    private final StripeRanges.BatchSearch search;
+
     DealingContext(
             Task task,
             Round round,
@@ -36,9 +50,12 @@ final class DealingContext extends TaskContext {
             Map<Integer, SetAsideWriter> setAside) {
         super(task);
         this.ranges = ranges;
+        this.search = ranges.new BatchSearch();
         this.stripeKey = ranges.count() == 1 ? StripeKey.ITSELF : round.stripeKey();
         this.collectors = new Collector[ranges.count()];
         this.writers = new SetAsideWriter[ranges.count()];
+        this.blocks = new PieceBuilder[ranges.count()];
+        Arrays.setAll(blocks, stripe -> new PieceBuilder(false));
         mapped.forEach((stripe, collector) -> collectors[stripe] = collector);
         setAside.forEach((stripe, writer) -> writers[stripe] = writer);
     }
@@ -60,8 +77,52 @@ final class DealingContext extends TaskContext {
         }
     }
 
+    @Override
+    public void emitAll(PairWidth width, long[] words, int pairs) {
+        int keyBytes = Long.BYTES * width.keyWords();
+        StripeKey place = stripeKey.equals(StripeKey.ITSELF) ? new StripeKey.Within(0, keyBytes) : stripeKey;
+        if (!(place instanceof StripeKey.Within within && isOneOrTwoWords(within) && within.end() <= keyBytes)) {
+            super.emitAll(width, words, pairs);
+            return;
+        }
+        checkFromIndexSize(0, pairs, words.length / width.words());
+        task.requireOpen();
+        long[] stripes = search.stripesOf(
+                words, within.start() / Long.BYTES, width.words(), pairs, within.end() - within.start());
+        for (int pair = 0; pair < pairs; pair++) {
+            PieceBuilder block = blocks[(int) stripes[pair]];
+            block.add(width, words, pair * width.words());
+            if (block.length() >= BLOCK_BYTES) {
+                passOn((int) stripes[pair]);
+            }
+        }
+    }
+
+    private static boolean isOneOrTwoWords(StripeKey.Within within) {
+        int bytes = within.end() - within.start();
+        return within.start() % Long.BYTES == 0 && (bytes == Long.BYTES || bytes == 2 * Long.BYTES);
+    }
+
+    private void passOn(int stripe) {
+        PieceBuilder block = blocks[stripe];
+        int length = block.length();
+        block.truncate(0);
+        try {
+            if (collectors[stripe] != null) {
+                collectors[stripe].emitRecords(block.records(), 0, length);
+            } else if (writers[stripe] != null) {
+                writers[stripe].addRecords(block.records(), length);
+            }
+        } catch (RuntimeException e) {
+            throw task.blame().insistOn(e);
+        } catch (VirtualMachineError e) {
+            throw task.blame().onMachine(e);
+        }
+    }
+
     /** Returns the stripes that were set aside whole. */
-    List<Integer> finish() {
+    List<Integer> finish() throws IOException, JobFailure {
+        task.blame().run(() -> IntStream.range(0, blocks.length).forEach(this::passOn));
         List<Integer> whole = new ArrayList<>();
         for (int stripe = 0; stripe < ranges.count(); stripe++) {
             // Every scan counts the same, so only one stripe may report it.

@@ -2,6 +2,8 @@ package io.quorate.kernel;
 
 import static java.util.Objects.requireNonNull;
 
+import io.quorate.api.BatchMapper;
+import io.quorate.api.BatchReducer;
 import io.quorate.api.HiddenFiles;
 import io.quorate.api.Lifecycle;
 import io.quorate.api.LineTally;
@@ -95,6 +97,8 @@ final class JobRunner {
             if (reducer instanceof PartitionReducer whole) {
                 AdapterRun adapter = new AdapterRun(context, place, Optional.empty());
                 context.task.blame().run(() -> whole.reducePartition(adapter.open(input), adapter));
+            } else if (reducer instanceof BatchReducer batched) {
+                PairBatches.reduce(batched, input, context);
             } else {
                 reduceKeys(reducer, input, context);
             }
@@ -106,6 +110,7 @@ final class JobRunner {
         Blame blame = context.task.blame();
         LineTally tally = new LineTally();
         context.task.lines = tally;
+        LineBatches batches = mapper instanceof BatchMapper batched ? new LineBatches(batched, lines, context) : null;
         while (lines.next()) {
             tally.addLines(1);
             try {
@@ -118,6 +123,9 @@ final class JobRunner {
                 throw blame.onJob(thrown, lines.describePlace());
             }
             blame.afterJobCode();
+            if (batches != null) {
+                batches.mapBuffered();
+            }
         }
         if (tally.lines() > 0) {
             blame.run(() -> mapper.finishSplit(path, split.offsetBytes(), tally, context));

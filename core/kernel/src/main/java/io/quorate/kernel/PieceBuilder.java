@@ -1,6 +1,7 @@
 package io.quorate.kernel;
 
 import io.quorate.api.Bytes;
+import io.quorate.api.PairWidth;
 import java.util.Arrays;
 
 /** Gathers whole records, and makes a piece of them. Reused for piece after piece. */
@@ -30,15 +31,25 @@ final class PieceBuilder {
     }
 
     void add(Cursor record) {
-        int size = record.end() - record.start;
-        reserve(size);
-        System.arraycopy(record.array, record.start, records, length, size);
-        length += size;
+        add(record.array, record.start, record.end());
     }
 
     void add(Bytes key, Bytes value) {
         reserve(Records.size(key, value));
         length = Records.write(key, value, records, length);
+    }
+
+    /** Adds the pair that starts at {@code words[first]}. */
+    void add(PairWidth width, long[] words, int first) {
+        reserve(Records.size(width));
+        Records.write(width, words, first, records, length);
+        length += Records.size(width);
+    }
+
+    void add(byte[] wholeRecords, int start, int end) {
+        reserve(end - start);
+        System.arraycopy(wholeRecords, start, records, length, end - start);
+        length += end - start;
     }
 
     void truncate(int newLength) {

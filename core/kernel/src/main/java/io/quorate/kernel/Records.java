@@ -1,6 +1,7 @@
 package io.quorate.kernel;
 
 import io.quorate.api.Bytes;
+import io.quorate.api.PairWidth;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -36,6 +37,37 @@ final class Records {
         position += key.length();
         System.arraycopy(value.array(), value.offset(), target, position, value.length());
         return position + value.length();
+    }
+
+    static int size(PairWidth width) {
+        return 2 + Long.BYTES * width.words();
+    }
+
+    /** Writes the pair that starts at {@code words[first]}. Each of its lengths takes one byte. */
+    static void write(PairWidth width, long[] words, int first, byte[] target, int start) {
+        target[start] = (byte) (Long.BYTES * width.keyWords());
+        target[start + 1] = (byte) (Long.BYTES * width.valueWords());
+        // Starting a loop of unknown length costs more than copying a few words. With a constant it is unrolled.
+        switch (width.words()) {
+            case 2 -> encode(words, first, target, start + 2, 2);
+            case 3 -> encode(words, first, target, start + 2, 3);
+            case 4 -> encode(words, first, target, start + 2, 4);
+            case 5 -> encode(words, first, target, start + 2, 5);
+            case 6 -> encode(words, first, target, start + 2, 6);
+            default -> encode(words, first, target, start + 2, width.words());
+        }
+    }
+
+    private static void encode(long[] words, int first, byte[] target, int offset, int count) {
+        for (int word = 0; word < count; word++) {
+            LONGS.set(target, offset + Long.BYTES * word, words[first + word]);
+        }
+    }
+
+    static void readWords(byte[] array, int offset, long[] words, int first, int count) {
+        for (int word = 0; word < count; word++) {
+            words[first + word] = (long) LONGS.get(array, offset + Long.BYTES * word);
+        }
     }
 
     /** Whether these bytes are one record or more, end to end, so that a cursor stays inside them. */

@@ -83,6 +83,11 @@ final class RepeatedPairs {
         this.others = others;
     }
 
+    /** True if the caller must keep its next pair, and need not {@link #offer} it. */
+    boolean skipsOne() {
+        return mode == Mode.RESTING && pairsLeftInMode-- > 0;
+    }
+
     /** False if the caller must keep the pair. Otherwise it is counted, or goes to the sink by {@link #flush}. */
     boolean offer(int partition, Bytes key, Bytes value) throws IOException {
         if (--pairsLeftInMode < 0) {

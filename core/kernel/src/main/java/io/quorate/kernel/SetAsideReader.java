@@ -15,8 +15,7 @@ final class SetAsideReader {
     private final int taskNumber;
     private final Function<List<byte[]>, Collector> collectorForBounds;
     private final Cursor record = new Cursor();
-    private final Bytes key = new Bytes();
-    private final Bytes value = new Bytes();
+
     private byte[] records = {};
     private Collector collector;
     private int pieces;
@@ -74,7 +73,7 @@ final class SetAsideReader {
         trailer.unpack(piece, records, 0);
         int pairsEnd = (int) Bytes.of(records).longAt(length - Long.BYTES);
         record.moveTo(records, pairsEnd);
-        BytesReader note = new BytesReader().of(key.view(records, record.keyOffset, record.keyLength));
+        BytesReader note = new BytesReader().of(new Bytes().view(records, record.keyOffset, record.keyLength));
         if (trailer.index() == 0) {
             collector = collectorForBounds.apply(ScanSummary.readKeys(note));
         } else if (trailer.last()) {
@@ -87,13 +86,11 @@ final class SetAsideReader {
 
     private void emitPairs(int pairsEnd, BytesReader repeats) throws IOException, JobFailure {
         try {
-            for (int start = 0; start < pairsEnd; start = record.end()) {
-                emitPairAt(start);
-            }
+            collector.emitRecords(records, 0, pairsEnd);
             while (repeats.hasMore()) {
-                int start = (int) repeats.readVarint();
+                record.moveTo(records, (int) repeats.readVarint());
                 for (long left = repeats.readVarint(); left > 0; left--) {
-                    emitPairAt(start);
+                    collector.emitRecords(records, record.start, record.end());
                     if ((short) left == 0) {
                         task.blame().reportProgress();
                     }
@@ -103,13 +100,6 @@ final class SetAsideReader {
             // Unless the collector has noted trouble, it is the partitioner's.
             throw task.blame().onJob(thrown, "");
         }
-    }
-
-    private void emitPairAt(int start) {
-        record.moveTo(records, start);
-        collector.emit(
-                key.view(records, record.keyOffset, record.keyLength),
-                value.view(records, record.valueOffset(), record.valueLength));
     }
 
     private void end(BytesReader note) throws Trailer.Damage {

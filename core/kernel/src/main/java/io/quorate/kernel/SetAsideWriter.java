@@ -24,6 +24,9 @@ final class SetAsideWriter {
     /** A pair that is more than a hundredth of its stripe is seldom displaced before it comes again. */
     private static final int SLOT_BITS = 8;
 
+    /** Finds a pair that is a third of its stripe in 99 of 100 blocks. */
+    private static final int SEARCHED_PAIRS = 16;
+
     private static final long ODD_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     private final int taskNumber;
@@ -31,6 +34,9 @@ final class SetAsideWriter {
     private final SetAside.Sink sink;
     private final PieceBuilder builder;
     private final Cursor recent = new Cursor();
+    private final Cursor record = new Cursor();
+    private final Bytes keyView = new Bytes();
+    private final Bytes valueView = new Bytes();
 
     // By a hash of the key: where a recent pair starts in the piece, or -1, and how often it has come again.
     private final int[] recentStarts = new int[1 << SLOT_BITS];
@@ -38,6 +44,7 @@ final class SetAsideWriter {
 
     private int pieces;
     private long chain;
+    private long repeats;
     private boolean givenUp;
 
     SetAsideWriter(Task task, int taskNumber, int stripe, Partitioner partitioner, SetAside.Sink sink) {
@@ -58,6 +65,7 @@ final class SetAsideWriter {
         int slot = slotOf(key);
         if (recentStarts[slot] >= 0 && isAt(recentStarts[slot], key, value)) {
             furtherCopies[slot]++;
+            repeats++;
             return;
         }
         int start = builder.length();
@@ -70,6 +78,23 @@ final class SetAsideWriter {
         if (furtherCopies[slot] == 0) {
             recentStarts[slot] = start;
         }
+        if (builder.isFull()) {
+            sendPairs();
+        }
+    }
+
+    /** Adds a block of {@link Records}. If none of the first is a repeat, it copies the rest unseen. */
+    void addRecords(byte[] records, int end) {
+        long repeatsBefore = repeats;
+        int position = 0;
+        for (int pair = 0; position < end && (pair < SEARCHED_PAIRS || repeats > repeatsBefore); pair++) {
+            record.moveTo(records, position);
+            add(
+                    keyView.view(records, record.keyOffset, record.keyLength),
+                    valueView.view(records, record.valueOffset(), record.valueLength));
+            position = record.end();
+        }
+        builder.add(records, position, end);
         if (builder.isFull()) {
             sendPairs();
         }
@@ -101,14 +126,14 @@ final class SetAsideWriter {
     }
 
     private void sendPairs() {
-        BytesBuilder repeats = new BytesBuilder();
+        BytesBuilder note = new BytesBuilder();
         for (int slot = 0; slot < furtherCopies.length; slot++) {
             if (furtherCopies[slot] > 0) {
-                repeats.appendVarint(recentStarts[slot]).appendVarint(furtherCopies[slot]);
+                note.appendVarint(recentStarts[slot]).appendVarint(furtherCopies[slot]);
                 furtherCopies[slot] = 0;
             }
         }
-        send(repeats, false);
+        send(note, false);
     }
 
     private void send(Bytes note, boolean last) {

@@ -20,8 +20,8 @@ final class SortBuffer {
     private static final int MAX_BLOCK_BYTES = 16 * 1024;
     /** About as many cache misses as a core can have under way at once. */
     private static final int PREFETCHED_RECORDS = 32;
-    /** A partition of fewer records is still in the second-level cache when it has been sorted. */
-    private static final int MAX_CACHED_RECORDS = 16 * 1024;
+    /** A partition of fewer records is still in the first-level cache when it has been sorted. */
+    private static final int MAX_CACHED_RECORDS = 512;
 
     /** All partitions' fetched stretches together stay in a small second-level cache. */
     private static final int FETCHED_AHEAD_BYTES = 256 * 1024;
@@ -74,16 +74,29 @@ final class SortBuffer {
     /** Only while the buffer is not full. Returns the record's address. */
     int add(int partition, Bytes key, Bytes value) {
         int size = counterBytes + Records.size(key, value);
-        Chain chain = chains[partition];
-        if (chain == null || size > chain.fetchedEnd - chain.position) {
-            chain = makeRoom(partition, size);
-        }
+        Chain chain = chainWithRoom(partition, size);
         int start = chain.position + counterBytes;
         chain.position = Records.write(key, value, chain.page, start);
         chain.records++;
         chain.bytes += size - counterBytes;
         count++;
         return chain.block - Pages.offsetOf(chain.block) + start;
+    }
+
+    /** The same for a record that is encoded already, in a buffer that does not count. */
+    void add(int partition, Cursor record) {
+        int size = record.end() - record.start;
+        Chain chain = chainWithRoom(partition, size);
+        System.arraycopy(record.array, record.start, chain.page, chain.position, size);
+        chain.position += size;
+        chain.records++;
+        chain.bytes += size;
+        count++;
+    }
+
+    private Chain chainWithRoom(int partition, int size) {
+        Chain chain = chains[partition];
+        return chain == null || size > chain.fetchedEnd - chain.position ? makeRoom(partition, size) : chain;
     }
 
     boolean isFull(long limitBytes) {

@@ -26,7 +26,11 @@ final class StripeRanges {
             if (other.length() > SHORT_BYTES && keyStart == start) {
                 return other.compareTo(key) >> 31;
             }
-            return (int) ((keyStart - start + ((keyMiddle - middle + ((keyEnd - end) >> 63)) >> 63)) >> 63);
+            return (int) isAbove(keyStart, keyMiddle, keyEnd);
+        }
+
+        long isAbove(long keyStart, long keyMiddle, long keyEnd) {
+            return (keyStart - start + ((keyMiddle - middle + ((keyEnd - end) >> 63)) >> 63)) >> 63;
         }
     }
 
@@ -98,5 +102,40 @@ final class StripeRanges {
 
     private static long endOf(long low, Bytes key) {
         return (low & 0xFFFF) << 8 | Math.min(key.length(), SHORT_BYTES + 1);
+    }
+
+    /** Finds the stripes of many keys of one or two words, bound after bound, in a loop that the compiler vectorises. */
+    final class BatchSearch {
+        private long[] starts = {};
+        private long[] middles = {};
+        private long[] ends = {};
+        private long[] stripes = {};
+
+        /** The result lasts until the next call. */
+        long[] stripesOf(long[] words, int first, int stride, int keys, int keyBytes) {
+            if (stripes.length < keys) {
+                starts = new long[keys];
+                middles = new long[keys];
+                ends = new long[keys];
+                stripes = new long[keys];
+            }
+            for (int key = 0, at = first; key < keys; key++, at += stride) {
+                long low = keyBytes > Long.BYTES ? words[at + 1] : 0;
+                starts[key] = words[at] >>> 8;
+                middles[key] = middleOf(words[at], low);
+                ends[key] = (low & 0xFFFF) << 8 | keyBytes;
+            }
+            Arrays.fill(stripes, count - 1);
+            for (int stripe = 1; stripe < count; stripe++) {
+                lowerThoseBelow(bounds[stripe], keys);
+            }
+            return stripes;
+        }
+
+        private void lowerThoseBelow(Bound bound, int keys) {
+            for (int key = 0; key < keys; key++) {
+                stripes[key] += bound.isAbove(starts[key], middles[key], ends[key]);
+            }
+        }
     }
 }

@@ -34,6 +34,9 @@ final class Task implements AutoCloseable {
 
     /** Null unless a split is being mapped. */
     InputPosition position;
+    /** While a mapper has a batch, and so no current line. */
+    boolean isInBatch;
+
     /** Only in a reduce of a round that judges files. */
     Optional<RejectLimit> rejectLimit = Optional.empty();
 

@@ -65,7 +65,14 @@ abstract class TaskContext implements Context {
         lines().excuse(reason);
     }
 
+    private void requireCurrentLine() {
+        if (task.isInBatch) {
+            throw new IllegalStateException("a batch has no current line: leave that line to Mapper.map");
+        }
+    }
+
     private LineTally lines() {
+        requireCurrentLine();
         if (task.lines == null) {
             throw new IllegalStateException("only a mapper that is given lines can reject one");
         }
@@ -89,6 +96,7 @@ abstract class TaskContext implements Context {
 
     @Override
     public final long inputOffset() {
+        requireCurrentLine();
         return position().offsetBytes().getAsLong();
     }
 

@@ -11,7 +11,6 @@ import io.quorate.api.Mapper;
 import io.quorate.api.Plan;
 import io.quorate.api.Round;
 import io.quorate.api.StripeKey;
-import io.quorate.api.Values;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -60,7 +59,7 @@ class SetAsideTest {
         Random random = new Random(seed);
         String input = lines(random, (1 << random.nextInt(17)) - 1, 1 << random.nextInt(24));
         Round round = random.nextBoolean() ? Tasks.copying() : Tasks.copying().partitionedByRange();
-        Plan plan = PLAN.reduce(random.nextBoolean() ? round : round.combinedBy(() -> SetAsideTest::hashInOrder));
+        Plan plan = PLAN.reduce(random.nextBoolean() ? round : round.combinedBy(() -> Tasks::hashInOrder));
         job = inThreeStripes(plan);
         Resources any = Tasks.resources(1L << random.nextInt(14, 26), random.nextBoolean());
 
@@ -194,14 +193,6 @@ class SetAsideTest {
 
     private static LoadedJob inThreeStripes(Plan plan) {
         return new LoadedJob(plan, List.of(3), 3, Map.of());
-    }
-
-    private static void hashInOrder(Bytes key, Values values, BytesBuilder combined) {
-        long hash = 0;
-        while (values.next()) {
-            hash = 31 * hash + values.value().hash();
-        }
-        combined.appendLong(hash);
     }
 
     private static String lines(Random random, int count, int different) {

@@ -3,11 +3,13 @@ package io.quorate.kernel;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.quorate.api.Bytes;
+import io.quorate.api.BytesBuilder;
 import io.quorate.api.Context;
 import io.quorate.api.Mapper;
 import io.quorate.api.Plan;
 import io.quorate.api.Reducer;
 import io.quorate.api.Round;
+import io.quorate.api.Values;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -132,5 +134,14 @@ final class Tasks {
 
     static String text(Bytes bytes) {
         return new String(bytes.toArray(), ISO_8859_1);
+    }
+
+    /** A combiner that is neither associative nor commutative. */
+    static void hashInOrder(Bytes key, Values values, BytesBuilder combined) {
+        long hash = 0;
+        while (values.next()) {
+            hash = 31 * hash + values.value().hash();
+        }
+        combined.appendLong(hash);
     }
 }

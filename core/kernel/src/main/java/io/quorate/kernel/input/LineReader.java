@@ -148,8 +148,8 @@ public final class LineReader implements AutoCloseable {
     }
 
     /**
-     * Passes over the next lines for as long as they are in the buffer already and are not too long, and returns how
-     * many. {@link #lineAt} shows them until {@link #next} is called.
+     * Passes over the next lines for as long as they are in the buffer already, are not too long and have no CR to drop,
+     * and returns how many. {@link #lineAt} shows them until {@link #next} is called.
      *
      * @param starts gets where each starts, and then where the line after them does
      */
@@ -157,7 +157,10 @@ public final class LineReader implements AutoCloseable {
         // A line that starts in the last bytes of the buffer is left to next(), which reads on to see a whole header.
         long stop = Math.min(limit - (readEnd - splitEnd), limit - CompressionFormat.HEADER_BYTES);
         starts[0] = position;
-        int found = position < stop ? lineFeeds.findStarts(buffer, limit, starts) : 0;
+        // Where the line before had a CR, the next will have one too.
+        int found = position < stop && !endsWithCarriageReturn(0, position - 1)
+                ? lineFeeds.findStarts(buffer, limit, starts)
+                : 0;
         // Usually all of them together are short enough, and lie within the split.
         int count = starts[found] - position <= longestLineBytes && starts[found] <= stop ? found : 0;
         while (count < found && starts[count] < stop && starts[count + 1] - starts[count] - 1 <= longestLineBytes) {
@@ -168,10 +171,18 @@ public final class LineReader implements AutoCloseable {
         }
         for (int index = 0; index < count && readsText; index++) {
             refuseWideLine(starts[index], starts[index + 1] - 1);
+            if (endsWithCarriageReturn(starts[index], starts[index + 1] - 1)) {
+                count = index;
+            }
         }
         lineFeeds.pass(count);
         position = starts[count];
         return count;
+    }
+
+    /** The bytes to which the starts from {@link #nextLines} refer. */
+    public Bytes text() {
+        return line.view(buffer, 0, position);
     }
 
     public Bytes lineAt(int[] starts, int index) {
@@ -197,8 +208,11 @@ public final class LineReader implements AutoCloseable {
     }
 
     private Bytes view(int start, int end) {
-        boolean hasCarriageReturn = readsText && end > start && buffer[end - 1] == '\r';
-        return line.view(buffer, start, end - start - (hasCarriageReturn ? 1 : 0));
+        return line.view(buffer, start, end - start - (endsWithCarriageReturn(start, end) ? 1 : 0));
+    }
+
+    private boolean endsWithCarriageReturn(int start, int end) {
+        return readsText && end > start && buffer[end - 1] == '\r';
     }
 
     private void skipByteOrderMark() {
