@@ -82,6 +82,23 @@ class StripesTest {
     }
 
     @Test
+    void aStormOfOneLineThatIsCombinedTakesNoStripeForItself() throws Exception {
+        byte[] storm = IntStream.range(1000, 4000)
+                .mapToObj(line -> line + "\n2\n")
+                .collect(Collectors.joining())
+                .getBytes(UTF_8);
+        Plan plan = Plan.map(() -> COPY_LINE)
+                .stripedBy(StripeKey.ITSELF)
+                .reduce(Round.of(() -> COPY_KEY)
+                        .combinedBy(() -> (key, values, combined) -> {})
+                        .inPartitions(1));
+
+        assertThat(inStripes(unused -> plan, storm).parts())
+                .hasSize(3)
+                .allMatch(part -> part.length > 9_500 && part.length < 10_500);
+    }
+
+    @Test
     void leavesStripesEmptyIfThereAreTooFewKeys() throws Exception {
         assertAsInOneStripe(new Sort(), "same\n".repeat(9000).getBytes(UTF_8));
         assertAsInOneStripe(new Sort(), new byte[0]);

@@ -3,6 +3,7 @@ package io.quorate.kernel;
 import static java.util.Objects.checkFromIndexSize;
 
 import io.quorate.api.Bytes;
+import io.quorate.api.BytesReader;
 import io.quorate.api.PairWidth;
 import io.quorate.api.Partitioner;
 import java.io.IOException;
@@ -26,6 +27,7 @@ final class Collector extends TaskContext {
     private final RepeatedPairs repeated;
 
     private final Spills spills;
+    private final CopyFilter filter = new CopyFilter();
     private final Cursor record = new Cursor();
     private final Bytes keyView = new Bytes();
     private final Bytes valueView = new Bytes();
@@ -73,18 +75,40 @@ final class Collector extends TaskContext {
         for (int pair = 0; pair < pairs; pair++) {
             batch.add(width, words, pair * width.words());
         }
-        emitRecords(batch.records(), 0, batch.length());
+        emitBlock(batch);
     }
 
-    /** Like {@link #emit}, for each of the {@link Records} in these bytes. */
-    void emitRecords(byte[] records, int start, int end) {
+    /** Like {@link #emit}, for each record of the block, which it may change. */
+    void emitBlock(PieceBuilder block) {
+        BytesReader copies = new BytesReader().of(filter.takeCopies(block));
+        emitRecords(block.records(), block.length(), copies);
+    }
+
+    /** The same for records that have passed a {@link CopyFilter}. */
+    void emitRecords(byte[] records, int end, BytesReader copies) {
+        emitEach(records, 0, end);
+        while (copies.hasMore()) {
+            record.moveTo(records, (int) copies.readVarint());
+            int count = (int) copies.readVarint();
+            int partition = partitionOf(keyOfRecord());
+            if (repeated == null || !repeated.addCopies(partition, keyOfRecord(), valueOfRecord(), count)) {
+                for (; count > 0; count--) {
+                    emitEach(records, record.start, record.end());
+                }
+            }
+        }
+    }
+
+    private void emitEach(byte[] records, int start, int end) {
         task.requireOpen();
         task.blame().refuseAfterTrouble();
         for (int position = start; position < end; position = record.end()) {
             record.moveTo(records, position);
-            int partition = partitionOf(keyView.view(records, record.keyOffset, record.keyLength));
+            int partition = partitionOf(keyOfRecord());
             try {
-                if (repeated == null || repeated.skipsOne() || !offerRecord(partition)) {
+                if (repeated == null
+                        || repeated.skipsOne()
+                        || !repeated.offer(partition, keyOfRecord(), valueOfRecord())) {
                     buffer.add(partition, record);
                     keepWithinMemory();
                 }
@@ -94,10 +118,12 @@ final class Collector extends TaskContext {
         }
     }
 
-    private boolean offerRecord(int partition) throws IOException {
-        keyView.view(record.array, record.keyOffset, record.keyLength);
-        return repeated.offer(
-                partition, keyView, valueView.view(record.array, record.valueOffset(), record.valueLength));
+    private Bytes keyOfRecord() {
+        return keyView.view(record.array, record.keyOffset, record.keyLength);
+    }
+
+    private Bytes valueOfRecord() {
+        return valueView.view(record.array, record.valueOffset(), record.valueLength);
     }
 
     private int partitionOf(Bytes key) {

@@ -105,18 +105,19 @@ final class DealingContext extends TaskContext {
 
     private void passOn(int stripe) {
         PieceBuilder block = blocks[stripe];
-        int length = block.length();
-        block.truncate(0);
+
         try {
             if (collectors[stripe] != null) {
-                collectors[stripe].emitRecords(block.records(), 0, length);
+                collectors[stripe].emitBlock(block);
             } else if (writers[stripe] != null) {
-                writers[stripe].addRecords(block.records(), length);
+                writers[stripe].addAll(block);
             }
         } catch (RuntimeException e) {
             throw task.blame().insistOn(e);
         } catch (VirtualMachineError e) {
             throw task.blame().onMachine(e);
+        } finally {
+            block.truncate(0);
         }
     }
 

@@ -13,7 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * All that a job takes from samples of its input. Every machine finds the same.
+ * Where a job's stripes and ranges are cut, by one sample of its input. Every machine finds the same.
  *
  * @param partitioners of the first round, by stripe
  * @param cutsPartitions whether the sample has chosen where the partitions are cut, too
@@ -22,11 +22,17 @@ record JobSample(List<byte[]> starts, StripeRanges ranges, List<Partitioner> par
     /** Reads nothing for a job that does not sort, if it has one stripe or the starts of its stripes are given. */
     static JobSample take(Task task, Plan plan, Dataset dataset, int stripes, List<byte[]> given, int partitions)
             throws IOException, JobFailure {
-        List<byte[]> starts = given.size() == stripes - 1 ? given : cut(task, plan, dataset, stripes);
-        StripeRanges ranges = new StripeRanges(starts);
         Round first = plan.rounds().get(0);
         boolean cutsPartitions = first.sorted() && partitions > 1;
-        List<byte[]> keys = cutsPartitions ? KeySample.take(task, plan, dataset, stripes * partitions) : List.of();
+        boolean cutsStripes = given.size() != stripes - 1;
+        // A round that sorts is striped by its own keys, so one sample serves both.
+        List<byte[]> keys = cutsPartitions
+                ? KeySample.take(task, plan, dataset, stripes * partitions)
+                : cutsStripes
+                        ? KeySample.takeByCount(task, plan.mappedBy(() -> new LineKeys(plan)), dataset, stripes)
+                        : List.of();
+        List<byte[]> starts = cutsStripes ? StripeCuts.of(keys, stripes) : given;
+        StripeRanges ranges = new StripeRanges(starts);
         List<Partitioner> partitioners = new ArrayList<>();
         for (int start = 0, end = 0; partitioners.size() < stripes; start = end) {
             while (end < keys.size() && ranges.holds(partitioners.size(), Bytes.of(keys.get(end)))) {
@@ -40,22 +46,32 @@ record JobSample(List<byte[]> starts, StripeRanges ranges, List<Partitioner> par
         return new JobSample(starts, ranges, partitioners, cutsPartitions);
     }
 
-    private static List<byte[]> cut(Task task, Plan plan, Dataset dataset, int stripes) throws IOException, JobFailure {
-        LineKeys lineKeys = new LineKeys(plan.stripeKey().orElseThrow());
-        return StripeCuts.of(KeySample.takeByCount(task, plan.mappedBy(() -> lineKeys), dataset, stripes), stripes);
-    }
-
     /** Emits the stripe key of each line that has one. The job's mapper may need the lines before a window, so it is not asked. */
     private static final class LineKeys implements Mapper {
+        /** A line that could unbalance the stripes comes again much sooner. */
+        private static final int RECENT_LINES = 4096;
+
         private final StripeKey stripeKey;
         private final BytesBuilder scratch = new BytesBuilder();
 
-        LineKeys(StripeKey stripeKey) {
-            this.stripeKey = stripeKey;
+        /** With a combiner, the copies of a line cost its stripe next to nothing. */
+        private final boolean skipsCopies;
+
+        private final long[] recentHashes = new long[RECENT_LINES];
+
+        LineKeys(Plan plan) {
+            this.stripeKey = plan.stripeKey().orElseThrow();
+            this.skipsCopies = plan.rounds().get(0).combiner().isPresent();
         }
 
         @Override
         public void map(Bytes line, Context context) {
+            long hash = line.hash();
+            int slot = Math.floorMod(hash, RECENT_LINES);
+            if (skipsCopies && recentHashes[slot] == hash) {
+                return;
+            }
+            recentHashes[slot] = hash;
             Bytes key = stripeKey.of(line, scratch.clear());
             if (key.length() > 0) {
                 context.emit(key, scratch);

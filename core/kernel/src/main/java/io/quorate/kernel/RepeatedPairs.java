@@ -46,6 +46,9 @@ final class RepeatedPairs {
     /** Keeps a batch small. Few longer pairs fit in a split anyway. */
     private static final int MAX_COUNTED_BYTES = 512;
 
+    /** For fewer, merging the counted records with the others would cost more than it saves. */
+    private static final int MIN_ADDED_COPIES = 8;
+
     private static final long ODD_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     private final Pages pages;
@@ -100,6 +103,15 @@ final class RepeatedPairs {
             return true;
         }
         return mode != Mode.RESTING && examine(partition, key, value);
+    }
+
+    /** Takes copies that the caller has counted. False if it must keep them, one by one. */
+    boolean addCopies(int partition, Bytes key, Bytes value, int copies) {
+        if (copies < MIN_ADDED_COPIES || isFull()) {
+            return false;
+        }
+        store(partition, key, value, copies);
+        return true;
     }
 
     /** Looks up the pairs that are waiting. */
@@ -226,17 +238,26 @@ final class RepeatedPairs {
     private void keepWaiting(int hash, int partition, int freeSlot) throws IOException {
         waitingKey.view(batch, waiting.keyOffset, waiting.keyLength);
         waitingValue.view(batch, waiting.valueOffset(), waiting.valueLength);
-        if (freeSlot < 0 || buffer.isFull(limitBytes - shortPairs.usedBytes() - (long) pairs * SLOT_BYTES_PER_PAIR)) {
+        if (freeSlot < 0 || isFull()) {
             others.add(partition, waitingKey, waitingValue);
             return;
         }
-        int address = buffer.add(partition, waitingKey, waitingValue);
-        Records.writeInt(pages.pageOf(address), Pages.offsetOf(address) - Integer.BYTES, 1);
-        slots[freeSlot] = (long) hash << Integer.SIZE | address;
-        if (2 * ++pairs > slots.length) {
+        slots[freeSlot] = (long) hash << Integer.SIZE | store(partition, waitingKey, waitingValue, 1);
+        if (2 * pairs > slots.length) {
             grow();
         }
-        usedBytes = buffer.usedBytes() + (long) pairs * SLOT_BYTES_PER_PAIR;
+    }
+
+    private boolean isFull() {
+        return buffer.isFull(limitBytes - shortPairs.usedBytes() - (long) pairs * SLOT_BYTES_PER_PAIR);
+    }
+
+    /** Returns the record's address. */
+    private int store(int partition, Bytes key, Bytes value, int copies) {
+        int address = buffer.add(partition, key, value);
+        Records.writeInt(pages.pageOf(address), Pages.offsetOf(address) - Integer.BYTES, copies);
+        usedBytes = buffer.usedBytes() + (long) ++pairs * SLOT_BYTES_PER_PAIR;
+        return address;
     }
 
     /** A record that finds no slot is counted no further, and still comes out of {@link #sort}. */

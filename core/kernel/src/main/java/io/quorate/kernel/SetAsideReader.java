@@ -86,16 +86,7 @@ final class SetAsideReader {
 
     private void emitPairs(int pairsEnd, BytesReader repeats) throws IOException, JobFailure {
         try {
-            collector.emitRecords(records, 0, pairsEnd);
-            while (repeats.hasMore()) {
-                record.moveTo(records, (int) repeats.readVarint());
-                for (long left = repeats.readVarint(); left > 0; left--) {
-                    collector.emitRecords(records, record.start, record.end());
-                    if ((short) left == 0) {
-                        task.blame().reportProgress();
-                    }
-                }
-            }
+            collector.emitRecords(records, pairsEnd, repeats);
         } catch (Throwable thrown) {
             // Unless the collector has noted trouble, it is the partitioner's.
             throw task.blame().onJob(thrown, "");

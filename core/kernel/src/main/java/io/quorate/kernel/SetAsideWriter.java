@@ -3,7 +3,6 @@ package io.quorate.kernel;
 import io.quorate.api.Bytes;
 import io.quorate.api.BytesBuilder;
 import io.quorate.api.Partitioner;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -12,7 +11,7 @@ import java.util.List;
  *
  * <pre>
  * first piece   note: the bounds of the partitions, if they are ranges
- * others        pairs, then a note: | where a pair starts | its further copies | ...
+ * others        pairs, then a note: the counts from a {@link CopyFilter}
  * last piece    note: | a checksum of all earlier pieces' checksums | {@link ScanSummary} |
  * </pre>
  *
@@ -21,30 +20,16 @@ import java.util.List;
 final class SetAsideWriter {
     private static final System.Logger LOG = System.getLogger(SetAsideWriter.class.getName());
 
-    /** A pair that is more than a hundredth of its stripe is seldom displaced before it comes again. */
-    private static final int SLOT_BITS = 8;
-
-    /** Finds a pair that is a third of its stripe in 99 of 100 blocks. */
-    private static final int SEARCHED_PAIRS = 16;
-
     private static final long ODD_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     private final int taskNumber;
     private final int stripe;
     private final SetAside.Sink sink;
     private final PieceBuilder builder;
-    private final Cursor recent = new Cursor();
-    private final Cursor record = new Cursor();
-    private final Bytes keyView = new Bytes();
-    private final Bytes valueView = new Bytes();
-
-    // By a hash of the key: where a recent pair starts in the piece, or -1, and how often it has come again.
-    private final int[] recentStarts = new int[1 << SLOT_BITS];
-    private final long[] furtherCopies = new long[1 << SLOT_BITS];
-
+    private final CopyFilter filter = new CopyFilter();
     private int pieces;
     private long chain;
-    private long repeats;
+
     private boolean givenUp;
 
     SetAsideWriter(Task task, int taskNumber, int stripe, Partitioner partitioner, SetAside.Sink sink) {
@@ -62,39 +47,18 @@ final class SetAsideWriter {
     }
 
     void add(Bytes key, Bytes value) {
-        int slot = slotOf(key);
-        if (recentStarts[slot] >= 0 && isAt(recentStarts[slot], key, value)) {
-            furtherCopies[slot]++;
-            repeats++;
-            return;
-        }
-        int start = builder.length();
         try {
             builder.add(key, value);
         } catch (OutOfMemoryError e) {
             giveUp(e);
-            return;
-        }
-        if (furtherCopies[slot] == 0) {
-            recentStarts[slot] = start;
         }
         if (builder.isFull()) {
             sendPairs();
         }
     }
 
-    /** Adds a block of {@link Records}. If none of the first is a repeat, it copies the rest unseen. */
-    void addRecords(byte[] records, int end) {
-        long repeatsBefore = repeats;
-        int position = 0;
-        for (int pair = 0; position < end && (pair < SEARCHED_PAIRS || repeats > repeatsBefore); pair++) {
-            record.moveTo(records, position);
-            add(
-                    keyView.view(records, record.keyOffset, record.keyLength),
-                    valueView.view(records, record.valueOffset(), record.valueLength));
-            position = record.end();
-        }
-        builder.add(records, position, end);
+    void addAll(PieceBuilder block) {
+        builder.add(block.records(), 0, block.length());
         if (builder.isFull()) {
             sendPairs();
         }
@@ -109,31 +73,8 @@ final class SetAsideWriter {
         return !givenUp;
     }
 
-    private static int slotOf(Bytes key) {
-        long mixed = Records.prefix(key.array(), key.offset(), key.length());
-        int last = key.length() - Long.BYTES;
-        if (last > 0) {
-            mixed += 3 * key.longAt(last / 2) + 5 * key.longAt(last);
-        }
-        return (int) (((mixed ^ mixed >>> Integer.SIZE) * ODD_MULTIPLIER) >>> (Long.SIZE - SLOT_BITS));
-    }
-
-    private boolean isAt(int start, Bytes key, Bytes value) {
-        recent.moveTo(builder.records(), start);
-        return recent.hasKey(key.array(), key.offset(), key.length())
-                && recent.valueLength == value.length()
-                && Records.equal(recent.array, recent.valueOffset(), value.array(), value.offset(), value.length());
-    }
-
     private void sendPairs() {
-        BytesBuilder note = new BytesBuilder();
-        for (int slot = 0; slot < furtherCopies.length; slot++) {
-            if (furtherCopies[slot] > 0) {
-                note.appendVarint(recentStarts[slot]).appendVarint(furtherCopies[slot]);
-                furtherCopies[slot] = 0;
-            }
-        }
-        send(note, false);
+        send(filter.takeCopies(builder), false);
     }
 
     private void send(Bytes note, boolean last) {
@@ -150,7 +91,6 @@ final class SetAsideWriter {
             giveUp(e);
         }
         builder.truncate(0);
-        Arrays.fill(recentStarts, -1);
     }
 
     private void giveUp(Throwable cause) {

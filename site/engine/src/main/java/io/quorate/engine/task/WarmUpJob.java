@@ -1,43 +1,47 @@
 package io.quorate.engine.task;
 
+import io.quorate.api.BatchMapper;
+import io.quorate.api.BatchReducer;
 import io.quorate.api.Bytes;
 import io.quorate.api.BytesBuilder;
 import io.quorate.api.Context;
 import io.quorate.api.Job;
 import io.quorate.api.Mapper;
+import io.quorate.api.PairWidth;
 import io.quorate.api.Parameters;
 import io.quorate.api.Partitioner;
 import io.quorate.api.Plan;
 import io.quorate.api.Reducer;
 import io.quorate.api.Round;
-import io.quorate.api.ValidatingMapper;
+import io.quorate.api.StripeKey;
 import io.quorate.api.Values;
-import java.util.function.ToLongFunction;
 
 /**
  * A job whose result nobody reads, in shapes that between them take the kernel down its usual paths. Compiled code is
  * thrown away when it first meets a path that it has not seen. It is loaded from a jar like anyone's job, which holds
  * this one class file: so it may use the job API and the JDK only, and have no nested class.
  */
-public final class WarmUpJob implements Job, ValidatingMapper {
+public final class WarmUpJob implements Job, BatchMapper, BatchReducer {
     static final String SHAPE = "shape";
     static final int SHAPES = 3;
 
     private static final int SETS = 8192;
+    private static final int WORDS = 5;
 
     private final BytesBuilder recordKey = new BytesBuilder();
     private final BytesBuilder recordValue = new BytesBuilder();
+    private long[] batch = new long[WORDS];
 
     @Override
     public Plan plan(Parameters parameters) {
-        Round sums = Round.of(() -> sumsBySet(key -> key.hash() % SETS));
+        Round sums = Round.of(WarmUpJob::sumsBySet);
         Plan first = switch ((int) parameters.getLong(SHAPE, 0)) {
             case 0 ->
                 Plan.map(WarmUpJob::new)
-                        .stripedBy((line, set) -> set.appendLong(0).appendLong(setOf(line)))
-                        .reduce(Round.of(() -> sumsBySet(key -> key.longAt(2 * Long.BYTES)))
+                        .stripedBy((line, set) -> set.appendLong(0).appendLong(setOf(line.longAt(0))))
+                        .reduce(Round.of(WarmUpJob::new)
                                 .combinedBy(() -> WarmUpJob::combine)
-                                .stripedBy((key, set) -> set.appendLong(0).appendLong(key.longAt(2 * Long.BYTES)))
+                                .stripedBy(new StripeKey.Within(2 * Long.BYTES, 4 * Long.BYTES))
                                 .partitionedBy(
                                         (Partitioner.Spreading) (key, count) -> Math.floorMod(key.longAt(0), count)));
             case 1 -> Plan.map(WarmUpJob::words).reduce(sums.combinedBy(() -> WarmUpJob::combine));
@@ -46,30 +50,70 @@ public final class WarmUpJob implements Job, ValidatingMapper {
         return first.reduce(sums).regroupable();
     }
 
-    private static long setOf(Bytes line) {
-        return Math.floorMod(line.longAt(0), SETS - 1);
+    private static long setOf(long startOfLine) {
+        return Math.floorMod(startOfLine, SETS - 1);
     }
 
     @Override
-    public boolean isValid(Bytes line) {
-        return line.length() % 64 != 0;
+    public PairWidth width() {
+        return new PairWidth(WORDS - 1, 1);
     }
 
     /** Keys of one length, most of which occur once in a map and in a few maps. */
     @Override
-    public void mapValid(Bytes line, Context context) {
-        long hash = recordKey.clear().appendLong(line.longAt(0)).hash();
-        recordKey
-                .clear()
-                .appendLong(hash)
-                .appendLong(~hash)
-                .appendLong(setOf(line))
-                .appendLong(0);
-        context.emit(recordKey, recordValue.clear().appendLong(line.length() % 4));
+    public void mapBatch(Bytes text, int[] starts, int count, boolean[] left, Context context) {
+        batch = batch.length < WORDS * count ? new long[WORDS * count] : batch;
+        int pairs = 0;
+        for (int line = 0; line < count; line++) {
+            left[line] = isRare(text.longAt(starts[line]));
+            if (!left[line]) {
+                put(text.longAt(starts[line]), WORDS * pairs++);
+            }
+        }
+        context.emitAll(width(), batch, pairs);
+    }
+
+    /** A rare line gives a pair of another width. */
+    @Override
+    public void map(Bytes line, Context context) {
+        if (isRare(line.longAt(0))) {
+            recordKey
+                    .clear()
+                    .appendLong(line.hash())
+                    .appendLong(0)
+                    .appendLong(0)
+                    .appendLong(setOf(line.longAt(0)));
+            context.emit(recordKey.append(0), line);
+        } else {
+            put(line.longAt(0), 0);
+            context.emitAll(width(), batch, 1);
+        }
+    }
+
+    private static boolean isRare(long startOfLine) {
+        return startOfLine % 509 == 0;
+    }
+
+    private void put(long startOfLine, int at) {
+        batch[at] = recordKey.clear().appendLong(startOfLine).hash();
+        batch[at + 3] = setOf(startOfLine);
     }
 
     @Override
-    public void mapInvalid(Bytes line, Context context) {}
+    public void reduceBatch(long[] words, int pairs, Context context) {
+        for (int at = 0; at < WORDS * pairs; at += WORDS) {
+            if (words[at] >>> 60 == 0) {
+                context.emit(
+                        recordKey.clear().appendLong(0).appendLong(words[at + 3]),
+                        recordValue.clear().appendVarint(words[at + 3]));
+            }
+        }
+    }
+
+    @Override
+    public void reduce(Bytes key, Values values, Context context) {
+        sum(values);
+    }
 
     /** Short keys, which repeat. */
     private static Mapper words() {
@@ -91,7 +135,7 @@ public final class WarmUpJob implements Job, ValidatingMapper {
         combined.appendLong(sum(values));
     }
 
-    private static Reducer sumsBySet(ToLongFunction<Bytes> setOfKey) {
+    private static Reducer sumsBySet() {
         BytesBuilder set = new BytesBuilder();
         BytesBuilder total = new BytesBuilder();
         return (key, values, context) -> {
@@ -100,7 +144,7 @@ public final class WarmUpJob implements Job, ValidatingMapper {
             // As in most jobs, far less comes out of a round than went in.
             if (hash >>> 60 == 0) {
                 context.emit(
-                        set.clear().appendLong(0).appendLong(setOfKey.applyAsLong(key)),
+                        set.clear().appendLong(0).appendLong(hash % SETS),
                         total.clear().appendVarint(sum));
             }
         };
