@@ -103,7 +103,7 @@ final class HeldRecords {
     }
 
     /** Sorted records in memory: consecutive pieces of one segment. */
-    private static final class HeldRun extends Cursor implements Run {
+    private static final class HeldRun extends Cursor implements Run.Stored {
         private final Pages pages;
         /** The address and the length of each stretch of records. */
         private long[] extents = new long[2];
@@ -140,6 +140,16 @@ final class HeldRecords {
             for (int index = 0; index < extentsLength; index += 2) {
                 sample.offer(pages.pageOf(extents[index]), Pages.offsetOf(extents[index]), (int) extents[index + 1]);
             }
+        }
+
+        @Override
+        public int limit() {
+            return limit;
+        }
+
+        @Override
+        public void skipTo(int newPosition) {
+            position = newPosition;
         }
 
         @Override

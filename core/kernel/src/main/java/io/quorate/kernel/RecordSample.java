@@ -18,6 +18,7 @@ final class RecordSample {
     void offer(byte[] array, int start, int length) {
         int position = start;
         for (; bytesToNext < length; bytesToNext += 1 + gaps.nextInt(2 * MEAN_GAP_BYTES)) {
+            position = Records.skipRecordsLikeFirst(array, position, start + bytesToNext - Records.MAX_SIMPLE_BYTES);
             while (position <= start + bytesToNext) {
                 walker.moveTo(array, position);
                 position = walker.end();

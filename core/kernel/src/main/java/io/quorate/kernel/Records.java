@@ -21,6 +21,9 @@ final class Records {
             MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
+    /** The longest record whose lengths take a byte each. */
+    static final int MAX_SIMPLE_BYTES = 2 + 2 * Byte.MAX_VALUE;
+
     private static final int MAX_SHORT_BYTES = 32;
     private static final int MAX_VARINT_BYTES = 5;
 
@@ -65,6 +68,17 @@ final class Records {
     }
 
     static void readWords(byte[] array, int offset, long[] words, int first, int count) {
+        switch (count) {
+            case 2 -> decode(array, offset, words, first, 2);
+            case 3 -> decode(array, offset, words, first, 3);
+            case 4 -> decode(array, offset, words, first, 4);
+            case 5 -> decode(array, offset, words, first, 5);
+            case 6 -> decode(array, offset, words, first, 6);
+            default -> decode(array, offset, words, first, count);
+        }
+    }
+
+    private static void decode(byte[] array, int offset, long[] words, int first, int count) {
         for (int word = 0; word < count; word++) {
             words[first + word] = (long) LONGS.get(array, offset + Long.BYTES * word);
         }
@@ -84,7 +98,7 @@ final class Records {
     }
 
     /** Where records have one size, the processor need not wait for each length before it reads the next. */
-    private static int skipRecordsLikeFirst(byte[] array, int start, int end) {
+    static int skipRecordsLikeFirst(byte[] array, int start, int end) {
         if (end - start < 2 || (array[start] | array[start + 1]) < 0) {
             return start;
         }

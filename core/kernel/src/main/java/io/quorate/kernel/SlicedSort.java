@@ -17,6 +17,9 @@ final class SlicedSort extends Cursor implements Run {
     /** Their cache misses then overlap. */
     private static final int RUNS_FETCHED_TOGETHER = 8;
 
+    /** What is copied at once, unless a record is longer. A page's end may waste as much. */
+    private static final int MOST_COPIED_BYTES = 4096;
+
     private static final int LEAST_SLICE_BYTES = 512 * 1024;
 
     /** Samples vary, and an index entry may be larger than its record. */
@@ -31,6 +34,7 @@ final class SlicedSort extends Cursor implements Run {
     private final int samplesPerSlice;
     private final long limitBytes;
     private final Pages pages;
+    private final Cursor walker = new Cursor();
     private int liveRuns;
     private int nextSample;
     private long[] entries = new long[1024];
@@ -114,7 +118,7 @@ final class SlicedSort extends Cursor implements Run {
 
     private void sortNextSlice() throws IOException {
         Cursor bound = nextBound();
-        long boundPrefix = bound == null ? 0 : prefixOf(bound);
+        long boundPrefix = bound == null ? Long.MAX_VALUE : prefixOf(bound);
         pages.clear();
         count = 0;
         index = 0;
@@ -127,7 +131,7 @@ final class SlicedSort extends Cursor implements Run {
             }
             Cursor head = heads[run];
             while (fits && head != null && (bound == null || isBefore(head, bound, boundPrefix))) {
-                fits = copy(head);
+                fits = copyStretch(runs[run], head, boundPrefix);
                 head = fits ? runs[run].next() : head;
             }
             keep(runs[run], head);
@@ -177,19 +181,45 @@ final class SlicedSort extends Cursor implements Run {
         return bound;
     }
 
-    private boolean copy(Cursor record) {
-        int length = record.end() - record.start;
-        if (pages.usedBytes() + length + 2L * Long.BYTES * entries.length > limitBytes
+    /** Copies the run's head, and with it the stored records that are plainly before the bound. False if there is no room. */
+    private boolean copyStretch(Run run, Cursor head, long boundPrefix) {
+        if (pages.usedBytes() + head.end() - head.start + 2L * Long.BYTES * entries.length > limitBytes
                 || pages.nextPageAddress() > MOST_ADDRESS) {
             return false;
         }
+        int first = count;
+        addEntry(head, 0);
+        int end = head.end();
+        if (run instanceof Run.Stored stored) {
+            end = addFollowers(head, Math.min(stored.limit(), head.start + MOST_COPIED_BYTES), boundPrefix);
+            stored.skipTo(end);
+        }
+        long address = pages.allocate(end - head.start);
+        System.arraycopy(head.array, head.start, pages.pageOf(address), Pages.offsetOf(address), end - head.start);
+        for (int entry = first; entry < count; entry++) {
+            entries[entry] += address;
+        }
+        return true;
+    }
+
+    /** Returns where they end. */
+    private int addFollowers(Cursor head, int limit, long boundPrefix) {
+        int end = head.end();
+        for (; end < limit; end = walker.end()) {
+            walker.moveTo(head.array, end);
+            if (prefixOf(walker) >= boundPrefix || walker.end() > limit) {
+                break;
+            }
+            addEntry(walker, end - head.start);
+        }
+        return end;
+    }
+
+    private void addEntry(Cursor record, int offset) {
         if (count == entries.length) {
             entries = Arrays.copyOf(entries, count + count / 2);
         }
-        long address = pages.allocate(length);
-        System.arraycopy(record.array, record.start, pages.pageOf(address), Pages.offsetOf(address), length);
-        entries[count++] = EntrySorter.entry(record.array, record.keyOffset, record.keyLength, address);
-        return true;
+        entries[count++] = EntrySorter.entry(record.array, record.keyOffset, record.keyLength, offset);
     }
 
     private void keep(Run run, Cursor head) {

@@ -34,6 +34,7 @@ class BatchesTest {
     private static final Resources ROOMY = Tasks.resources(Tasks.ROOMY, false);
 
     /** A line is a number, from which its pair follows. Any other line is rejected, and gives a pair of another width. */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
     private record Numbers(PairWidth width, long[] masks, boolean[] hadBatch) implements BatchMapper {
         @Override
         public void mapBatch(Bytes text, int[] starts, int count, boolean[] left, Context context) {
