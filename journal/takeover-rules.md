@@ -1,7 +1,7 @@
 # Four signs in place of ten triggers
 
 Date: 2027-01-05
-Status: Stands. It replaces the rules of [takeover-timing](takeover-timing.md); the last commit with those is `7111909`.
+Status: Stands, but for [the head start](takeovers-without-waiting.md). It replaces the rules of [takeover-timing](takeover-timing.md); the last commit with those is `7111909`.
 Problem: Standbys followed ten triggers, most of them timers on single tasks. They started for large compressed files and for cold or slow sites, and knew nothing of stripes.
 Options: Tune the timers; compare the sites' numbers of votes; time only the whole run, and treat everything earlier as a cheap suspicion.
 Result: The third. No false start in the cases that had them, garbage in a long reduce costs 2.0 runs instead of 2.15, and no liar that we tried costs over 2.45. The code is no shorter.
