@@ -3,6 +3,7 @@ package io.quorate.engine;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.api.AdapterContext;
 import io.quorate.engine.scripted.Neighbours;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.FailureKind;
@@ -83,6 +84,21 @@ class HarmfulTaskTest {
             withExceptions = {AssertionError.class, UncheckedIOException.class})
     void aLineOfHalfACoresHeapIsSorted() throws Exception {
         assertSorts(List.of("1"), 128 << 20);
+    }
+
+    @Test
+    void aJobThatDeclaresNativeMemoryGetsHalfTheHeap() throws Exception {
+        try (Rig rig = start("cores=2")) {
+            assertThat(heapOfTask(rig, true) / heapOfTask(rig, false)).isBetween(0.49, 0.51);
+        }
+    }
+
+    private static double heapOfTask(Rig rig, boolean isNative) throws Exception {
+        Specification.Builder shows = Specification.newBuilder().setClassName(Neighbours.ShowsItsHeap.class.getName());
+        shows.addParametersBuilder().setName(AdapterContext.NATIVE_MEMORY).setValue("" + isNative);
+        TestJob job = new TestJob(rig, "native-" + isNative, 1, List.of("line\n"), shows);
+        job.run(job.all());
+        return Double.parseDouble(job.result().replaceAll("(?s).*?(\\d{6,}).*", "$1"));
     }
 
     private void assertSorts(List<String> digits, int lineBytes) throws Exception {
