@@ -5,7 +5,7 @@ import io.quorate.api.Counter;
 import java.io.InputStream;
 import java.nio.file.Path;
 
-/** All of a context that the built-in jobs use. */
+/** All of a context that the built-in jobs use, on input without rejected lines. */
 @FunctionalInterface
 interface Emitter extends Context {
     /** The peers keep no counters. */

@@ -1,8 +1,8 @@
 package io.quorate.bench.peers;
 
+import io.quorate.api.BatchMapper;
 import io.quorate.api.Bytes;
 import io.quorate.api.BytesBuilder;
-import io.quorate.api.Mapper;
 import io.quorate.api.Partitioner;
 import io.quorate.api.Reducer;
 import io.quorate.api.Values;
@@ -31,6 +31,7 @@ final class PackedPeer implements Peer {
     /** A partition is grouped in this many buckets, by its keys' first byte, so that each bucket fits in the cache. */
     private static final int BUCKETS = 256;
 
+    private static final int BATCH_LINES = 256;
     private static final int NONE = -1;
 
     private final JavaSparkContext spark;
@@ -60,27 +61,15 @@ final class PackedPeer implements Peer {
         Sparks.tidy();
     }
 
-    /** A count of rejected lines is the one pair with a short key. It travels as a block of its own, under one record long. */
     private static Iterator<Tuple2<Integer, byte[]>> pack(PeerJob job, Iterator<Tuple2<LongWritable, Text>> lines)
             throws Exception {
         Partitioner partitioner = job.plan().rounds().get(0).partitioner();
         BytesBuilder[] open = newBuilders(job.partitions());
         List<Tuple2<Integer, byte[]>> blocks = new ArrayList<>();
-        Emitter emitter = (key, value) -> {
-            int partition = partitioner.partition(key, open.length);
-            if (key.length() == KEY_BYTES) {
-                open[partition].append(key).append(value);
-            } else {
-                blocks.add(new Tuple2<>(
-                        partition, new BytesBuilder().append(key).append(value).toArray()));
-            }
-        };
-        Mapper mapper = job.plan().mapper().get();
-        Bytes line = new Bytes();
-        while (lines.hasNext()) {
-            Text text = lines.next()._2();
-            mapper.map(line.view(text.getBytes(), 0, text.getLength()), emitter);
-        }
+        Emitter emitter = (key, value) ->
+                open[partitioner.partition(key, open.length)].append(key).append(value);
+        BatchMapper mapper = (BatchMapper) job.plan().mapper().get();
+        mapInBatches(mapper, lines, emitter);
         mapper.finish(emitter);
         for (int partition = 0; partition < open.length; partition++) {
             if (open[partition].length() > 0) {
@@ -90,17 +79,33 @@ final class PackedPeer implements Peer {
         return blocks.iterator();
     }
 
+    private static void mapInBatches(BatchMapper mapper, Iterator<Tuple2<LongWritable, Text>> lines, Emitter emitter)
+            throws Exception {
+        BytesBuilder batch = new BytesBuilder();
+        int[] starts = new int[BATCH_LINES + 1];
+        while (lines.hasNext()) {
+            int count = 0;
+            for (batch.clear(); count < BATCH_LINES && lines.hasNext(); count++) {
+                Text text = lines.next()._2();
+                starts[count + 1] = batch.append(text.getBytes(), 0, text.getLength())
+                        .append((byte) '\n')
+                        .length();
+            }
+            boolean[] left = new boolean[count];
+            mapper.mapBatch(batch, starts, count, left, emitter);
+            for (int line = 0; line < count; line++) {
+                if (left[line]) {
+                    mapper.map(new Bytes().viewPart(batch, starts[line], starts[line + 1] - 1), emitter);
+                }
+            }
+        }
+    }
+
     private static void match(PeerJob job, Iterator<Tuple2<Integer, byte[]>> blocks, Emitter emitter) throws Exception {
         Reducer reducer = job.plan().rounds().get(0).reducer().get();
         BytesBuilder[] buckets = newBuilders(BUCKETS);
         while (blocks.hasNext()) {
             byte[] block = blocks.next()._2();
-            if (block.length < RECORD_BYTES) {
-                List<byte[]> count = List.of(Arrays.copyOfRange(block, 1, block.length));
-                reducer.reduce(
-                        new Bytes().view(block, 0, 1), IteratedValues.ofArrays().of(count), emitter);
-                continue;
-            }
             for (int at = 0; at < block.length; at += RECORD_BYTES) {
                 buckets[block[at] & 0xFF].append(block, at, RECORD_BYTES);
             }

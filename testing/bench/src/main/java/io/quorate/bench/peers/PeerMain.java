@@ -2,6 +2,7 @@ package io.quorate.bench.peers;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.quorate.api.simd.LoopChoice;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import java.io.PrintStream;
@@ -15,6 +16,7 @@ public final class PeerMain {
         PrintStream replies = System.out;
         System.setOut(System.err);
         try {
+            LoopChoice.choose();
             serve(open(arguments[0], Path.of(arguments[1])), replies);
             System.exit(0);
         } catch (Exception | Error e) {
