@@ -5,14 +5,14 @@ import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.wire.Part;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 
 /** What some bytes must be. */
 record Content(ByteString sha256, long lengthBytes) {
+
+    private static final int BUFFER_BYTES = 128 << 10;
 
     static Content of(Part part) {
         return new Content(part.getSha256(), part.getLengthBytes());
@@ -21,7 +21,12 @@ record Content(ByteString sha256, long lengthBytes) {
     static Content of(Path file) throws IOException {
         MessageDigest sha256 = Hasher.newSha256();
         try (InputStream in = Files.newInputStream(file)) {
-            long length = in.transferTo(new DigestOutputStream(OutputStream.nullOutputStream(), sha256));
+            byte[] buffer = new byte[BUFFER_BYTES];
+            long length = 0;
+            for (int read = in.read(buffer); read >= 0; read = in.read(buffer)) {
+                sha256.update(buffer, 0, read);
+                length += read;
+            }
             return new Content(ByteString.copyFrom(sha256.digest()), length);
         }
     }

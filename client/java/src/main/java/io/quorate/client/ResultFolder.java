@@ -12,8 +12,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -76,13 +79,15 @@ public final class ResultFolder {
             }
             Set<String> extra = names(folder);
             List<Part> parts = outcome.parts();
+            Map<String, Content> expected = new LinkedHashMap<>();
             for (int index : outcome.partsWithFiles()) {
                 String name = extra.contains(nameOfMapsPart(index)) ? nameOfMapsPart(index) : partName(index);
                 if (!extra.remove(name) || !Files.isRegularFile(folder.resolve(name))) {
                     throw unverified(folder, name + " is missing");
                 }
-                requireContent(folder, name, Content.of(parts.get(index)));
+                expected.put(name, Content.of(parts.get(index)));
             }
+            requireContents(folder, expected);
             extra.removeIf(name -> name.startsWith("_") || name.startsWith("."));
             if (!extra.isEmpty()) {
                 throw unverified(folder, Untrusted.line(extra.iterator().next()) + " is not part of the result");
@@ -94,14 +99,10 @@ public final class ResultFolder {
     }
 
     static void requireParts(Path folder, Outcome outcome) {
-        try {
-            for (int index : outcome.partsWithFiles()) {
-                requireContent(
-                        folder, partName(index), Content.of(outcome.parts().get(index)));
-            }
-        } catch (IOException e) {
-            throw QuorateException.refused("read " + folder, e);
-        }
+        List<Part> parts = outcome.parts();
+        Map<String, Content> expected = new LinkedHashMap<>();
+        outcome.partsWithFiles().forEach(index -> expected.put(partName(index), Content.of(parts.get(index))));
+        requireContents(folder, expected);
     }
 
     private static Outcome readReceipt(Notary notary, Path folder) throws IOException {
@@ -123,10 +124,25 @@ public final class ResultFolder {
         return Receipts.verify(notary, ByteString.copyFrom(Files.readAllBytes(file)));
     }
 
-    private static void requireContent(Path folder, String name, Content expected) throws IOException {
-        Content found = Content.of(folder.resolve(name));
-        if (!found.equals(expected)) {
-            throw unverified(folder, name + " has " + describe(found) + ", and the receipt says " + describe(expected));
+    /** Hashes on all cores, and reports the first bad file in the order given. */
+    private static void requireContents(Path folder, Map<String, Content> expected) {
+        Optional<QuorateException> failure = List.copyOf(expected.keySet()).parallelStream()
+                .map(name -> check(folder, name, expected.get(name)))
+                .flatMap(Optional::stream)
+                .findFirst();
+        if (failure.isPresent()) {
+            throw failure.get();
+        }
+    }
+
+    private static Optional<QuorateException> check(Path folder, String name, Content expected) {
+        try {
+            return Optional.of(Content.of(folder.resolve(name)))
+                    .filter(found -> !found.equals(expected))
+                    .map(found -> unverified(
+                            folder, name + " has " + describe(found) + ", and the receipt says " + describe(expected)));
+        } catch (IOException e) {
+            return Optional.of(QuorateException.refused("read " + folder, e));
         }
     }
 
