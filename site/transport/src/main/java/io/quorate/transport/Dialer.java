@@ -22,6 +22,12 @@ public final class Dialer implements AutoCloseable {
     /** One for each site of the usual federation, so that their handshakes and uploads run side by side. */
     private static final int THREADS = 4;
 
+    /**
+     * gRPC renews a window when half is used, so this carries 100 to 200 MB/s from each site over a round trip of 80 ms.
+     * A download whose disk is slower than its link holds this much memory.
+     */
+    private static final int WINDOW_BYTES = 16 << 20;
+
     private final Identity self;
     private final List<ManagedChannel> channels = new CopyOnWriteArrayList<>();
     private final EventLoopGroup threads = new MultiThreadIoEventLoopGroup(
@@ -44,6 +50,7 @@ public final class Dialer implements AutoCloseable {
 
     public ManagedChannel toSite(SiteEntry site) {
         ManagedChannel channel = Channels.builder(self, site)
+                .flowControlWindow(WINDOW_BYTES)
                 .eventLoopGroup(threads)
                 .channelType(NioSocketChannel.class)
                 .build();
