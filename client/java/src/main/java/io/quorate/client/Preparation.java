@@ -28,10 +28,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -59,6 +61,9 @@ final class Preparation {
     private final Deadline deadline;
     private final List<String> warnings = new ArrayList<>();
     private final SortedMap<String, FileVerdicts> verdicts = new ConcurrentSkipListMap<>();
+    /** The sites that were seen to have the job's code during this call, and have failed no request since. */
+    private final Set<String> haveCode = ConcurrentHashMap.newKeySet();
+
     /** Whether the files that have arrived have too few keys to cut the stripes. */
     private boolean hasTooFewKeys;
 
@@ -75,14 +80,24 @@ final class Preparation {
         requireNo(RequestRules.objectionToSites(request.options.build(), federation));
         program.check();
         requireNo(RequestRules.objectionToLayout(program.layoutFor(LEAST_ASSUMED_BYTES)));
-        Replies<SiteView> views = askEnough(site -> site.ask().describeSite(Nothing.getDefaultInstance()));
+        // Three questions share one round trip, though only a root's first call needs the samples.
+        try (Canvass<SiteView> views = sites.canvass(site -> site.ask().describeSite(Nothing.getDefaultInstance()));
+                Canvass<Boolean> unused =
+                        sites.canvass(site -> program.missingAt(site).isEmpty() && haveCode.add(site.name()));
+                Canvass<FileSample> samples = sites.canvass(site -> site.files()
+                        .sampleFiles(SurveyRequest.newBuilder().setRoot(root).build()))) {
+            return run(awaitEnough(views), samples);
+        }
+    }
+
+    private PreparedInput run(Replies<SiteView> views, Canvass<FileSample> samples) {
         Optional<KeptLayouts.Layout> kept = KeptLayouts.in(
                         views.answers(),
                         federation,
                         each -> each.getPreparedRoot().equals(root))
                 .choose(program, any -> true, warnings::add);
-        Optional<Specification> layout =
-                kept.map(each -> program.with(each.brief())).or(this::fixLayout);
+        Optional<Specification> layout = kept.map(each -> program.with(each.brief()))
+                .or(() -> fixLayout(awaitEnough(samples).answers()));
         Surveys surveys = new Surveys(sites, root, Surveys.Reading.NEW_FILES);
         if (layout.isEmpty() && !(hasTooFewKeys && program.judgesFiles())) {
             return new PreparedInput(layout, surveys.hashEverywhere(deadline), InvalidFiles.NONE, warnings);
@@ -119,18 +134,25 @@ final class Preparation {
     }
 
     /** With fewer than f+1 answers, nothing could be agreed. Sites that refuse are not waited for, nor are f silent ones. */
-    private <T> Replies<T> askEnough(Function<Site, T> question) {
-        try (Canvass<T> canvass = sites.canvass(question)) {
-            canvass.await(
-                    so -> so.answers().size() + so.refusals().size() >= sites.allButFaulty(),
-                    Patience.after(sites.patience().answer()).minimum(deadline));
-            Replies<T> replies =
-                    canvass.await(Replies::allHeard, canvass.grace().minimum(deadline));
-            if (replies.answers().size() < federation.witnesses()) {
-                throw replies.shortfall("the folder " + root, federation.witnesses(), federation);
-            }
-            return replies;
+    private <T> Replies<T> awaitEnough(Canvass<T> canvass) {
+        canvass.await(
+                so -> so.answers().size() + so.refusals().size() >= sites.allButFaulty(),
+                Patience.after(sites.patience().answer()).minimum(deadline));
+        Replies<T> replies = canvass.await(Replies::allHeard, canvass.grace().minimum(deadline));
+        if (replies.answers().size() < federation.witnesses()) {
+            throw replies.shortfall("the folder " + root, federation.witnesses(), federation);
         }
+        return replies;
+    }
+
+    /** A site that has lost the code meanwhile fails the request, and is sent the code before the next try. */
+    private <T> T withCode(Site site, Supplier<T> call) {
+        if (!haveCode.remove(site.name())) {
+            program.upload(site, program.missingAt(site));
+        }
+        T answer = call.get();
+        haveCode.add(site.name());
+        return answer;
     }
 
     private SurveyReply prepare(Site site, PrepareFiles common, SiteAssignment assignment) {
@@ -140,8 +162,7 @@ final class Preparation {
         IntStream.range(0, stripes)
                 .filter(stripe -> keepers.active(stripe).contains(site.name()))
                 .forEach(files::addStripes);
-        program.upload(site, program.missingAt(site));
-        SurveyReply reply = site.files().prepare(files.build());
+        SurveyReply reply = withCode(site, () -> site.files().prepare(files.build()));
         if (reply.getPrepared().hasVerdicts()) {
             verdicts.put(site.name(), reply.getPrepared().getVerdicts());
         }
@@ -149,10 +170,7 @@ final class Preparation {
     }
 
     /** Empty if the sites do not agree on where the stripes start. The next call tries again. */
-    private Optional<Specification> fixLayout() {
-        SortedMap<String, FileSample> samples = askEnough(site -> site.files()
-                        .sampleFiles(SurveyRequest.newBuilder().setRoot(root).build()))
-                .answers();
+    private Optional<Specification> fixLayout(SortedMap<String, FileSample> samples) {
         long arrivedBytes =
                 Claims.reachedBy(samples.values().stream().map(FileSample::getTotalBytes), federation.witnesses());
         Specification layout = program.layoutFor(request.expectedBytes.orElse(
@@ -233,10 +251,10 @@ final class Preparation {
 
     private Optional<List<ByteString>> cut(CutStripes sample) {
         int needed = federation.witnesses();
-        try (Canvass<StripesCut> cuts = sites.canvass(site -> {
-                    program.upload(site, program.missingAt(site));
-                    return site.files().cut(sample).toBuilder().clearRequest().build();
-                });
+        try (Canvass<StripesCut> cuts =
+                        sites.canvass(site -> withCode(site, () -> site.files().cut(sample)).toBuilder()
+                                .clearRequest()
+                                .build());
                 WaitReporter unused = WaitReporter.start(sites, "the sample of " + root, cuts, "still sampling")) {
             Replies<StripesCut> replies = cuts.await(
                     so -> startsIn(so).isPresent()
