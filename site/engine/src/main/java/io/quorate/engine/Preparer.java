@@ -7,6 +7,9 @@ import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.quorate.engine.model.HashingResult;
@@ -26,6 +29,7 @@ import io.quorate.protocol.wire.StripesCut;
 import io.quorate.protocol.wire.SurveyFiles;
 import io.quorate.protocol.wire.Surveyed;
 import io.quorate.store.HashMemory;
+import io.quorate.store.Inputs;
 import io.quorate.store.Stamp;
 import io.quorate.store.StoredFile;
 import io.quorate.store.UnhashedFile;
@@ -46,7 +50,10 @@ import java.util.function.UnaryOperator;
 
 /** Does the I/O of each {@link Preparation}. Each command has a thread, and those for one root take turns. */
 final class Preparer {
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(7);
+
+    /** Storing an index is mostly waiting for the disk, which commits syncs that wait side by side together. */
+    private static final int INDEXES_AT_ONCE = 8;
 
     private static final String NO_CALLER = "its caller has gone";
 
@@ -220,16 +227,19 @@ final class Preparer {
                 if (!wanted.contains(request.getRequest())) {
                     engine.act(() -> preparation.interrupt(NO_CALLER));
                 }
-                Optional<String> overdue = decide(planner -> preparation.whyOverdue());
-                checkArgument(overdue.isEmpty(), overdue.orElse(""));
-                running = decide(planner -> preparation.isRunning());
-                for (Preparation.Hashed file : decide(planner -> preparation.advance())) {
-                    ManifestFile indexed =
-                            locator.store().inputs().index(file.path(), file.lengthBytes(), List.of(file.sums()));
-                    engine.act(() -> preparation.indexed(file.file(), indexed));
-                    hashed.accept(indexed, file.stamps());
+                Poll poll = decide(
+                        planner -> new Poll(preparation.whyOverdue(), preparation.isRunning(), preparation.advance()));
+                checkArgument(poll.whyOverdue().isEmpty(), poll.whyOverdue().orElse(""));
+                running = poll.running();
+                for (List<Preparation.Hashed> some : Lists.partition(poll.completed(), INDEXES_AT_ONCE)) {
+                    List<ManifestFile> indexed = index(some);
+                    engine.act(() -> Streams.forEachPair(
+                            some.stream().map(Preparation.Hashed::file), indexed.stream(), preparation::indexed));
+                    Streams.forEachPair(indexed.stream(), some.stream().map(Preparation.Hashed::stamps), hashed);
                 }
-                Uninterruptibles.sleepUninterruptibly(running ? POLL_INTERVAL : Duration.ZERO);
+                if (running && poll.completed().isEmpty()) {
+                    Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+                }
             }
         } catch (IOException | RuntimeException e) {
             engine.act(() -> engine.close(preparation));
@@ -241,6 +251,18 @@ final class Preparer {
             engine.close(preparation);
             return answer;
         });
+    }
+
+    private record Poll(Optional<String> whyOverdue, boolean running, List<Preparation.Hashed> completed) {}
+
+    /** Stores the files' indexes side by side. */
+    private List<ManifestFile> index(List<Preparation.Hashed> files) throws IOException {
+        Inputs inputs = locator.store().inputs();
+        List<ListenableFuture<ManifestFile>> writes = files.stream()
+                .map(file -> Futures.submit(
+                        () -> inputs.index(file.path(), file.lengthBytes(), List.of(file.sums())), threads))
+                .toList();
+        return Futures.getChecked(Futures.allAsList(writes), IOException.class);
     }
 
     private <T> T decide(Function<Planner, T> decision) {
