@@ -44,12 +44,15 @@ public final class HashMemory {
     }
 
     /**
-     * By path, the stamps of those listed files that may be remembered. An uploaded file gets its name only when it is
-     * whole, so it need not settle.
+     * By path, the stamps of those listed files that may be remembered. A file with a trusted stamp need not settle,
+     * since each of its readers {@linkplain Volume#openToHash waits} until any further write must change that stamp. Nor
+     * need an uploaded one, which gets its name only when it is whole.
      */
     public static Map<String, String> stampsOf(String root, List<StoredFile> listing, long listedEpochMillis) {
         return listing.stream()
-                .filter(file -> root.startsWith(StorePaths.UPLOADS + "/") || isSettled(file, listedEpochMillis))
+                .filter(file -> root.startsWith(StorePaths.UPLOADS + "/")
+                        || Stamp.parse(file.stamp()).isTrusted()
+                        || isSettled(file, listedEpochMillis))
                 .collect(Collectors.toMap(StoredFile::path, StoredFile::stamp));
     }
 

@@ -132,7 +132,12 @@ public final class Inputs {
 
     /** Only the file's path and length count. */
     public UnhashedFile openUnhashed(String root, ManifestFile file) throws IOException {
-        return new UnhashedFile(volume, key, root, file);
+        return new UnhashedFile(volume.openToHash(StorePaths.input(root, file.getPath())), key, root, file);
+    }
+
+    /** The same without a sync or a wait for writers, so no digest of what it reads is remembered. */
+    public UnhashedFile openToSample(String root, ManifestFile file) throws IOException {
+        return new UnhashedFile(volume.open(StorePaths.input(root, file.getPath())), key, root, file);
     }
 
     /** The machines whose disks hold most of this range, best first. Empty if that makes no difference. */

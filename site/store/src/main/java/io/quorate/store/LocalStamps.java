@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
@@ -42,6 +43,9 @@ final class LocalStamps {
      */
     private static final ThreadLocal<ByteBuffer> DIRECT_BUFFER = ThreadLocal.withInitial(
             () -> ByteBuffer.allocateDirect(2 * DIRECT_READ_BYTES - 1).alignedSlice(DIRECT_READ_BYTES));
+
+    /** By device, since finding it reads the table of mounts. */
+    private static final Map<Object, Integer> BLOCK_BYTES = new ConcurrentHashMap<>();
 
     /** A power cut can keep a file's new bytes and lose its new time, so no identity outlasts the running kernel. */
     private static final String BOOT_ID =
@@ -92,12 +96,22 @@ final class LocalStamps {
         try {
             Fence.Opened again = fence.openDirect(file);
             try (FileChannel direct = again.channel()) {
-                direct.read(DIRECT_BUFFER.get().clear(), 0);
+                direct.read(DIRECT_BUFFER.get().clear().limit(blockBytes(file)), 0);
             }
             return again.fileKey().equals(fileKey);
         } catch (IOException | UnsupportedOperationException movedOrNoDirectReads) {
             return false;
         }
+    }
+
+    /** The least that can be read directly. A wrong answer fails that read, so that nothing is remembered. */
+    private static int blockBytes(Path file) throws IOException {
+        Object device = Files.getAttribute(file, "unix:dev");
+        if (!BLOCK_BYTES.containsKey(device)) {
+            BLOCK_BYTES.put(device, (int)
+                    Math.min(DIRECT_READ_BYTES, Files.getFileStore(file).getBlockSize()));
+        }
+        return BLOCK_BYTES.get(device);
     }
 
     /** A line reads {@code 29 1 254:0 / /data rw,relatime shared:1 - ext4 /dev/vda rw}. */

@@ -23,11 +23,14 @@ public final class UnhashedFile implements Closeable {
     private final Volume.Source source;
     private final Stamp stamp;
 
-    UnhashedFile(Volume volume, StoreKey key, String root, ManifestFile file) throws IOException {
+    /** The first chunk is asked for twice: to judge the file's format, and for its lines. Empty until it has been read. */
+    private byte[] head = new byte[0];
+
+    UnhashedFile(Volume.Source source, StoreKey key, String root, ManifestFile file) {
         this.key = key;
         this.path = StorePaths.input(root, file.getPath());
         this.lengthBytes = file.getLengthBytes();
-        this.source = volume.openToHash(path);
+        this.source = source;
         this.stamp = source.stamp();
     }
 
@@ -47,9 +50,7 @@ public final class UnhashedFile implements Closeable {
                     "%s bytes at %s are not a chunk",
                     step,
                     at);
-            if (source.read(at, buffer, offset + done, step) != step) {
-                throw new IOException(path + " shrank while it was read");
-            }
+            readChunk(at, buffer, offset + done, step);
             if (noted.isPresent()) {
                 noted.get().stamps.add(stamp);
                 byte[] sum = ChunkSums.sumOf(key, buffer, offset + done, step);
@@ -58,6 +59,16 @@ public final class UnhashedFile implements Closeable {
                     throw new IOException(path + " changed while it was read");
                 }
             }
+        }
+    }
+
+    private void readChunk(long position, byte[] buffer, int offset, int length) throws IOException {
+        if (position == 0 && head.length == length) {
+            System.arraycopy(head, 0, buffer, offset, length);
+        } else if (source.read(position, buffer, offset, length) != length) {
+            throw new IOException(path + " shrank while it was read");
+        } else if (position == 0) {
+            head = Arrays.copyOfRange(buffer, offset, offset + length);
         }
     }
 

@@ -222,11 +222,34 @@ class HashMemoryTest {
         Files.copy(file, Files.createDirectories(folder.resolve(root)).resolve("bank"));
         List<StoredFile> listing = store.inputs().list(root);
         long justWritten = listing.get(0).modifiedEpochMillis();
-        assertThat(HashMemory.stampsOf("inbox", listing, justWritten)).isEmpty();
 
         store.hashMemory()
                 .remember(root, Manifests.of(recall().values()), HashMemory.stampsOf(root, listing, justWritten));
         assertThat(store.hashMemory().recall(root, listing)).isEqualTo(recall());
+    }
+
+    @Test
+    void aFreshDeliveryIsRememberedOnlyUnderATrustedStamp() {
+        List<StoredFile> listing = List.of(
+                new StoredFile("trusted", 3, 1_000, new Stamp("inode", "now").text()),
+                new StoredFile("other", 3, 1_000, new Stamp("", "now").text()));
+
+        assertThat(HashMemory.stampsOf("inbox", listing, 1_000)).containsOnlyKeys("trusted");
+    }
+
+    @Test
+    void aFreshFileThatIsWrittenAgainAsSoonAsItWasReadIsNotRecalled() throws IOException {
+        for (int amount = 100; amount < 130; amount++) {
+            Files.writeString(file, Integer.toString(amount));
+            List<StoredFile> listing = store.inputs().list("inbox");
+            ChunkSums sums = store.inputs().hash("inbox", "bank", 0, 3);
+            Files.writeString(file, "900");
+            Manifest stale = Manifests.of(List.of(store.inputs().index("bank", 3, List.of(sums))));
+            long justWritten = listing.get(0).modifiedEpochMillis();
+            store.hashMemory().remember("inbox", stale, HashMemory.stampsOf("inbox", listing, justWritten));
+
+            assertThat(recall()).isEmpty();
+        }
     }
 
     @Test

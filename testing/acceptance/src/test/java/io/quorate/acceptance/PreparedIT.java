@@ -2,19 +2,27 @@ package io.quorate.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import io.quorate.acceptance.harness.Finished;
 import io.quorate.acceptance.harness.Lab;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Order;
@@ -30,7 +38,7 @@ class PreparedIT {
     private static final String LAYOUT = JOB + " --partitions 12";
     private static final SortedMap<String, Path> STORES = new TreeMap<>();
 
-    /** A file that was written a moment ago might change again unnoticed, so it would be read and mapped anew. */
+    /** A delivery may keep the sender's time of modification. */
     private static final FileTime LONG_AGO = FileTime.fromMillis(1_700_000_000_000L);
 
     private static Lab lab;
@@ -90,6 +98,64 @@ class PreparedIT {
                 .contains("cannot be used", "differs in: partitions");
         assertThat(lab.commit("evening", "--input evening --no-reuse" + JOB).resultDigest())
                 .isEqualTo(status.resultDigest());
+    }
+
+    /** Lines that are rejected leave next to no records, so all that an engine reads for them is input. */
+    @Test
+    void prepareAdoptAndSubmitReadFreshFilesOnce() throws IOException {
+        String options = LAYOUT + " --split-size 70M -D max.rejected=999999";
+        deliver("once", files);
+        prepare("once", options);
+        // The engines load their classes, which counts as reading.
+        lab.run("dataset adopt once-early once").expect(0);
+        lab.commit("once-early", "--input once-early" + options);
+        Map<Long, Long> before = bytesReadByEngines();
+        long deliveredBytes = deliverNoise("once");
+
+        prepare("once", options);
+        lab.run("dataset adopt once once").expect(0);
+        lab.commit("once", "--input once" + options);
+
+        Map<Long, Long> after = bytesReadByEngines();
+        assertThat(after).hasSize(STORES.size()).containsOnlyKeys(before.keySet());
+        after.forEach((pid, bytes) -> assertThat((double) (bytes - before.get(pid)) / deliveredBytes)
+                .isBetween(1.0, lab.remembersDigests() ? 1.25 : 2.75));
+        assertThat(lab.result("once").replaceFirst("REJECTED.*", ""))
+                .isEqualTo(expected.replaceFirst("REJECTED.*", ""));
+    }
+
+    /** A third each in a large file, a compressed one and small ones, all written just now. Returns their bytes. */
+    private static long deliverNoise(String root) throws IOException {
+        byte[] random = new byte[192 << 10];
+        new Random(1).nextBytes(random);
+        String lines = Base64.getMimeEncoder(1_000, new byte[] {'\n'}).encodeToString(random) + "\n";
+        Map<String, String> plain = new TreeMap<>(Map.of("large.csv", lines.repeat(256)));
+        IntStream.range(0, 64).forEach(index -> plain.put("small-" + index, lines.repeat(4)));
+        Path folder = lab.write("noise", plain);
+        try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(folder.resolve("packed.gz")))) {
+            out.write(lines.repeat(340).getBytes(StandardCharsets.UTF_8));
+        }
+        long bytes = 0;
+        for (Path file : MoreFiles.listFiles(folder)) {
+            bytes += Files.size(Files.setLastModifiedTime(file, FileTime.from(Instant.now())));
+            for (Path store : STORES.values()) {
+                Files.createLink(store.resolve(root).resolve(file.getFileName()), file);
+            }
+        }
+        return bytes;
+    }
+
+    /** By process, as Linux counts them: from files and sockets alike. */
+    private static Map<Long, Long> bytesReadByEngines() throws IOException {
+        Map<Long, Long> counts = new TreeMap<>();
+        for (ProcessHandle process : lab.processes()) {
+            if (Lab.commandLine(process).contains("io.quorate.engine.Main")) {
+                String line = Files.readAllLines(Path.of("/proc/" + process.pid() + "/io"))
+                        .get(0);
+                counts.put(process.pid(), Long.parseLong(line.substring("rchar: ".length())));
+            }
+        }
+        return counts;
     }
 
     @Test

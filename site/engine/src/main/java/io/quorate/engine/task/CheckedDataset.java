@@ -79,7 +79,9 @@ final class CheckedDataset implements Closeable {
             closeFile();
             lastFile = file;
             if (isUnhashed(file)) {
-                unhashed = store.inputs().openUnhashed(root, manifest.getFiles(file));
+                unhashed = file == hashedFile
+                        ? store.inputs().openUnhashed(root, manifest.getFiles(file))
+                        : store.inputs().openToSample(root, manifest.getFiles(file));
             } else {
                 open = store.inputs().open(root, manifest.getFiles(file), readAhead);
             }
@@ -92,6 +94,10 @@ final class CheckedDataset implements Closeable {
 
     /** Returns the place where all that is read of this split's file is noted from now on, if it has no digest yet. */
     ChunksRead startHashing(Split split) throws IOException {
+        if (unhashed != null && hashedFile != split.file()) {
+            // It may be open only for a sample.
+            closeFile();
+        }
         hashedFile = split.file();
         chunksRead = new ChunksRead();
         if (isUnhashed(split.file()) && split.offsetBytes() == 0) {
