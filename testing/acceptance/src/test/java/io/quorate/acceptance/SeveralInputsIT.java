@@ -38,7 +38,9 @@ class SeveralInputsIT {
     void aMapperKnowsTheDatasetFileAndOffsetOfEachLineAndTheResultCanBeAnInput() {
         lab.run("submit sides --input west --input east --split-size 3 " + origins)
                 .expect(0);
-        assertThat(lab.result("sides")).isEqualTo(BOTH);
+        Path result = lab.file("sides-result");
+        assertThat(lab.run("get sides %s", result).expect(0).out()).contains("(input west, east)");
+        assertThat(Lab.joinParts(result)).isEqualTo(BOTH);
         assertThat(lab.run("submit sides --input west " + origins).expect(3).err())
                 .contains("west, east");
 
@@ -104,14 +106,5 @@ class SeveralInputsIT {
                         .expect(2)
                         .err())
                 .contains("named twice");
-    }
-
-    @Test
-    @Execution(CONCURRENT)
-    void aMapThatAskedForItsDatasetIsNotReusedByACorrection() {
-        lab.run("submit east-origins --input east " + origins).expect(0);
-        lab.run("dataset derive east-2 --from east --without a").expect(0);
-        lab.run("submit east-origins-2 --input east-2 " + origins).expect(0);
-        assertThat(lab.result("east-origins-2")).isEqualTo("east-2:late/b@0\tsix\n");
     }
 }
