@@ -6,22 +6,24 @@ import io.quorate.api.BytesBuilder;
 import io.quorate.api.Combiner;
 import io.quorate.api.InvalidJobException;
 import io.quorate.api.Jobs;
+import io.quorate.api.Mapper;
 import io.quorate.api.Parameters;
 import io.quorate.api.Partitioner;
 import io.quorate.api.Plan;
 import io.quorate.api.Reducer;
 import io.quorate.api.Round;
+import io.quorate.api.SplitMapper;
 import io.quorate.api.StripeKey;
 import io.quorate.kernel.input.LineReader;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 
@@ -36,7 +38,7 @@ import java.util.function.Supplier;
  * <p>A round's partitions are numbered through the whole job, stripe by stripe.
  */
 public final class LoadedJob {
-    private final String className;
+
     private final Plan plan;
     private final List<Integer> partitions;
     private final int stripes;
@@ -47,25 +49,19 @@ public final class LoadedJob {
     private volatile AtomicReference<JobSample> keptSample = new AtomicReference<>();
 
     /** By the number of slices. Wrong bounds spoil no output, so these are never forgotten. */
-    private final Map<Integer, Slicer.Bounds> sliceBounds = new HashMap<>();
+    private final Map<Integer, Slicer.Bounds> sliceBounds = new ConcurrentHashMap<>();
 
     /** A job in one stripe. */
     public LoadedJob(Plan plan, List<Integer> partitions, Map<String, Path> files) {
         this(plan, partitions, 1, files);
     }
 
-    /** A user's job. */
-    public LoadedJob(Plan plan, List<Integer> partitions, int stripes, Map<String, Path> files) {
-        this("", plan, partitions, stripes, files);
-    }
-
     /** See {@link #load}. There is a number of partitions for each round that runs. */
-    public LoadedJob(String className, Plan plan, List<Integer> partitions, int stripes, Map<String, Path> files) {
-        if (!fits(className, plan, partitions, stripes)) {
+    public LoadedJob(Plan plan, List<Integer> partitions, int stripes, Map<String, Path> files) {
+        if (!fits(plan, partitions, stripes)) {
             throw new IllegalArgumentException("the plan's rounds cannot have the partitions " + partitions
                     + (stripes > 1 ? " in several stripes" : ""));
         }
-        this.className = className;
         this.plan = plan.sizedFor(partitions.get(0));
         this.partitions = List.copyOf(partitions);
         this.stripes = stripes;
@@ -93,18 +89,18 @@ public final class LoadedJob {
             Blame.throwIfOutOfMemory(e);
             throw new JobFailure(e, "");
         }
-        if (!fits(className, plan, partitions, stripes)) {
+        if (!fits(plan, partitions, stripes)) {
             throw new JobFailure(
                     new IllegalArgumentException(className + " cannot run with the partitions " + partitions
                             + (stripes > 1 ? " in several stripes" : "")),
                     "");
         }
-        return new LoadedJob(className, plan, partitions, stripes, files);
+        return new LoadedJob(plan, partitions, stripes, files);
     }
 
     /** The same job, with its stripes cut at these keys and not by a sample. With no keys, a sample still cuts them. */
     public LoadedJob withStripeStarts(List<byte[]> starts) {
-        LoadedJob fixed = new LoadedJob(className, plan, partitions, stripes, files);
+        LoadedJob fixed = new LoadedJob(plan, partitions, stripes, files);
         fixed.givenStarts = List.copyOf(starts);
         return fixed;
     }
@@ -130,46 +126,107 @@ public final class LoadedJob {
         return map(taskNumber, dataset, List.of(split), List.of(0), resources);
     }
 
+    /** Runs a map that sets nothing aside. */
+    public TaskOutput map(
+            int taskNumber, Dataset dataset, List<Split> splits, List<Integer> mapped, Resources resources)
+            throws IOException, JobFailure {
+        return map(taskNumber, dataset, splits, mapped, SetAside.NONE, resources);
+    }
+
     /**
-     * Runs a map for some of the job's stripes, which share one scan of its splits. The task's number names it in its
-     * pieces, and only a {@code SplitMapper} can see it.
+     * Scans the splits once, runs their map for some of the job's stripes, and sets others aside. The task's number names
+     * it in its pieces, and only a {@code SplitMapper} can see it.
      */
     public TaskOutput map(
-            int taskNumber, Dataset dataset, List<Split> splits, List<Integer> scanned, Resources resources)
+            int taskNumber,
+            Dataset dataset,
+            List<Split> splits,
+            List<Integer> mapped,
+            SetAside aside,
+            Resources resources)
             throws IOException, JobFailure {
         JobSample sample = sample(dataset, resources);
         Task task = new Task(resources, files);
         task.reusableWith = sample.cutsPartitions() ? Optional.empty() : Optional.of(sample.starts());
         try {
-            SortMemory memory = new SortMemory(resources.memoryBytes() - task.mergeBytes(), scanned.size());
+            SortMemory memory = memoryOfMap(task, mapped);
             SortedMap<Integer, Collector> collectors = new TreeMap<>();
-            boolean dealsPairs = stripes > 1 && !Jobs.isBuiltIn(className);
-            for (int stripe : scanned) {
-                Partitioner own = sample.partitioners().get(stripe);
-                collectors.put(
-                        stripe, collector(task, 1, dealsPairs ? own : checked(task, sample, stripe, 1, own), memory));
+            for (int stripe : mapped) {
+                collectors.put(stripe, collector(task, 1, sample.partitioners().get(stripe), memory));
             }
-            if (dealsPairs) {
-                DealingContext dealing = new DealingContext(task, sample.ranges(), collectors);
-                mapWhole(plan.mappedBy(() -> StripedMapper.newMapper(plan)), taskNumber, dataset, splits, dealing);
-                dealing.giveCountersToLastStripe();
+            Map<Integer, SetAsideWriter> writers = new TreeMap<>();
+            for (int stripe : aside.stripes()) {
+                writers.put(
+                        stripe,
+                        new SetAsideWriter(
+                                task, taskNumber, stripe, sample.partitioners().get(stripe), aside.sink()));
+            }
+            if (stripes == 1 && !mapped.isEmpty()) {
+                mapWhole(plan, taskNumber, dataset, splits, collectors.get(0));
             } else {
-                Plan dealingLines =
-                        stripes == 1 ? plan : plan.mappedBy(() -> new StripedMapper(plan, sample.ranges(), collectors));
-                mapWhole(dealingLines, taskNumber, dataset, splits, collectors.get(scanned.get(0)));
+                DealingContext dealing =
+                        new DealingContext(task, plan.rounds().get(0), sample.ranges(), collectors, writers);
+                mapWhole(
+                        stripes == 1 ? plan : plan.mappedBy(this::newMapperOfLines),
+                        taskNumber,
+                        dataset,
+                        splits,
+                        dealing);
+                task.setAside = dealing.finish();
             }
-            return new CollectedOutput(task, taskNumber, Tamper.Point.MAP_OUTPUT, firstRound(), collectors, stripe -> {
-                Slicer slicer = slicer(task, collectors.get(stripe), 1);
-                if (slicer.cutsAnySegment()) {
-                    Slicer.Bounds bounds = sliceBounds(dataset, sample, resources);
-                    slicer.cutAt(partition -> bounds.of(stripe * partitions.get(0) + partition));
-                }
-                return slicer;
-            });
+            return mapOutput(task, taskNumber, collectors, () -> sliceBounds(dataset, sample, resources));
         } catch (Throwable thrown) {
             task.close();
             throw thrown;
         }
+    }
+
+    /**
+     * Makes the output that a scan would have made for stripes that it has set aside. It reads no input, so it cuts slices
+     * by a sample only if this process has taken one.
+     *
+     * @param pieces each stripe's in their order
+     * @throws DamagedSetAsideException before it makes any segment
+     */
+    public TaskOutput mapSetAside(int taskNumber, List<Integer> mapped, PieceSource pieces, Resources resources)
+            throws IOException, JobFailure {
+        Round first = plan.rounds().get(0);
+        Task task = new Task(resources, files);
+        try {
+            SortMemory memory = memoryOfMap(task, mapped);
+            SortedMap<Integer, Collector> collectors = SetAsideReader.read(
+                    task,
+                    taskNumber,
+                    mapped,
+                    pieces,
+                    bounds -> collector(
+                            task, 1, first.sorted() ? new RangePartitioner(bounds) : first.partitioner(), memory));
+            return mapOutput(
+                    task,
+                    taskNumber,
+                    collectors,
+                    () -> sliceBounds.getOrDefault(resources.slicing().slices(), Slicer.Bounds.NONE));
+        } catch (Throwable thrown) {
+            task.close();
+            throw thrown;
+        }
+    }
+
+    private static SortMemory memoryOfMap(Task task, List<Integer> mapped) {
+        return new SortMemory(task.resources().memoryBytes() - task.mergeBytes(), Math.max(1, mapped.size()));
+    }
+
+    private TaskOutput mapOutput(
+            Task task, int taskNumber, SortedMap<Integer, Collector> collectors, Supplier<Slicer.Bounds> sampled)
+            throws IOException, JobFailure {
+        return new CollectedOutput(task, taskNumber, Tamper.Point.MAP_OUTPUT, firstRound(), collectors, stripe -> {
+            Slicer slicer = slicer(task, collectors.get(stripe), 1);
+            if (slicer.cutsAnySegment()) {
+                Slicer.Bounds bounds = sampled.get();
+                slicer.cutAt(partition -> bounds.of(stripe * partitions.get(0) + partition));
+            }
+            return slicer;
+        });
     }
 
     private void mapWhole(Plan mapping, int taskNumber, Dataset dataset, List<Split> splits, TaskContext context)
@@ -183,10 +240,18 @@ public final class LoadedJob {
                 new AdapterRun.Place(taskNumber, partitions.get(0)));
     }
 
-    /** Like its reducer, the combiner of a user's job that can have stripes is new for each key, however many it has. */
+    private Mapper newMapperOfLines() {
+        Mapper mapper = plan.mapper().get();
+        if (mapper instanceof SplitMapper) {
+            throw new IllegalArgumentException("a SplitMapper has no lines to stripe: leave out Plan.stripedBy");
+        }
+        return mapper;
+    }
+
+    /** Stripes change which keys a combiner sees. If the job may mind that, each key gets a new one, even in one stripe. */
     private Round firstRound() {
         Round round = plan.rounds().get(0);
-        if (round.combiner().isEmpty() || Jobs.isBuiltIn(className) || !Jobs.mayHaveStripes(className, plan)) {
+        if (round.combiner().isEmpty() || plan.isRegroupable() || !plan.mayHaveStripes()) {
             return round;
         }
         Supplier<? extends Combiner> combiners = round.combiner().get();
@@ -294,8 +359,7 @@ public final class LoadedJob {
         synchronized (sample) {
             if (sample.get() == null) {
                 try (Task task = new Task(resources, files)) {
-                    sample.set(JobSample.take(
-                            task, plan, Jobs.isBuiltIn(className), dataset, stripes, givenStarts, partitions.get(0)));
+                    sample.set(JobSample.take(task, plan, dataset, stripes, givenStarts, partitions.get(0)));
                 }
             }
             return sample.get();
@@ -315,8 +379,8 @@ public final class LoadedJob {
         return new Collector(task, partitioner, partitions.get(round - 1), combined, memory);
     }
 
-    private static boolean fits(String className, Plan plan, List<Integer> partitions, int stripes) {
-        if (partitions.isEmpty() || (stripes > 1 && !Jobs.mayHaveStripes(className, plan))) {
+    private static boolean fits(Plan plan, List<Integer> partitions, int stripes) {
+        if (partitions.isEmpty() || (stripes > 1 && !plan.mayHaveStripes())) {
             return false;
         }
         List<Round> rounds = plan.sizedFor(partitions.get(0)).rounds();
