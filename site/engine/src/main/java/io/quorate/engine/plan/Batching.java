@@ -51,6 +51,7 @@ public final class Batching {
     private final Set<String> slowMachines = new HashSet<>();
 
     private final long mapBytes;
+    private final long wantedBytes;
     private final Map<Integer, List<String>> hostsByMap = new HashMap<>();
     private final BitSet lookedUp = new BitSet();
     private int unansweredLookups;
@@ -59,8 +60,13 @@ public final class Batching {
     Batching(Specification job) {
         mapBytes =
                 job.getMapBytes() != 0 ? job.getMapBytes() : job.getSplitBytes() * Math.max(1, job.getSplitsPerMap());
-        long wantedBytes = INPUT_BYTES_FOR_EACH_BLOCK * job.getPartitions(0) * Math.max(1, job.getStripes());
-        mostMaps = (int) Math.min(MOST_MAPS, 1 + wantedBytes / Math.max(1, mapBytes));
+        wantedBytes = INPUT_BYTES_FOR_EACH_BLOCK * job.getPartitions(0) * Math.max(1, job.getStripes());
+        sizeFor(mapBytes);
+    }
+
+    /** Call it before any batch is cut. The maps of small files are far smaller than a split. */
+    void sizeFor(long meanMapBytes) {
+        mostMaps = (int) Math.min(MOST_MAPS, 1 + wantedBytes / Math.max(1, meanMapBytes));
     }
 
     /**

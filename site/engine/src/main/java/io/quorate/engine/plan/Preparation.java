@@ -84,6 +84,10 @@ public final class Preparation {
         this.splits = job.job().splitsByMap(files);
         this.unreadSplits = new int[files.getFilesCount()];
         splits.forEach(ofMap -> unreadSplits[ofMap.get(0).file()]++);
+        long totalBytes = files.getFilesList().stream()
+                .mapToLong(ManifestFile::getLengthBytes)
+                .sum();
+        job.batching().sizeFor(totalBytes / Math.max(1, splits.size()));
     }
 
     public JobHandle job() {
