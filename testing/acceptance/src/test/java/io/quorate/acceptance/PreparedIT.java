@@ -116,10 +116,11 @@ class PreparedIT {
         lab.run("dataset adopt once once").expect(0);
         lab.commit("once", "--input once" + options);
 
+        double mostReads = lab.remembersDigests() ? 1.25 : 2.5;
         Map<Long, Long> after = bytesReadByEngines();
         assertThat(after).hasSize(STORES.size()).containsOnlyKeys(before.keySet());
         after.forEach((pid, bytes) -> assertThat((double) (bytes - before.get(pid)) / deliveredBytes)
-                .isBetween(1.0, lab.remembersDigests() ? 1.25 : 2.75));
+                .isBetween(1.0, mostReads));
         assertThat(lab.result("once").replaceFirst("REJECTED.*", ""))
                 .isEqualTo(expected.replaceFirst("REJECTED.*", ""));
     }

@@ -19,6 +19,7 @@ import io.quorate.store.UnhashedFile;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A preparation whose only map hangs on the only core, while its caller waits. */
@@ -83,6 +84,27 @@ class PreparationTest {
         assertThat(planner.step().stages()).isEmpty();
         assertThat(preparation.isRunning()).isFalse();
         assertThat(preparation.finish().getWhyMissing()).contains("gave way");
+    }
+
+    @Test
+    void theMapsOfSmallFilesShareBatchesHoweverLargeASplitMayBe() {
+        planner.close(preparation.job());
+        List<ManifestFile> files = IntStream.range(0, 1_000)
+                .mapToObj(index -> ManifestFile.newBuilder()
+                        .setPath("bank-" + index)
+                        .setLengthBytes(1_000)
+                        .setDigest(UnhashedFile.NO_DIGEST)
+                        .build())
+                .toList();
+        PrepareFiles request = PrepareFiles.newBuilder()
+                .setRoot("small")
+                .setSpecification(ONE_MAP.toBuilder().setSplitBytes(64 << 20).setMaps(files.size()))
+                .addStripes(0)
+                .build();
+
+        planner.run(planner.prepare("prepare:small", request, Manifests.of(files)).start());
+
+        assertThat(planner.step().stages().get(0).batches().get(0)).hasSizeGreaterThan(100);
     }
 
     @Test
