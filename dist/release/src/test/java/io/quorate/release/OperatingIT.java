@@ -180,6 +180,8 @@ class OperatingIT {
                         .lines())
                 .anyMatch(name -> name.endsWith("lib/engine/quorate-engine.jar"))
                 .anyMatch(name -> name.endsWith("lib/cli/lib/hadoop/hadoop-client-api.jar"))
+                .anyMatch(name -> name.contains("lib/cli/lib/duckdb_jdbc"))
+                .anyMatch(name -> name.contains("lib/engine/lib/duckdb_jdbc"))
                 .anyMatch(name -> name.endsWith("lib/reference/quorate-api-javadoc.jar"))
                 .anyMatch(name -> name.endsWith("lib/reference/quorate-api-sources.jar"))
                 .anyMatch(name -> name.endsWith("lib/reference/quorate-client-javadoc.jar"))

@@ -99,7 +99,7 @@ final class CheckedDataset implements Closeable {
             closeFile();
         }
         hashedFile = split.file();
-        chunksRead = new ChunksRead();
+        chunksRead = new ChunksRead(new VectorHashing());
         if (isUnhashed(split.file()) && split.offsetBytes() == 0) {
             progress.waitForSite();
             open(split.file());
@@ -119,6 +119,7 @@ final class CheckedDataset implements Closeable {
                 read(split.file(), at, chunk, 0, (int) Math.min(chunk.length, lengthBytes(split.file()) - at));
             }
         }
+        chunksRead.finish();
     }
 
     /** The file that was read last, or that could not be. It need not be the split's, if the job samples. */
