@@ -119,8 +119,8 @@ class PreparedIT {
         double mostReads = lab.remembersDigests() ? 1.25 : 2.5;
         Map<Long, Long> after = bytesReadByEngines();
         assertThat(after).hasSize(STORES.size()).containsOnlyKeys(before.keySet());
-        after.forEach((pid, bytes) -> assertThat((double) (bytes - before.get(pid)) / deliveredBytes)
-                .isBetween(1.0, mostReads));
+        after.forEach((pid, bytes) ->
+                assertThat((double) (bytes - before.get(pid)) / deliveredBytes).isBetween(1.0, mostReads));
         assertThat(lab.result("once").replaceFirst("REJECTED.*", ""))
                 .isEqualTo(expected.replaceFirst("REJECTED.*", ""));
     }

@@ -18,8 +18,8 @@ import io.quorate.protocol.wire.TaskResult;
 import io.quorate.store.UnhashedFile;
 import java.util.List;
 import java.util.Optional;
-import org.junit.jupiter.api.BeforeEach;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A preparation whose only map hangs on the only core, while its caller waits. */
@@ -102,7 +102,8 @@ class PreparationTest {
                 .addStripes(0)
                 .build();
 
-        planner.run(planner.prepare("prepare:small", request, Manifests.of(files)).start());
+        planner.run(
+                planner.prepare("prepare:small", request, Manifests.of(files)).start());
 
         assertThat(planner.step().stages().get(0).batches().get(0)).hasSizeGreaterThan(100);
     }
