@@ -9,6 +9,7 @@ import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.ManifestFile;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Optional;
 
 /** A delivered file whose digest is not known yet. Each chunk is hashed from the buffer in which it is handed out. Not thread-safe. */
