@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.logging.Logger;
 import javax.net.ssl.SSLException;
 
 /**
@@ -27,6 +28,16 @@ public final class Dialer implements AutoCloseable {
      * A download whose disk is slower than its link holds this much memory.
      */
     private static final int WINDOW_BYTES = 16 << 20;
+
+    /**
+     * If a caller is interrupted before its channel has found the address, gRPC cancels the call, still tries to send it,
+     * and logs a stack trace here. The field keeps the logger, and so its filter, from being collected.
+     */
+    private static final Logger BLOCKING_CALLS = Logger.getLogger("io.grpc.stub.ClientCalls$ThreadlessExecutor");
+
+    static {
+        BLOCKING_CALLS.setFilter(entry -> !(entry.getThrown() instanceof IllegalStateException));
+    }
 
     private final Identity self;
     private final List<ManagedChannel> channels = new CopyOnWriteArrayList<>();
