@@ -11,7 +11,7 @@ import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
- * The only class that needs the Vector API, of which it uses what JDK 17 and JDK 25 have in common. No vector is passed
+ * Uses of the Vector API only what JDK 17 and JDK 25 have in common. No vector is passed
  * to a method of ours: if the compiler did not inline that method, the vector would become an object.
  */
 final class VectorLoops implements TextLoops {
