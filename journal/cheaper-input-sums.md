@@ -20,7 +20,10 @@ The figures are core-seconds a GB of one thread on a shared EPYC (Zen 5). Unless
 | GHASH, by encrypting slices of 4 or 16 KiB | 0.20 to 0.23 | 0.083 to 0.093 | 0.33 to 0.35 |
 
 I expected encrypting to cost more than only authenticating, and Poly1305 to win. But one machine writes a tag and another checks it. With Poly1305, a site's older machines would pay nine times as much, or fall back to SHA-256.
-So a machine writes GHASH tags where they are fast, and Polymur tags elsewhere. The index has the same layout: a reader tries both kinds, and starts with the one that matched last. GHASH's first GB in a JVM costs about 0.45 more.
+So a machine writes GHASH tags where they are fast, and Polymur tags elsewhere. The index has the same layout: a reader tries both kinds, and starts with the one that matched last.
+
+**Cold GHASH was a trap.** Alone in a JVM its first GB cost only 0.45 more, so I first built it without a warm-up. A lab's first `adopt` then took 50 core-seconds where it had taken 38 (one run each, on a loaded host).
+Beside a busy compiler, a thread's first 260 MB cost 3.3 and 4.6 core-seconds, against Polymur's 0.11. So a thread now warms it up, which took 8 s in an idle JVM and over 14 s beside that compiler, and until then the process writes Polymur tags and checks the others by SHA-256.
 
 In the product, on JDK 25, a checked read went from 0.27 to 0.20 (medians of seven; at best 0.16), of which the read is 0.06.
 

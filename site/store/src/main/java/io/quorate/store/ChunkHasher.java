@@ -43,10 +43,11 @@ final class ChunkHasher {
         if (copies.length == 0) {
             copies = new byte[BulkSha256.CHUNKS * CHUNK_BYTES];
         }
+        ChunkTag kind = key.chunkTag();
         // Before the copy, for the reason that sumOf gives.
-        byte[] universalHash = key.chunkTag().universalHash(chunk, offset, length);
+        byte[] universalHash = kind.universalHash(chunk, offset, length);
         System.arraycopy(chunk, offset, copies, held.size() * CHUNK_BYTES, length);
-        held.add(sha256 -> receiver.accept(ChunkSums.sumOf(key, sha256, universalHash)));
+        held.add(sha256 -> receiver.accept(ChunkSums.sumOf(kind, sha256, universalHash)));
         if (held.size() == BulkSha256.CHUNKS) {
             byte[] digests = bulkDigest.get().apply(copies);
             for (int index = 0; index < BulkSha256.CHUNKS; index++) {

@@ -69,13 +69,14 @@ public final class ChunkSums implements Serializable {
 
     static byte[] sumOf(StoreKey key, byte[] chunk, int offset, int length) {
         // The tag's hash comes first: a bit that flips between the two then spoils the digest, where it is noticed.
-        byte[] universalHash = key.chunkTag().universalHash(chunk, offset, length);
-        return sumOf(key, sha256(chunk, offset, length), universalHash);
+        ChunkTag kind = key.chunkTag();
+        byte[] universalHash = kind.universalHash(chunk, offset, length);
+        return sumOf(kind, sha256(chunk, offset, length), universalHash);
     }
 
-    static byte[] sumOf(StoreKey key, byte[] sha256, byte[] universalHash) {
+    static byte[] sumOf(ChunkTag kind, byte[] sha256, byte[] universalHash) {
         byte[] sum = Arrays.copyOf(sha256, BYTES);
-        ByteBuffer.wrap(sum).putLong(Digests.BYTES, key.chunkTag().of(sum, universalHash));
+        ByteBuffer.wrap(sum).putLong(Digests.BYTES, kind.of(sum, universalHash));
         return sum;
     }
 

@@ -1,5 +1,6 @@
 package io.quorate.store;
 
+import io.quorate.protocol.model.Digests;
 import java.io.IOException;
 import java.io.Serializable;
 import java.util.Arrays;
@@ -41,7 +42,7 @@ public final class ChunksRead implements Serializable {
         }
         hasher.add(bytes, offset, length, sum -> {
             byte[] earlier = sums.putIfAbsent(chunk, sum);
-            if (earlier != null && !Arrays.equals(earlier, sum)) {
+            if (earlier != null && !Arrays.equals(earlier, 0, Digests.BYTES, sum, 0, Digests.BYTES)) {
                 changedPath = path;
             }
         });

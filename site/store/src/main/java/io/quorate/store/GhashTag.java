@@ -1,14 +1,7 @@
 package io.quorate.store;
 
-import com.google.common.base.Splitter;
 import com.google.common.hash.Hasher;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.util.List;
-import java.util.stream.Stream;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
@@ -19,9 +12,6 @@ import javax.crypto.spec.SecretKeySpec;
  * ciphertext nor GCM's own tag is ever shown.
  */
 final class GhashTag implements ChunkTag {
-    /** Then it costs half of a {@link PolymurTag}, and otherwise up to twice as much. */
-    static final boolean IS_FAST = Runtime.version().feature() >= 25 && hasWideAes();
-
     /** Only compiled code uses the AES instructions, and many short calls have it compiled sooner. */
     private static final int SLICE_BYTES = 8192;
 
@@ -74,17 +64,6 @@ final class GhashTag implements ChunkTag {
             return Cipher.getInstance("AES/GCM/NoPadding");
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("every JDK has AES-GCM", e);
-        }
-    }
-
-    private static boolean hasWideAes() {
-        try (Stream<String> lines = Files.lines(Path.of("/proc/cpuinfo"))) {
-            return lines.filter(line -> line.startsWith("flags"))
-                    .limit(1)
-                    .anyMatch(flags ->
-                            Splitter.on(' ').splitToList(flags).containsAll(List.of("avx512vl", "vaes", "vpclmulqdq")));
-        } catch (IOException | UncheckedIOException unknown) {
-            return false;
         }
     }
 }

@@ -3,13 +3,13 @@ package io.quorate.store;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Lists;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * The secret with which a site recognises what it wrote into its own store. Others write there too, such as the banks
@@ -21,18 +21,21 @@ public final class StoreKey {
 
     private final byte[] secret;
     private final HashFunction hmac;
-    private final List<ChunkTag> chunkTags;
+    private final ChunkTag ghash;
+    private final ChunkTag polymur;
+    private final Supplier<GhashSpeed> ghashSpeed;
 
     private StoreKey(byte[] secret) {
-        this(secret, GhashTag.IS_FAST);
+        this(secret, GhashSpeed::now);
     }
 
-    StoreKey(byte[] secret, boolean prefersGhash) {
+    StoreKey(byte[] secret, Supplier<GhashSpeed> ghashSpeed) {
         checkArgument(secret.length == BYTES, "a store's key has %s bytes, not %s", BYTES, secret.length);
         this.secret = secret;
         this.hmac = Hashing.hmacSha256(secret);
-        List<ChunkTag> kinds = List.of(new GhashTag(this), new PolymurTag(this));
-        this.chunkTags = prefersGhash ? kinds : Lists.reverse(kinds);
+        this.ghash = new GhashTag(this);
+        this.polymur = new PolymurTag(this);
+        this.ghashSpeed = ghashSpeed;
     }
 
     public static StoreKey of(byte[] secret) {
@@ -55,14 +58,18 @@ public final class StoreKey {
         return HexFormat.of().formatHex(secret);
     }
 
-    /** The kind that this machine writes, since it is the cheapest here. */
+    /** The kind to write, since it is the cheapest here and now. */
     ChunkTag chunkTag() {
-        return chunkTags.get(0);
+        return chunkTags().get(0);
     }
 
-    /** Every machine can check every kind. */
+    /** The kinds that are cheaper to check than SHA-256, the cheapest first. */
     List<ChunkTag> chunkTags() {
-        return chunkTags;
+        return switch (ghashSpeed.get()) {
+            case FAST -> List.of(ghash, polymur);
+            case SLOW -> List.of(polymur, ghash);
+            case COLD -> List.of(polymur);
+        };
     }
 
     /** Starts an HMAC. The purpose comes first, so that a tag made for one purpose is worthless for another. */

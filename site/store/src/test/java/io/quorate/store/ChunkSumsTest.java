@@ -16,8 +16,8 @@ import org.junit.jupiter.api.Test;
 
 /** Machines differ in the kind of tag that they write, and in how they compute SHA-256. */
 class ChunkSumsTest {
-    private static final StoreKey POLYMUR = new StoreKey(new byte[32], false);
-    private static final StoreKey GHASH = new StoreKey(new byte[32], true);
+    private static final StoreKey POLYMUR = new StoreKey(new byte[32], () -> GhashSpeed.SLOW);
+    private static final StoreKey GHASH = new StoreKey(new byte[32], () -> GhashSpeed.FAST);
     private static final BulkSha256 BULK = () -> Optional.of(chunks -> {
         ByteBuffer digests = ByteBuffer.allocate(BulkSha256.CHUNKS * Digests.BYTES);
         for (int at = 0; at < chunks.length; at += CHUNK_BYTES) {
@@ -44,7 +44,9 @@ class ChunkSumsTest {
             for (int length : new int[] {1, 15, 16, 8191, 8193, CHUNK_BYTES - 3}) {
                 // Not the chunk's digest, so that only the tag can match.
                 byte[] sum = ChunkSums.sumOf(
-                        writer, new byte[Digests.BYTES], writer.chunkTag().universalHash(chunk, 3, length));
+                        writer.chunkTag(),
+                        new byte[Digests.BYTES],
+                        writer.chunkTag().universalHash(chunk, 3, length));
                 for (StoreKey reader : List.of(POLYMUR, GHASH)) {
                     List<ChunkTag> kinds = new ArrayList<>(reader.chunkTags());
                     assertThat(ChunkSums.matches(kinds, sum, chunk, 3, length)).isTrue();
@@ -62,6 +64,16 @@ class ChunkSumsTest {
                         .isFalse();
             }
         }
+    }
+
+    @Test
+    void aColdProcessChecksGhashTagsChunksBySha256() {
+        byte[] sum = ChunkSums.sumOf(GHASH, chunk, 0, CHUNK_BYTES);
+        List<ChunkTag> kinds = new ArrayList<>(new StoreKey(new byte[32], () -> GhashSpeed.COLD).chunkTags());
+        assertThat(kinds).hasOnlyElementsOfType(PolymurTag.class);
+        assertThat(ChunkSums.matches(kinds, sum, chunk, 0, CHUNK_BYTES)).isTrue();
+        chunk[0] ^= 1;
+        assertThat(ChunkSums.matches(kinds, sum, chunk, 0, CHUNK_BYTES)).isFalse();
     }
 
     @Test
