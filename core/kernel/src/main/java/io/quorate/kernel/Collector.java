@@ -1,6 +1,10 @@
 package io.quorate.kernel;
 
+import static java.util.Objects.checkFromIndexSize;
+
 import io.quorate.api.Bytes;
+import io.quorate.api.BytesReader;
+import io.quorate.api.PairWidth;
 import io.quorate.api.Partitioner;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -23,6 +27,13 @@ final class Collector extends TaskContext {
     private final RepeatedPairs repeated;
 
     private final Spills spills;
+    private final CopyFilter filter = new CopyFilter();
+    private final Cursor record = new Cursor();
+    private final Bytes keyView = new Bytes();
+    private final Bytes valueView = new Bytes();
+
+    /** Null until there is a batch. */
+    private PieceBuilder batch;
 
     Collector(Task task, Partitioner partitioner, int partitions, boolean combined, SortMemory memory) {
         super(task);
@@ -43,10 +54,8 @@ final class Collector extends TaskContext {
     @Override
     public void emit(Bytes key, Bytes value) {
         checkSize(key, value);
-        int partition = partitioner.partition(key, partitions);
-        if (partition < 0 || partition >= partitions) {
-            throw new IllegalArgumentException("the partitioner chose partition " + partition + " of " + partitions);
-        }
+        // The partitioner may move the view that it is given.
+        int partition = partitionOf(keyView.view(key.array(), key.offset(), key.length()));
         task.requireOpen();
         task.blame().refuseAfterTrouble();
         try {
@@ -58,8 +67,79 @@ final class Collector extends TaskContext {
         }
     }
 
+    @Override
+    public void emitAll(PairWidth width, long[] words, int pairs) {
+        checkFromIndexSize(0, pairs, words.length / width.words());
+        batch = batch == null ? new PieceBuilder(false) : batch;
+        batch.truncate(0);
+        for (int pair = 0; pair < pairs; pair++) {
+            batch.add(width, words, pair * width.words());
+        }
+        emitBlock(batch);
+    }
+
+    /** Like {@link #emit}, for each record of the block, which it may change. */
+    void emitBlock(PieceBuilder block) {
+        BytesReader copies = new BytesReader().of(filter.takeCopies(block));
+        emitRecords(block.records(), block.length(), copies);
+    }
+
+    /** The same for records that have passed a {@link CopyFilter}. */
+    void emitRecords(byte[] records, int end, BytesReader copies) {
+        emitEach(records, 0, end);
+        while (copies.hasMore()) {
+            record.moveTo(records, (int) copies.readVarint());
+            int count = (int) copies.readVarint();
+            int partition = partitionOf(keyOfRecord());
+            if (repeated == null || !repeated.addCopies(partition, keyOfRecord(), valueOfRecord(), count)) {
+                for (; count > 0; count--) {
+                    emitEach(records, record.start, record.end());
+                }
+            }
+        }
+    }
+
+    private void emitEach(byte[] records, int start, int end) {
+        task.requireOpen();
+        task.blame().refuseAfterTrouble();
+        for (int position = start; position < end; position = record.end()) {
+            record.moveTo(records, position);
+            int partition = partitionOf(keyOfRecord());
+            try {
+                if (repeated == null
+                        || repeated.skipsOne()
+                        || !repeated.offer(partition, keyOfRecord(), valueOfRecord())) {
+                    buffer.add(partition, record);
+                    keepWithinMemory();
+                }
+            } catch (Throwable thrown) {
+                throw task.blame().onMachine(thrown);
+            }
+        }
+    }
+
+    private Bytes keyOfRecord() {
+        return keyView.view(record.array, record.keyOffset, record.keyLength);
+    }
+
+    private Bytes valueOfRecord() {
+        return valueView.view(record.array, record.valueOffset(), record.valueLength);
+    }
+
+    private int partitionOf(Bytes key) {
+        int partition = partitioner.partition(key, partitions);
+        if (partition < 0 || partition >= partitions) {
+            throw new IllegalArgumentException("the partitioner chose partition " + partition + " of " + partitions);
+        }
+        return partition;
+    }
+
     private void add(int partition, Bytes key, Bytes value) throws IOException {
         buffer.add(partition, key, value);
+        keepWithinMemory();
+    }
+
+    private void keepWithinMemory() throws IOException {
         long roomBytes = limitBytes - fullBytes - (repeated == null ? 0 : repeated.usedBytes());
         if (!buffer.isFull(roomBytes)) {
             return;
