@@ -1,6 +1,7 @@
 package io.quorate.kernel;
 
 import io.quorate.api.Bytes;
+import io.quorate.api.PairWidth;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -20,6 +21,9 @@ final class Records {
             MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
+    /** The longest record whose lengths take a byte each. */
+    static final int MAX_SIMPLE_BYTES = 2 + 2 * Byte.MAX_VALUE;
+
     private static final int MAX_SHORT_BYTES = 32;
     private static final int MAX_VARINT_BYTES = 5;
 
@@ -38,6 +42,48 @@ final class Records {
         return position + value.length();
     }
 
+    static int size(PairWidth width) {
+        return 2 + Long.BYTES * width.words();
+    }
+
+    /** Writes the pair that starts at {@code words[first]}. Each of its lengths takes one byte. */
+    static void write(PairWidth width, long[] words, int first, byte[] target, int start) {
+        target[start] = (byte) (Long.BYTES * width.keyWords());
+        target[start + 1] = (byte) (Long.BYTES * width.valueWords());
+        // Starting a loop of unknown length costs more than copying a few words. With a constant it is unrolled.
+        switch (width.words()) {
+            case 2 -> encode(words, first, target, start + 2, 2);
+            case 3 -> encode(words, first, target, start + 2, 3);
+            case 4 -> encode(words, first, target, start + 2, 4);
+            case 5 -> encode(words, first, target, start + 2, 5);
+            case 6 -> encode(words, first, target, start + 2, 6);
+            default -> encode(words, first, target, start + 2, width.words());
+        }
+    }
+
+    private static void encode(long[] words, int first, byte[] target, int offset, int count) {
+        for (int word = 0; word < count; word++) {
+            LONGS.set(target, offset + Long.BYTES * word, words[first + word]);
+        }
+    }
+
+    static void readWords(byte[] array, int offset, long[] words, int first, int count) {
+        switch (count) {
+            case 2 -> decode(array, offset, words, first, 2);
+            case 3 -> decode(array, offset, words, first, 3);
+            case 4 -> decode(array, offset, words, first, 4);
+            case 5 -> decode(array, offset, words, first, 5);
+            case 6 -> decode(array, offset, words, first, 6);
+            default -> decode(array, offset, words, first, count);
+        }
+    }
+
+    private static void decode(byte[] array, int offset, long[] words, int first, int count) {
+        for (int word = 0; word < count; word++) {
+            words[first + word] = (long) LONGS.get(array, offset + Long.BYTES * word);
+        }
+    }
+
     /** Whether these bytes are one record or more, end to end, so that a cursor stays inside them. */
     static boolean areWhole(byte[] array, int start, int end) {
         int position = skipRecordsLikeFirst(array, start, end);
@@ -52,7 +98,7 @@ final class Records {
     }
 
     /** Where records have one size, the processor need not wait for each length before it reads the next. */
-    private static int skipRecordsLikeFirst(byte[] array, int start, int end) {
+    static int skipRecordsLikeFirst(byte[] array, int start, int end) {
         if (end - start < 2 || (array[start] | array[start + 1]) < 0) {
             return start;
         }
