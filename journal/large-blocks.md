@@ -55,7 +55,7 @@ Runs share a file only within a stage. The likely cause of the nine files is tha
 | The control socket | 3.0, 3.2 | 0.8, 0.9 | The same: it is flushed less often |
 | Opening files | 12.0, 12.1 | 0.5, under 0.3 | A batch keeps its file's first chunk, which every split looks at |
 | The maps | 51.6, 58.6 | 27.6, 33.2 | Both |
-| Blocks | 212,106 and 732,366 | 56,028 and 16,008 | Shared files. By themselves they changed no time above by more than the noise |
+| Blocks | 212,106 and 732,366 | 56,028 and 16,008 | Shared files. By themselves they left the first three rows as they were |
 
 **A wrong guess:** we expected the driver to be the cost of tiny maps. It was a tenth. Of what the maps have left, 38% is the kernel judging the same file's head again for each split.
 The driver still keeps, and the socket still carries, one attempt for each map and stripe, at about 15 µs together.
