@@ -1,7 +1,7 @@
 # A cheaper scan
 
 Date: 2027-01-05
-Status: Stands. It is a gain of a sixth in the kernel, where a half was needed.
+Status: Replaced by [setting aside](what-a-scan-sets-aside.md), which parses every line. It was a gain of a sixth in the kernel, where a half was needed.
 Problem: Every site scans all input, and a survivor scans it again for one stripe. That [cost 0.28 of a run](stripes-in-the-engine.md), and more on a busy host.
 Options: Fewer instructions for each line; fewer Spark tasks; the compiler's flags; another keyed check of the input.
 Result: A job may find a line's stripe from its text, validation converts nothing, and line ends come in bulk. A sixth of the lines costs 15% less, and half 10% less.

@@ -5,8 +5,11 @@ import static java.util.stream.Collectors.toUnmodifiableSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.quorate.api.BatchMapper;
+import io.quorate.api.Bytes;
 import io.quorate.api.Context;
 import io.quorate.api.Job;
+import io.quorate.api.PairWidth;
 import io.quorate.api.Parameters;
 import io.quorate.api.Plan;
 import io.quorate.api.Reducer;
@@ -19,6 +22,7 @@ import java.time.Clock;
 import java.time.LocalDate;
 import java.time.Year;
 import java.time.ZoneOffset;
+import java.util.Arrays;
 import java.util.Calendar;
 import java.util.Date;
 import java.util.Locale;
@@ -163,6 +167,36 @@ class TrialTest {
         trial.parameter("flaw", "none").assertRepeats();
 
         assertThat(trial.parameter("flaw", flaw).run().describe()).contains("Plan.regroupable");
+    }
+
+    /** Gives every line the key 1, and in a batch that of its parameter. */
+    public static final class Batched implements Job {
+        @Override
+        public Plan plan(Parameters parameters) {
+            long inBatch = parameters.getLong("value", 1);
+            BatchMapper mapper = new BatchMapper() {
+                @Override
+                public void mapBatch(Bytes text, int[] starts, int count, boolean[] left, Context context) {
+                    long[] words = new long[count];
+                    Arrays.fill(words, inBatch);
+                    context.emitAll(new PairWidth(1, 0), words, count);
+                }
+
+                @Override
+                public void map(Bytes line, Context context) {
+                    context.emitAll(new PairWidth(1, 0), new long[] {1}, 1);
+                }
+            };
+            return Plan.map(() -> mapper).reduce(Round.of(() -> (key, values, context) -> context.emit(key, key)));
+        }
+    }
+
+    @Test
+    void comparesBatchesWithSingleLines() throws Exception {
+        Trial trial = Trial.of(Batched.class).input(Files.writeString(folder.resolve("lines"), "a\n".repeat(99)));
+        trial.assertRepeats();
+
+        assertThat(trial.parameter("value", "2").run().describe()).contains("a mapBatch that differs from map");
     }
 
     @Test

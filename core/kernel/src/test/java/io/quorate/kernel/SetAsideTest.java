@@ -160,6 +160,31 @@ class SetAsideTest {
                                         direct -> assertThat(later.digest()).isEqualTo(direct.digest())));
     }
 
+    @Test
+    void faultsCanBeInjectedAtEveryPointOfAMapThatWasSetAside() throws Exception {
+        List<Tamper.Point> struck = new ArrayList<>();
+        Tamper noting = new Tamper() {
+            @Override
+            public boolean wants(Point point) {
+                return true;
+            }
+
+            @Override
+            public void change(Point point, byte[] bytes, int[] positions) {
+                struck.add(point);
+            }
+        };
+        setAside(LINES, 2);
+
+        finish(job.mapSetAside(
+                TASK,
+                List.of(2),
+                Tasks.source(pieces),
+                new Resources(1 << 18, Tasks.SCRATCH, false, noting, () -> {})));
+
+        assertThat(struck).containsExactly(Tamper.Point.SPILL, Tamper.Point.MAP_OUTPUT, Tamper.Point.SEGMENT);
+    }
+
     private void assertRefused(Consumer<List<Piece>> damage) {
         List<Piece> damaged = new ArrayList<>(pieces);
         damage.accept(damaged);

@@ -1,11 +1,13 @@
 package io.quorate.bench.peers;
 
+import io.quorate.api.BatchMapper;
 import io.quorate.api.Bytes;
 import io.quorate.api.BytesBuilder;
 import io.quorate.api.Mapper;
 import io.quorate.api.Partitioner;
 import io.quorate.api.Reducer;
 import io.quorate.api.Values;
+import io.quorate.api.simd.LoopChoice;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,15 +37,23 @@ final class PackedPeer implements Peer {
 
     private final JavaSparkContext spark;
 
-    PackedPeer(Path scratch) {
+    private final boolean inBatches;
+
+    /** @param inBatches whether lines go to the job's {@link BatchMapper}, which may use vector instructions */
+    PackedPeer(Path scratch, boolean inBatches) {
+        this.inBatches = inBatches;
+        if (inBatches) {
+            LoopChoice.choose();
+        }
         spark = RddPeer.start(scratch);
     }
 
     @Override
     public void run(PeerJob job, Path input, Path output) throws IOException {
         String folder = Files.createDirectories(output).toString();
+        boolean batches = inBatches;
         JavaPairRDD<Integer, byte[]> blocks = RddPeer.lines(spark, input)
-                .mapPartitionsToPair(lines -> pack(job, lines))
+                .mapPartitionsToPair(lines -> pack(job, lines, batches))
                 .partitionBy(new HashPartitioner(job.partitions()));
         if (job.bySet()) {
             blocks.foreachPartition(rest -> RddPeer.write(job, folder, emitter -> match(job, rest, emitter)));
@@ -61,8 +71,8 @@ final class PackedPeer implements Peer {
     }
 
     /** A count of rejected lines is the one pair with a short key. It travels as a block of its own, under one record long. */
-    private static Iterator<Tuple2<Integer, byte[]>> pack(PeerJob job, Iterator<Tuple2<LongWritable, Text>> lines)
-            throws Exception {
+    private static Iterator<Tuple2<Integer, byte[]>> pack(
+            PeerJob job, Iterator<Tuple2<LongWritable, Text>> lines, boolean inBatches) throws Exception {
         Partitioner partitioner = job.plan().rounds().get(0).partitioner();
         BytesBuilder[] open = newBuilders(job.partitions());
         List<Tuple2<Integer, byte[]>> blocks = new ArrayList<>();
@@ -76,6 +86,9 @@ final class PackedPeer implements Peer {
             }
         };
         Mapper mapper = job.plan().mapper().get();
+        if (inBatches) {
+            new PackingBatches(partitioner, open, emitter).mapAll((BatchMapper) mapper, lines);
+        }
         Bytes line = new Bytes();
         while (lines.hasNext()) {
             Text text = lines.next()._2();

@@ -43,7 +43,8 @@ public final class PeerMain {
         return switch (name) {
             case "hadoop" -> new HadoopPeer(scratch);
             case "rdd" -> new RddPeer(scratch);
-            case "packed" -> new PackedPeer(scratch);
+            case "packed" -> new PackedPeer(scratch, false);
+            case "batched" -> new PackedPeer(scratch, true);
             case "sql" -> new SqlPeer(scratch);
             case "floor" -> new Floor();
             default -> throw new IllegalArgumentException("there is no peer called " + name);

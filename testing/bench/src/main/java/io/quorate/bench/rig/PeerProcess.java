@@ -45,6 +45,9 @@ public final class PeerProcess implements AutoCloseable {
                         "sun.nio.ch",
                         "sun.util.calendar")
                 .forEach(each -> command.add("--add-opens=java.base/" + each + "=ALL-UNNAMED"));
+        if (name.equals("batched")) {
+            command.add("--add-modules=jdk.incubator.vector");
+        }
         int heap = HEAP_GIGABYTES_PER_CORE * setting.cores();
         command.addAll(List.of(
                 "-XX:+UseParallelGC", "-XX:+UseTransparentHugePages", "-Xms" + heap + "g", "-Xmx" + heap + "g"));

@@ -41,7 +41,7 @@ public final class Setting {
             split = ",",
             paramLabel = "PEER",
             description =
-                    "Of hadoop, rdd, sql, packed and floor (all). For a night, name the first four with a keying, as in"
+                    "Of hadoop, rdd, sql, packed, batched and floor (all). For a night, name the first five with a keying, as in"
                             + " rdd-by-set or rdd-by-payment.")
     private List<String> peers = new ArrayList<>();
 

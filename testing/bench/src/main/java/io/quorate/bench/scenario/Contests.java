@@ -16,10 +16,9 @@ import java.util.Set;
 
 /** Contenders take turns on the same input, without faults. */
 final class Contests {
-    /** It runs only the settlement job. */
-    private static final String PACKED = "packed";
+    private static final List<String> ONLY_FOR_NIGHTS = List.of("packed", "batched");
 
-    private static final List<String> PEERS = List.of("hadoop", "rdd", "sql", PACKED);
+    private static final List<String> PEERS = List.of("hadoop", "rdd", "sql", "packed", "batched");
     /** Word count and sort cost several times as much for each byte as the settlement job. */
     static final int OTHER_JOBS_SHARE = 8;
 
@@ -115,7 +114,7 @@ final class Contests {
         for (String peer : PEERS) {
             for (String keying : keyings) {
                 String name = keying.isEmpty() ? peer : peer + "-by-" + keying;
-                if (bench.setting().wants(name) && !name.equals(PACKED)) {
+                if (bench.setting().wants(name) && !ONLY_FOR_NIGHTS.contains(name)) {
                     contenders.put(name, peer(bench, workload, peer, keying));
                 }
             }
