@@ -27,7 +27,7 @@ The first row met a busier host; other runs of the new scan gave 0.63 to 0.75. W
 
 | Change | Phase | JDK 25 | JDK 17 | Kept |
 |---|---|---|---|---|
-| A batch mapper, which on JDK 25 brings [vector instructions](vector-instructions.md), and a block of pairs for each stripe | read to collect | 0.97 to 0.48 | 0.94 to 0.78 | yes |
+| A batch mapper, which on JDK 25 brings vector instructions, and a block of pairs for each stripe | read to collect | 0.97 to 0.48 | 0.94 to 0.78 | yes |
 | Stripes found bound after bound for a whole batch | the same | 0.48 to 0.53 | 0.78 to 0.77 | yes, on the profile's word alone |
 | Words copied by loops of constant length | the same | 0.53 to 0.43 | 0.77 to 0.73 | yes |
 | Sorted records prefetched from 512 on, not 16,384 | sort, hash | 0.25 to 0.23 | 0.24 to 0.22 | yes |

@@ -31,6 +31,9 @@ final class CheckedDataset implements Closeable {
     private ChunksRead chunksRead = new ChunksRead();
     private int lastFile;
 
+    /** The open file's first chunk, once it has been read and checked. Every split looks there for the file's format. */
+    private byte[] head;
+
     private Optional<ReadAhead> readAhead = Optional.empty();
 
     CheckedDataset(Store store, JobHandle job, Manifest manifest, Progress progress) {
@@ -61,7 +64,9 @@ final class CheckedDataset implements Closeable {
     void read(int file, long positionBytes, byte[] target, int offset, int length) throws IOException {
         progress.waitForSite();
         open(file);
-        if (unhashed == null) {
+        if (unhashed == null && positionBytes + length <= Math.min(Manifests.CHUNK_BYTES, lengthBytes(file))) {
+            System.arraycopy(head(), (int) positionBytes, target, offset, length);
+        } else if (unhashed == null) {
             open.read(positionBytes, target, offset, length);
         } else {
             unhashed.read(
@@ -74,12 +79,23 @@ final class CheckedDataset implements Closeable {
         progress.returnToJob();
     }
 
+    private byte[] head() throws IOException {
+        if (head == null) {
+            byte[] chunk = new byte[(int) Math.min(Manifests.CHUNK_BYTES, open.lengthBytes())];
+            open.read(0, chunk, 0, chunk.length);
+            head = chunk;
+        }
+        return head;
+    }
+
     private void open(int file) throws IOException {
         if ((open == null && unhashed == null) || file != lastFile) {
             closeFile();
             lastFile = file;
             if (isUnhashed(file)) {
-                unhashed = store.inputs().openUnhashed(root, manifest.getFiles(file));
+                unhashed = file == hashedFile
+                        ? store.inputs().openUnhashed(root, manifest.getFiles(file))
+                        : store.inputs().openToSample(root, manifest.getFiles(file));
             } else {
                 open = store.inputs().open(root, manifest.getFiles(file), readAhead);
             }
@@ -92,6 +108,10 @@ final class CheckedDataset implements Closeable {
 
     /** Returns the place where all that is read of this split's file is noted from now on, if it has no digest yet. */
     ChunksRead startHashing(Split split) throws IOException {
+        if (unhashed != null && hashedFile != split.file()) {
+            // It may be open only for a sample.
+            closeFile();
+        }
         hashedFile = split.file();
         chunksRead = new ChunksRead(new VectorHashing());
         if (isUnhashed(split.file()) && split.offsetBytes() == 0) {
@@ -130,6 +150,7 @@ final class CheckedDataset implements Closeable {
     private void closeFile() throws IOException {
         Closeable closing = open != null ? open : unhashed;
         open = null;
+        head = null;
         unhashed = null;
         if (closing != null) {
             closing.close();

@@ -2,6 +2,7 @@ package io.quorate.bench.peers;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.quorate.api.simd.LoopChoice;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import java.io.PrintStream;
@@ -15,6 +16,7 @@ public final class PeerMain {
         PrintStream replies = System.out;
         System.setOut(System.err);
         try {
+            LoopChoice.choose();
             serve(open(arguments[0], Path.of(arguments[1])), replies);
             System.exit(0);
         } catch (Exception | Error e) {
@@ -43,8 +45,7 @@ public final class PeerMain {
         return switch (name) {
             case "hadoop" -> new HadoopPeer(scratch);
             case "rdd" -> new RddPeer(scratch);
-            case "packed" -> new PackedPeer(scratch, false);
-            case "batched" -> new PackedPeer(scratch, true);
+            case "packed" -> new PackedPeer(scratch);
             case "sql" -> new SqlPeer(scratch);
             case "floor" -> new Floor();
             default -> throw new IllegalArgumentException("there is no peer called " + name);
