@@ -29,6 +29,8 @@ Of 310 maps over 2,000 uneven files, one file that was left out or had grown cha
 
 ## What it costs, and what remains
 
+- `map_bytes` changes the specification's digest. At first every job with joined splits had it, and an independent verifier, written for the released receipts, rejected a settlement of 100 MB.
+  So a job keeps `splits_per_map` while no map can pass 600 MiB. A correction of such a job still shifts all later maps.
 - A file that changes its length can shift the rest of its section. Before, that shifted no map unless its number of splits changed.
 - A map may pass its size by almost a split, so files of 620 MB make maps of 1.24 GB.
 - A dataset has under 1,048,576 files, so those of 60 TB must average 58 MB.

@@ -77,7 +77,10 @@ final class Defaults {
                 && totalBytes / splits <= LARGEST_SMALL_SPLIT_BYTES;
     }
 
-    /** The layout with a size for its maps, if that makes them fewer. */
+    /**
+     * The layout with joined splits, if that makes the maps fewer. They are joined by count unless a map could then get too large,
+     * since a verifier that does not know {@code map_bytes} rejects the receipt.
+     */
     static Specification packed(Specification layout, long totalBytes, Manifest manifest) {
         // A job of too many splits is refused, and listing them could fill the heap first.
         if (totalBytes / layout.getSplitBytes() > Limits.MAX_TASKS) {
@@ -88,7 +91,17 @@ final class Defaults {
                 .setMapBytes(mapBytes(totalBytes, splits, Math.max(1, layout.getStripes()))
                         .orElse(0))
                 .build();
-        return MapPacking.countMaps(manifest, packed) < splits ? packed : layout;
+        long maps = MapPacking.countMaps(manifest, packed);
+        if (maps >= splits) {
+            return layout;
+        }
+        long splitsPerMap = LongMath.divide(splits, maps, RoundingMode.CEILING);
+        boolean countWillDo = manifest.getFilesList().stream()
+                .allMatch(file -> Math.min(file.getLengthBytes(), layout.getSplitBytes())
+                        <= LARGEST_PACKED_MAP_BYTES / splitsPerMap);
+        return countWillDo
+                ? layout.toBuilder().setSplitsPerMap((int) splitsPerMap).build()
+                : packed;
     }
 
     /** The size at which the number of votes follows the size of the input, and not its cutting. Empty if they are few as it is. */

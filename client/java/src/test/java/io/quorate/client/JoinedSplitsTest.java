@@ -55,13 +55,25 @@ class JoinedSplitsTest extends WithFakeSites {
         assertThat(largestBytes(pack(1, files))).isEqualTo(128 * MIB);
     }
 
+    @Test
+    void aReceiptNamesASizeForItsMapsOnlyWhereNoCountWillDo() {
+        assertThat(layout(6, equalFiles(1_040, MIB / 4).build()))
+                .matches(joined -> joined.getSplitsPerMap() > 1 && joined.getMapBytes() == 0);
+        assertThat(layout(6, equalFiles(176_470, 340_000_000).build()))
+                .matches(packed -> packed.getSplitsPerMap() == 0 && packed.getMapBytes() > 0);
+    }
+
     private List<List<Manifests.Split>> pack(int stripes, Manifest.Builder builder) {
         Manifest files = builder.build();
+        return MapPacking.splitsByMap(files, layout(stripes, files));
+    }
+
+    private Specification layout(int stripes, Manifest files) {
         long bytes = files.getFilesList().stream()
                 .mapToLong(ManifestFile::getLengthBytes)
                 .sum();
         Specification layout = new Program(request("packed"), federation.notary.federation()).layoutFor(bytes, stripes);
-        return MapPacking.splitsByMap(files, Defaults.packed(layout, bytes, files));
+        return Defaults.packed(layout, bytes, files);
     }
 
     private static long largestBytes(List<List<Manifests.Split>> maps) {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.Status;
 import io.quorate.protocol.model.Federation;
-import io.quorate.protocol.model.MapPacking;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.Proposal;
@@ -78,11 +77,11 @@ class SubmitTest extends WithFakeSites {
         assertThat(new Program(oneRound, sites).layoutFor(bytes).getStripes()).isGreaterThan(1);
         assertThat(new Program(twoRounds, sites).layoutFor(bytes).getStripes()).isZero();
         assertThat(new Program(oneRound, sites).layoutFor(bytes, manySplits))
-                .extracting(Specification::getStripes, Specification::getMapBytes)
-                .containsExactly(0, 0L);
+                .extracting(Specification::getStripes, Specification::getSplitsPerMap, Specification::getMapBytes)
+                .containsExactly(0, 0, 0L);
         assertThat(new Program(oneRound.stripes(2), sites).layoutFor(bytes, manySplits))
-                .extracting(Specification::getStripes, Specification::getMapBytes)
-                .containsExactly(2, 0L);
+                .extracting(Specification::getStripes, Specification::getSplitsPerMap, Specification::getMapBytes)
+                .containsExactly(2, 0, 0L);
         assertFails(
                 QuorateException.Kind.REFUSED,
                 "has several rounds",
@@ -90,8 +89,8 @@ class SubmitTest extends WithFakeSites {
 
         JobRequest declared = twoRounds.stripes(6).splitBytes(1 << 20).parameter("regroupable", "");
         assertThat(new Program(declared, sites).layoutFor(bytes, manySplits))
-                .extracting(Specification::getStripes, Specification::getMapBytes)
-                .containsExactly(6, 6 * ((1L << 20) + MapPacking.BYTES_PER_SPLIT));
+                .extracting(Specification::getStripes, Specification::getSplitsPerMap, Specification::getMapBytes)
+                .containsExactly(6, 6, 0L);
     }
 
     @Test
