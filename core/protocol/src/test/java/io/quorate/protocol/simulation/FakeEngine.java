@@ -63,6 +63,9 @@ final class FakeEngine {
     int pacePercent = 100;
     /** Tasks take up to this many percent longer, at random. */
     int jitterPercent;
+
+    /** A slot takes so many consecutive splits at once, which makes a very large job quick to simulate. */
+    int splitsPerSlot = 1;
     /** Whether a machine runs one reduce more than it has slots, if that saves a second wave, as the real engine does. */
     boolean pairsReduces;
     /** Whether the job with the fewest running tasks goes first, as in Spark's fair pools, and not the oldest. */
@@ -339,7 +342,7 @@ final class FakeEngine {
     }
 
     private void start(OpenedJob open, int task, Machine machine) {
-        List<Integer> tasks = open.computedWith(task);
+        List<Integer> tasks = open.computedWith(task, splitsPerSlot);
         List<Runnable> ends = new ArrayList<>();
         boolean hangs = false;
         for (int each : tasks) {

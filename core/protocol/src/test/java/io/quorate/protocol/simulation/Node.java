@@ -35,6 +35,7 @@ final class Node {
     private final String label;
     private final FakeEngine engine;
     private final FakeStore store;
+    private final PlainKeyExchange keyExchange = new PlainKeyExchange();
     private final Queue<Runnable> inbox = new ArrayDeque<>();
 
     private SortedMap<String, ByteString> journal;
@@ -141,7 +142,7 @@ final class Node {
                         world.timing(),
                         new Outbox(),
                         disk)
-                .with(PlainKeyExchange.INSTANCE);
+                .with(keyExchange);
         world.oracle().starting(this);
         try {
             core = new Site(context, world.queueLimits, world.recentJobs, recovered, nowMillis());
@@ -183,6 +184,11 @@ final class Node {
     void resume() {
         paused = false;
         wake();
+    }
+
+    /** Over all of the coordinator's lives. */
+    long curveOperations() {
+        return keyExchange.operations;
     }
 
     int objectsInMemory() {

@@ -30,6 +30,7 @@ final class OpenedJob {
     private final Stripes stripes;
     private final TaskLayout layout;
     private final BitSet held = new BitSet();
+    private final BitSet wrong = new BitSet();
     private final Map<Integer, List<String>> avoided = new HashMap<>();
 
     /** By the first task of their round. */
@@ -61,6 +62,18 @@ final class OpenedJob {
                 avoided.put(task, command.getAvoidMachinesList());
             }
         }
+    }
+
+    /** The tasks of a run that takes this one and, for a map, the waiting ones among so many splits. */
+    List<Integer> computedWith(int task, int splits) {
+        int end = job.roundOf(task) > 0
+                ? task + 1
+                : Math.min(task + splits, roundOf(task).end());
+        return IntStream.range(task, end)
+                .filter(waiting::get)
+                .boxed()
+                .flatMap(each -> computedWith(each).stream())
+                .toList();
     }
 
     /** The tasks that one run of this task computes: for a map, the same map of every stripe that shares its scan. */
@@ -126,6 +139,7 @@ final class OpenedJob {
         outputs[task] = output;
         lineages.remove(roundOf(task).first());
         held.set(task);
+        wrong.set(task, output.error() != 0);
         rotten.clear(task);
         lost.clear(task);
     }
@@ -140,7 +154,7 @@ final class OpenedJob {
     /** What is wrong with the segments that the task would read now, or 0. */
     long inputError(int task) {
         long error = 0;
-        if (job.roundOf(task) > 0) {
+        if (job.roundOf(task) > 0 && inputOf(task).anyIn(wrong)) {
             Round input = inputOf(task);
             int partition = job.indexOf(task);
             int partitions = layout.size(job.roundOf(task));

@@ -8,7 +8,8 @@ import java.nio.ByteBuffer;
 final class PlainKeyExchange implements KeyExchange {
     static final KeyExchange INSTANCE = new PlainKeyExchange();
 
-    private PlainKeyExchange() {}
+    /** Each stands for a multiplication on the curve, which takes about 0.1 ms. */
+    long operations;
 
     @Override
     public ByteString share(ByteString secret, ByteString password) {
@@ -17,6 +18,7 @@ final class PlainKeyExchange implements KeyExchange {
 
     @Override
     public ByteString key(ByteString secret, ByteString peersShare) {
+        operations++;
         long product = (secret.asReadOnlyByteBuffer().getLong() | 1)
                 * (peersShare.asReadOnlyByteBuffer().getLong() | 1);
         return ByteString.copyFrom(
