@@ -22,8 +22,10 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class OrdinaryUserTest {
     /** Runs in a mount namespace of its own. The folder {@code above} has a mount below it, and {@code plain} has none. */
     private static final String STAGE = """
-            cd "$1"; chmod 755 .; umask 022
+            umask 022; mkdir -p "$1"; cd "$1"; chmod 1777 ..
             mkdir classes control; cp -r "$3"/* "$4"/* classes; cp "$5" guava.jar; chmod -R a+rX classes guava.jar
+            # With a mount below it, /tmp is rebuilt, and a start fails if another test removes its folder just then.
+            mount --bind .. /tmp; cd /tmp/stage
             for top in plain above; do
               mkdir -p $top/locked/mine $top/open $top/mine/disk $top/mine/sub
               for file in open-log my-log locked-log mine/old; do echo old > $top/$file; done
@@ -46,6 +48,8 @@ class OrdinaryUserTest {
             $user "$2" -XX:-UsePerfData -cp classes:guava.jar "$6" > confined
             grep -rl new plain above > changed || :
             $user sh writes > unconfined
+            mkdir -p plain/mine/sub/roots/open; chmod 777 plain/mine/sub/roots/open; cp -p plain/large-log plain/locked
+            $user "$2" -XX:-UsePerfData -cp classes:guava.jar "$7" > verdicts
             """;
 
     private static Path top;
@@ -64,6 +68,35 @@ class OrdinaryUserTest {
         }
     }
 
+    /** Has a task write each file and hide any error, and then writes it as the site. */
+    static final class JudgesWrites {
+        private JudgesWrites() {}
+
+        public static void main(String[] arguments) throws IOException {
+            Path here = Path.of("").toAbsolutePath();
+            for (String file : List.of(
+                    "plain/locked/large-log",
+                    "plain/mine/sub/roots/open/new",
+                    "plain/locked/new",
+                    "plain/open/late",
+                    "plain/open-log",
+                    "above/mine/late")) {
+                String task = "echo; read go; (echo >> " + file + ") 2> /dev/null; echo; read end";
+                ProcessBuilder builder = new ProcessBuilder("sh", "-c", task).directory(here.toFile());
+                try (ConfinedProcess child = ChildSandbox.WHOLE.start(
+                        builder, Files.createTempDirectory(here.resolve("control"), ""), List.of(), List.of())) {
+                    child.process().inputReader().readLine();
+                    child.watch(Long.MAX_VALUE);
+                    child.process().outputWriter().append('\n').flush();
+                    child.process().inputReader().readLine();
+                    new ProcessBuilder("touch", file).start().onExit().join();
+                    String verdict = child.refusal().orElse("counts");
+                    System.out.println(file + "=" + verdict + (child.isStale() ? ", stale" : ""));
+                }
+            }
+        }
+    }
+
     @BeforeAll
     static void writeBothWays(@TempDir Path folder) throws Exception {
         boolean runs = System.getProperty("user.name").equals("root")
@@ -72,7 +105,7 @@ class OrdinaryUserTest {
             System.err.println("SKIPPED: the tests of an ordinary user's sandbox, which need root and a sandbox");
         }
         assumeTrue(runs);
-        top = folder;
+        top = folder.resolve("tmp/stage");
         ProcessBuilder stage = new ProcessBuilder("unshare", "--mount", "sh", "-ec", STAGE, "stage", top.toString());
         stage.command().add(System.getProperty("java.home") + "/bin/java");
         for (Class<?> type : List.of(ChildSandbox.class, Confines.class, Splitter.class)) {
@@ -84,6 +117,7 @@ class OrdinaryUserTest {
                             .toString());
         }
         stage.command().add(Confines.class.getName());
+        stage.command().add(JudgesWrites.class.getName());
         Process process = stage.redirectErrorStream(true).start();
         String said = new String(process.getInputStream().readAllBytes(), UTF_8);
         assertThat(process.waitFor()).as(said).isZero();
@@ -107,6 +141,29 @@ class OrdinaryUserTest {
                 .containsEntry("above/mine/link", "old new")
                 .containsEntry("plain/locked/new", "refused");
         assertThat(top.resolve("changed")).isEmptyFile();
+    }
+
+    @Test
+    void aTaskThatHidesAWriteWhichOnlyItsSandboxRefusesFails() throws IOException {
+        assertThat(outcomes("verdicts", true).get("plain/locked/large-log"))
+                .contains("locked/large-log, which belongs");
+        Map<String, String> verdicts = outcomes("verdicts", false);
+        assertThat(verdicts.get("plain/mine/sub/roots/open/new")).contains("sub/roots, which belongs");
+        assertThat(verdicts.get("plain/locked/new")).startsWith("counts");
+        assertThat(verdicts.get("plain/open/late")).startsWith("counts");
+    }
+
+    @Test
+    void aSandboxIsStaleOnceTheSiteChangesWhatWasCopiedIntoIt() throws IOException {
+        assertThat(outcomes("verdicts", false))
+                .containsEntry("plain/open-log", "counts, stale")
+                .containsEntry("above/mine/late", "counts, stale");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a running task keeps its copies", withExceptions = AssertionError.class)
+    void aTaskThatMissedSuchAChangeDoesNotCount() throws IOException {
+        assertThat(outcomes("verdicts", false)).doesNotContainValue("counts, stale");
     }
 
     @Test

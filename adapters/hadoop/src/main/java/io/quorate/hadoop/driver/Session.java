@@ -25,6 +25,7 @@ public final class Session {
     private static volatile Session current;
 
     final Program program;
+    final Namespace namespace = new Namespace(name -> filesOf(name).isPresent());
     private final Backend backend;
     private final Map<String, NavigableMap<String, Long>> datasets = new ConcurrentHashMap<>();
     private final Map<Path, Integer> stepsByOutput = new HashMap<>();
@@ -69,6 +70,10 @@ public final class Session {
 
     String storedPath(DatasetFileSystem.Place place) {
         return datasetsOfMaps.contains(place.dataset()) ? place.path().replace("part-m-", "part-r-") : place.path();
+    }
+
+    String nameOfUpload(int step) {
+        return backend.nameOfUpload(step);
     }
 
     List<String> namesComputedFrom(List<String> quoted, Collection<String> values) {

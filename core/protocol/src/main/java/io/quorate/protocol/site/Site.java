@@ -1,6 +1,7 @@
 package io.quorate.protocol.site;
 
 import com.google.common.collect.Sets;
+import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Effects;
@@ -19,6 +20,7 @@ import io.quorate.protocol.voting.Presence;
 import io.quorate.protocol.voting.QueueLimits;
 import io.quorate.protocol.voting.SiteOrder;
 import io.quorate.protocol.voting.Trust;
+import io.quorate.protocol.wire.BindDataset;
 import io.quorate.protocol.wire.Blame;
 import io.quorate.protocol.wire.Counter;
 import io.quorate.protocol.wire.DamagedInput;
@@ -60,6 +62,7 @@ public final class Site implements SiteCore {
     private final Admission admission;
     private final DecisionQueue decisions;
     private final Corrections corrections = new Corrections();
+    private final RegisterTimes times = new RegisterTimes();
     private Optional<String> engineAbsence = Optional.of("it is starting");
     private boolean started;
 
@@ -166,6 +169,7 @@ public final class Site implements SiteCore {
         // A lone site decides an outcome as soon as it offers one.
         followDecisions();
         mirror.advance(clock.millis());
+        times.advance(mirror::isSaved, jobs, clock.millis());
         custody.tick(clock.millis());
         heartbeats.advance(clock.millis(), this::impediment, jobs);
         return context.outbox().take();
@@ -205,9 +209,11 @@ public final class Site implements SiteCore {
             corrections.add(Requests.submitOf(valueOf(name).getJob()));
         }
         if (name.startsWith(Names.OUTCOME) && !jobs.hasEnded(id)) {
-            jobs.end(basisOf(name).getJob(), valueOf(name));
+            jobs.end(valueOf(Names.JOB + id).getJob(), valueOf(name), clock.millis());
+            times.ended(name, clock.millis());
         } else if (name.startsWith(Names.JOB) && !register.isDecided(Names.OUTCOME + id)) {
-            jobs.begin(valueOf(name).getJob(), Requests.datasetOf(basisOf(name).getDataset()), clock.millis());
+            times.bound(name, clock.millis());
+            jobs.begin(valueOf(name).getJob(), inputsOf(id), clock.millis());
         }
     }
 
@@ -215,8 +221,10 @@ public final class Site implements SiteCore {
         return register.value(name).orElseThrow();
     }
 
-    private Proposal basisOf(String name) {
-        return valueOf(decisions.basisOf(name).orElseThrow());
+    private List<BindDataset> inputsOf(String jobId) {
+        return decisions.basesOf(Names.JOB + jobId).stream()
+                .map(name -> Requests.datasetOf(valueOf(name).getDataset()))
+                .toList();
     }
 
     private void greetEngine() {
@@ -254,6 +262,7 @@ public final class Site implements SiteCore {
     @Override
     public Answer offer(Proposal proposal, long nowMillis) {
         setTime(nowMillis);
+        times.offered(proposal.getName(), clock.millis());
         return started
                 ? admission.offer(proposal, clock.millis())
                 : new NotYet("site " + context.self() + " is catching up");
@@ -297,8 +306,11 @@ public final class Site implements SiteCore {
         Optional<String> doubt =
                 describeDoubt(Names.OUTCOME + jobId).map(words -> "site " + context.self() + " " + words);
         return jobs.view(jobId, withIncidents)
-                .map(view -> view.toBuilder()
-                        .addAllWarnings(removal.or(() -> doubt).stream().toList())
+                .map(view -> withIncidents
+                        ? view.toBuilder().setTimes(times.withBinding(view.getTimes(), jobId))
+                        : view.toBuilder().clearTimes())
+                .map(view -> view.addAllWarnings(
+                                removal.or(() -> doubt).stream().toList())
                         .addAllRelatedJobs(Sets.difference(corrections.relatedTo(jobId), Set.of(jobId)))
                         .build());
     }
@@ -356,6 +368,7 @@ public final class Site implements SiteCore {
     private final class Wiring implements Register.Host, Custody.Host, Jobs.Host {
         @Override
         public Verdict judge(Proposal proposal) {
+            times.offered(proposal.getName(), clock.millis());
             return admission.judge(proposal, clock.millis());
         }
 
@@ -471,7 +484,9 @@ public final class Site implements SiteCore {
 
         @Override
         public long inputBytes(String jobId) {
-            return Requests.datasetOf(basisOf(Names.JOB + jobId).getDataset()).getTotalBytes();
+            return inputsOf(jobId).stream()
+                    .mapToLong(BindDataset::getTotalBytes)
+                    .reduce(0, LongMath::saturatedAdd);
         }
 
         @Override

@@ -5,6 +5,7 @@ import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.CounterChecksums;
+import io.quorate.protocol.model.JobInputs;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.model.Unpadded;
@@ -17,6 +18,7 @@ import io.quorate.protocol.wire.JobBinding;
 import io.quorate.protocol.wire.JobChart;
 import io.quorate.protocol.wire.JobProgress;
 import io.quorate.protocol.wire.JobRecord;
+import io.quorate.protocol.wire.JobTimes;
 import io.quorate.protocol.wire.JobView;
 import io.quorate.protocol.wire.KeepOutputs;
 import io.quorate.protocol.wire.Mended;
@@ -349,7 +351,7 @@ final class Job {
     private boolean hasWhatTasksRead() {
         if (!hasBlobs) {
             List<ByteString> blobs = new ArrayList<>(Jobs.codeOf(job.specification()));
-            blobs.add(job.specification().getManifestDigest());
+            blobs.addAll(JobInputs.manifests(job.specification()));
             hasBlobs = site.host().requireBlobs(blobs);
         }
         return hasBlobs
@@ -429,12 +431,24 @@ final class Job {
         return JobViews.joinCharts(stripes.stream().map(Stripe::chart).toList());
     }
 
+    JobTimes.Builder times() {
+        JobTimes.Builder times = JobTimes.newBuilder();
+        stripes.forEach(stripe -> times.addStripes(stripe.standby().milestones().times()));
+        return times;
+    }
+
+    long elapsedMillis(long nowMillis) {
+        clock.advanceTo(nowMillis);
+        return clock.millis();
+    }
+
     List<JobView> stripeViews() {
         return stripes.stream().map(Stripe::view).toList();
     }
 
     JobView view() {
-        JobView.Builder view = JobViews.join(stripeViews()).setSentBytes(sentBytes());
+        JobView.Builder view =
+                JobViews.join(stripeViews()).setSentBytes(sentBytes()).setTimes(times());
         unfinished().stream()
                 .flatMap(stripe -> stripe.stallReason().stream())
                 .findFirst()

@@ -11,7 +11,6 @@ import io.quorate.engine.model.JobHandle;
 import io.quorate.engine.model.MapBasis;
 import io.quorate.engine.model.ShuffleId;
 import io.quorate.protocol.evidence.Limits;
-import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.KeepOutputs;
 import io.quorate.protocol.wire.KeptOutputs;
 import io.quorate.protocol.wire.Manifest;
@@ -90,15 +89,16 @@ public final class Reuse {
 
     /** Whether the manifest should be read, because the job could reuse outputs or is to leave some. */
     public boolean needsManifest() {
+        // With several inputs a map sees the datasets' names in its paths, and a correction has another name.
         return maps.isEmpty()
+                && job.moreRoots().isEmpty()
                 && (kept.hasAny(usable) || verdict.filter(KeepOutputs::getLeave).isPresent());
     }
 
     public void setManifest(Manifest manifest) {
-        long splits = Manifests.countSplits(manifest, job.specification().getSplitBytes());
-        if ((splits - 1) / Math.max(1, job.specification().getSplitsPerMap()) + 1
-                == job.specification().getMaps()) {
-            maps = KeptMaps.digestsOfMaps(job, manifest);
+        List<ByteString> digests = KeptMaps.digestsOfMaps(job, manifest);
+        if (digests.size() == job.specification().getMaps()) {
+            maps = digests;
         }
     }
 
