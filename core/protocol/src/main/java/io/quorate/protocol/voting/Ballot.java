@@ -175,7 +175,9 @@ final class Ballot {
         candidates = Map.copyOf(next);
     }
 
-    List<TaskResult> candidates() {
+    Optional<TaskResult> candidateOf(String site) { return Optional.ofNullable(candidates.get(site)); }
+
+List<TaskResult> candidates() {
         return List.copyOf(new TreeMap<>(candidates).values());
     }
 

@@ -22,8 +22,7 @@ record BoundJob(
         String id,
         Specification specification,
         ByteString specificationDigest,
-        Stripes stripes,
-        int stripe,
+        Stripes stripes, TaskRanges ranges, int stripe,
         ByteString key,
         StripeOrders orders,
         long deadlineMillis) {
@@ -33,15 +32,14 @@ record BoundJob(
         SubmitJob submit = Requests.submitOf(binding);
         ByteString digest = Digests.of(submit.getSpecification());
         Stripes stripes = new Stripes(submit.getSpecification());
-        StripeOrders orders = Requests.ordersOf(binding, federation);
+        TaskRanges ranges = new TaskRanges(stripes);
+StripeOrders orders = Requests.ordersOf(binding, federation);
         return IntStream.range(0, stripes.count())
                 .mapToObj(stripe -> new BoundJob(
                         submit.getId(),
                         submit.getSpecification(),
                         digest,
-                        stripes,
-                        stripe,
-                        Digests.jobKey(submit.getId(), digest),
+                        stripes, ranges, stripe, Digests.jobKey(submit.getId(), digest),
                         orders,
                         submit.getDeadlineMillis()))
                 .toList();
@@ -73,7 +71,10 @@ record BoundJob(
         return stripes.jobTask(stripe, task);
     }
 
-    /** Such as "map 3 of stripe 2". */
+    /** The same for a task or a range. */
+int jobSubject(int subject) { return ranges.jobSubject(stripe, subject); }
+
+/** Such as "map 3 of stripe 2". */
     String describe(int task) {
         return stripes.describe(jobTask(task));
     }
@@ -83,8 +84,7 @@ record BoundJob(
         return stripes.count() == 1 ? "" : " stripe " + stripe;
     }
 
-    /** It covers the task's number in the whole job, so it is valid in no other stripe. */
-    ByteString seal(String site, int task, TaskResult result) {
-        return Digests.seal(site, key, jobTask(task), result);
+    /** It covers the subject's number in the whole job, so it is valid in no other stripe. */
+    ByteString seal(String site, int subject, TaskResult result) { return Digests.seal(site, key, jobSubject(subject), result);
     }
 }

@@ -100,9 +100,7 @@ final class Chart {
                 .setElapsedMillis(clock.millis())
                 .setQuietMillis(clock.millis() - votedAtMillis)
                 .addAllChanges(changes);
-        BitSet agreed = tally.unagreed();
-        agreed.flip(0, job.layout().tasks());
-        addEdges(agreed, chart::addAgreed);
+        addEdges(tally.agreedTasks(), chart::addAgreed);
         addEdges(findings.disputed(), chart::addDisputed);
         rows.forEach((site, row) -> {
             SiteChart.Builder drawn = SiteChart.newBuilder()

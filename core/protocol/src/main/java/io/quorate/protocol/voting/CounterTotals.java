@@ -68,7 +68,7 @@ final class CounterTotals {
 
     /** Whether the totals are over their limit, and can be {@linkplain #check checked}. */
     boolean seemTooLarge() {
-        return bytes > maxBytes && !added.intersects(tally.unagreed());
+        return bytes > maxBytes && added.stream().allMatch(tally.known()::get);
     }
 
     /** The totals of the tasks that were added, unless they are wrong. Those tasks must be agreed. */

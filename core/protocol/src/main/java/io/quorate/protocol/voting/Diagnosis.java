@@ -150,14 +150,14 @@ final class Diagnosis {
                             .formatted(Texts.seconds(progress.millisWithoutProgress())));
         }
         return tally.unagreed().stream()
-                .filter(task -> !tally.ballot(task).participants().isEmpty())
+                .filter(task -> !tally.participants(task).isEmpty())
                 .mapToObj(task ->
                         "no %d sites agree on %s after %s, and only sites %s have voted on it. It is retried; look at the other sites, and for random numbers or clocks in the job"
                                 .formatted(
                                         federation.witnesses(),
                                         job.describe(task),
                                         Texts.seconds(progress.millisWithoutProgress()),
-                                        Texts.list(tally.ballot(task).participants())))
+                                        Texts.list(tally.participants(task))))
                 .findFirst();
     }
 

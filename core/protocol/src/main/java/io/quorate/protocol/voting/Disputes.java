@@ -97,7 +97,7 @@ final class Disputes {
     void heedStandbys() {
         lineup.heedStandbys();
         tally.unagreed().stream().forEach(task -> {
-            tally.ballot(task).participants().forEach(site -> standby.voted(site, task));
+            tally.participants(task).forEach(site -> standby.voted(site, task));
             examine(task);
         });
         job.order().forEach(site -> lineup.disputesOf(site).stream().forEach(this::follow));

@@ -38,7 +38,7 @@ final class Exchange {
     void takeConfirmations(String from, VotingMessage message) {
         for (Confirmation confirmation : Confirmation.unpack(message.getConfirmations())) {
             int task = confirmation.task();
-            if (job.stripes().contains(task)
+            if (job.ranges().contains(task)
                     && tallies.addConfirmation(from, confirmation)
                     && !tallies.ballot(task).pledges().holds(from, confirmation.pair())) {
                 announcer.askForPledges(from, task);
@@ -46,7 +46,7 @@ final class Exchange {
         }
         BitSet asked = repeated.computeIfAbsent(from, any -> new BitSet());
         for (int task : message.getLacksPledgesList()) {
-            if (job.stripes().contains(task) && !asked.get(task)) {
+            if (job.ranges().contains(task) && !asked.get(task)) {
                 asked.set(task);
                 announcer.repeatPledges(from, task);
             }

@@ -13,6 +13,8 @@ import java.util.function.IntSupplier;
  * matches, or if the machine has computed the task rightly.
  * So a peer gets {@code 32 + 16 + 2 * 8} guesses at a lasting fault, on a machine that runs up to 384 tasks, and {@code 4 * 8}
  * more if the job keeps standing still.
+ *
+ * <p>A guess at a range is one at each machine that ran a task of it. Such guesses are among the 32, of which they take half at most.
  */
 final class GuessBudget {
     /** Comparisons that this site has confirmed first. The peer knows how they ended, and may never tell. */
@@ -22,6 +24,7 @@ final class GuessBudget {
     private static final int MAX_ROUND_TRIPS = 12;
 
     private static final int MAX_MISSES = 16;
+private static final int MAX_MISSED_RANGES = MAX_UNANSWERED / 4;
 
     /** A job's first open task is compared even beyond the budget, until the machine has been wrong on so many of those. */
     private static final int FREE_EXEMPTIONS = 2;
@@ -37,6 +40,7 @@ final class GuessBudget {
     private final Trust trust;
     private int unanswered;
     private int misses;
+private int missedRanges;
     private int lostExemptions;
     private int lastLostExemption = -1;
     private int reservesTaken;
@@ -65,11 +69,20 @@ final class GuessBudget {
      * @param isAnswered this site sees at once how the guess ends, so two sites never wait for each other
      */
     boolean allows(boolean isAnswered) {
-        return (misses < MAX_MISSES && (isAnswered || unanswered < window()))
+        return (misses < MAX_MISSES && (isAnswered || unanswered + missedRanges < window()))
                 || !trust.hasMachineBeside(List.of(machine));
     }
 
-    private int window() {
+    /** A miss would stay among the unanswered guesses, so that it uses up none of those that find the wrong task. */
+boolean allowsRange(boolean isAnswered) {
+ return (!isSpentOnRanges() && allows(false) && (isAnswered || unanswered < window() / 4)) || !trust.hasMachineBeside(List.of(machine));
+}
+
+boolean isSpentOnRanges() {
+ return (missedRanges >= MAX_MISSED_RANGES || misses >= MAX_MISSES) && trust.hasMachineBeside(List.of(machine));
+}
+
+private int window() {
         return Math.max(MAX_UNANSWERED, results.getAsInt() / MAX_ROUND_TRIPS);
     }
 
@@ -108,7 +121,9 @@ final class GuessBudget {
         misses += count;
     }
 
-    void postpone(int task) {
+    void addMissedRanges(int count) { missedRanges += count; }
+
+void postpone(int task) {
         (isSpent() ? refused : waiting).add(task);
     }
 

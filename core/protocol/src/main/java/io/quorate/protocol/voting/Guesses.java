@@ -1,5 +1,6 @@
 package io.quorate.protocol.voting;
 
+import java.util.Collection;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
@@ -21,7 +22,8 @@ final class Guesses {
     private enum State {
         UNANSWERED,
         MISSED,
-        MATCHED
+MISSED_RANGE,
+MATCHED
     }
 
     /** A pledge has a comparison, and a vote has a seal. Those of one task are linked, since most tasks have one. */
@@ -50,6 +52,7 @@ final class Guesses {
         private void charge(int count) {
             budget.addUnanswered(state == State.UNANSWERED ? count : 0);
             budget.addMisses(state == State.MISSED ? count : 0);
+budget.addMissedRanges(state == State.MISSED_RANGE ? count : 0);
         }
     }
 
@@ -68,7 +71,7 @@ final class Guesses {
         this.clock = clock;
         this.trust = trust;
         this.tallies = tallies;
-        newest = new Guess[tallies.stripes().tasks()];
+        newest = new Guess[tallies.ranges().jobSubjects()];
     }
 
     GuessBudget budget(String peer, String machine) {
@@ -99,7 +102,7 @@ final class Guesses {
     void addPledge(int task, GuessBudget budget, TaskResult target, Pledges.Comparison comparison) {
         Guess guess = add(task, budget, target, comparison.isDecided());
         guess.comparison = comparison;
-        guess.become(stateOf(comparison));
+        guess.become(stateOf(task, comparison));
     }
 
     /** Returns whether the vote is let in. It is one guess at a machine's error, however often the machine runs the task. */
@@ -125,16 +128,24 @@ final class Guesses {
     void update(int task) {
         for (Guess guess : of(task)) {
             if (guess.state == State.UNANSWERED) {
-                guess.become(stateOf(guess.comparison));
+                guess.become(stateOf(task, guess.comparison));
             }
         }
     }
 
-    private static State stateOf(Pledges.Comparison comparison) {
+    /** The peer need not answer any more. */
+void rangeSplit(int range) {
+ update(range);
+ of(range).stream().filter(guess -> guess.state == State.UNANSWERED).forEach(guess -> guess.become(State.MISSED_RANGE));
+}
+
+private State missAt(int subject) { return tallies.ranges().isRange(tallies.ranges().inStripe(subject)) ? State.MISSED_RANGE : State.MISSED; }
+
+private State stateOf(int subject, Pledges.Comparison comparison) {
         if (!comparison.isDecided()) {
             return State.UNANSWERED;
         }
-        return comparison.isEqual() ? State.MATCHED : State.MISSED;
+        return comparison.isEqual() ? State.MATCHED : missAt(subject);
     }
 
     /**
@@ -142,10 +153,10 @@ final class Guesses {
      *
      * @param rightMachines those that have computed the agreed result
      */
-    void agreed(int task, TaskResult result, List<String> rightMachines) {
+    void agreed(int task, TaskResult result, Collection<String> rightMachines) {
         for (Guess guess : of(task)) {
             boolean wasRight = guess.target.equals(result) || rightMachines.contains(guess.budget.machine());
-            guess.become(wasRight ? State.MATCHED : State.MISSED);
+            guess.become(wasRight ? State.MATCHED : missAt(task));
             if (guess.isExempt && !wasRight) {
                 guess.budget.exemptionLost(task);
             }

@@ -97,8 +97,7 @@ final class Job {
         log = new VoteLog(context.outbox(), job.id());
         JobRecord record = log.readRecord(journal);
         clock = new JobClock(context.timing(), nowMillis, record.getElapsedMillis());
-        tallies = new Tallies(
-                numbers,
+        tallies = new Tallies(job.ranges(),
                 bound.stream()
                         .map(each -> new Tally(each, context.federation()))
                         .toList());
@@ -143,7 +142,7 @@ final class Job {
             exchange.answer(
                     from,
                     message.getResend(),
-                    task -> stripes.get(numbers.stripeOf(task)).disputes(numbers.taskInStripe(task)),
+                    subject -> stripeOf(subject).disputes(job.ranges().inStripe(subject)),
                     stripes.stream().map(Stripe::statementsToResend).toList());
             return;
         }
@@ -152,8 +151,7 @@ final class Job {
         exchange.takeConfirmations(from, message);
         stripes.forEach(Stripe::followTally);
         message.getDisputedList().stream()
-                .filter(numbers::contains)
-                .forEach(task -> stripes.get(numbers.stripeOf(task)).onDispute(from, numbers.taskInStripe(task)));
+                .filter(job.ranges()::contains).forEach(subject -> stripeOf(subject).onDispute(from, job.ranges().inStripe(subject)));
         stripe(message.getStripe()).ifPresent(stripe -> stripe.onStatements(from, message));
         intake.compact();
     }
@@ -162,7 +160,9 @@ final class Job {
         stripe(claim.getStripe()).ifPresent(stripe -> stripe.onProgress(from, claim));
     }
 
-    private Optional<Stripe> stripe(int number) {
+    private Stripe stripeOf(int jobSubject) { return stripes.get(job.ranges().stripeOf(jobSubject)); }
+
+private Optional<Stripe> stripe(int number) {
         return number >= 0 && number < stripes.size() ? Optional.of(stripes.get(number)) : Optional.empty();
     }
 

@@ -1,5 +1,7 @@
 package io.quorate.protocol.voting;
 
+import io.quorate.protocol.wire.Attempt;
+import java.util.Collection;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.model.Digests;
@@ -46,7 +48,11 @@ final class Pledger {
     private final IntFunction<String> machines;
     private final BitSet postponed = new BitSet();
 
-    private ByteString seed;
+    /** The tasks whose results have widened a budget as part of a range, and the ranges at which a peer has had its guess. */
+private final BitSet counted = new BitSet();
+
+private final BitSet comparedRanges = new BitSet();
+private ByteString seed;
 
     /** @param machines for each task, the machine that computed its latest result */
     Pledger(
@@ -68,11 +74,24 @@ final class Pledger {
         this.log = log;
     }
 
-    /**
-     * Returns whether the pledge is new. Its secret follows from the site's key, since Ed25519 has no randomness, so a result
-     * keeps its pledge even if the journal is lost.
-     */
-    boolean pledge(int task, TaskResult result) {
+    /** Returns whether the pledge is new, like the next. */
+boolean pledge(int task, TaskResult result) {
+ boolean isNew = send(task, result);
+ if (isNew && !counted.get(task)) { guesses.resultPledged(machines.apply(task)); } else if (isNew) { counted.clear(task); }
+ return isNew;
+}
+
+boolean pledgeRange(int range, TaskResult result, List<Attempt> attempts) {
+ boolean isNew = send(range, result);
+ if (isNew) {
+  counted.set(job.ranges().firstTask(range), job.ranges().endTask(range));
+  attempts.forEach(attempt -> guesses.resultPledged(attempt.getMachine()));
+ }
+ return isNew;
+}
+
+/** The secret follows from the site's key, since Ed25519 has no randomness, so a result keeps its pledge even if the journal is lost. */
+private boolean send(int task, TaskResult result) {
         if (tally.ballot(task).pledges().own(result).isPresent() || !takeStep(task)) {
             return false;
         }
@@ -81,18 +100,17 @@ final class Pledger {
                     .sign(NonceSeed.newBuilder().setJobKey(job.key()).build())
                     .getSignature();
         }
-        ByteString password = Digests.password(job.key(), job.jobTask(task), result);
+        ByteString password = Digests.password(job.key(), job.jobSubject(task), result);
         ByteString secret = Digests.secret(seed, password);
         ByteString share = context.keyExchange().share(secret, password);
         tally.addPledge(task, new Pledges.Own(context.self(), share, secret, result));
         log.next()
                 .addOwnPledges(OwnPledge.newBuilder()
-                        .setTask(job.jobTask(task))
+                        .setTask(job.jobSubject(task))
                         .setShare(share)
                         .setSecret(secret)
                         .setResult(result));
-        guesses.resultPledged(machines.apply(task));
-        announcer.pledge(new Pledge(job.jobTask(task), share));
+        announcer.pledge(new Pledge(job.jobSubject(task), share));
         return true;
     }
 
@@ -101,27 +119,51 @@ final class Pledger {
         Pledges pledges = tally.ballot(task).pledges();
         Optional<Pledges.Own> own = pledges.own(result);
         boolean hasConfirmed = false;
-        guesses.update(job.jobTask(task));
+        guesses.update(job.jobSubject(task));
         for (Pledges.Entry other : own.isEmpty() ? List.<Pledges.Entry>of() : pledges.all()) {
             if (pledges.isToCompare(own.get(), other)
                     && guesses.admits(
-                            job.jobTask(task), budget(task, other.site()), pledges.isConfirmedByPeer(own.get(), other))
+                            job.jobSubject(task), budget(task, other.site()), pledges.isConfirmedByPeer(own.get(), other))
                     && takeStep(task)) {
-                compare(task, own.get(), other);
+                compare(task, own.get(), other, List.of(machines.apply(task)));
                 hasConfirmed = true;
             }
         }
         return hasConfirmed;
     }
 
-    private void compare(int task, Pledges.Own own, Pledges.Entry other) {
+    /** Answers one pledge of each peer, which is a guess at all of these machines. Returns whether there was any. */
+boolean confirmRange(int range, TaskResult result, List<String> ranOn) {
+ Pledges pledges = tally.ballot(range).pledges();
+ Optional<Pledges.Own> own = pledges.own(result);
+ boolean hasConfirmed = false;
+ guesses.update(job.jobSubject(range));
+ for (Pledges.Entry other : own.isEmpty() ? List.<Pledges.Entry>of() : pledges.all()) {
+  boolean isAnswered = pledges.isConfirmedByPeer(own.get(), other);
+  if (other instanceof Pledges.OfPeer && !pledges.hasAnswered(other.site())
+    && ranOn.stream().allMatch(machine -> guesses.budget(other.site(), machine).allowsRange(isAnswered)) && takeStep(range)) {
+   compare(range, own.get(), other, ranOn);
+   comparedRanges.set(range);
+   hasConfirmed = true;
+  }
+ }
+ return hasConfirmed;
+}
+
+boolean hasSpentItsGuessesAtRanges(String peer, List<String> ranOn) {
+ return ranOn.stream().anyMatch(machine -> guesses.budget(peer, machine).isSpentOnRanges());
+}
+
+void rangeSplit(int range) { guesses.rangeSplit(job.jobSubject(range)); }
+
+private void compare(int task, Pledges.Own own, Pledges.Entry other, List<String> ranOn) {
         ByteString key = context.keyExchange().key(own.secret(), other.share());
         long sent = Digests.confirmation(key, own.site(), own.share(), other.site(), other.share());
         long expected = Digests.confirmation(key, other.site(), other.share(), own.site(), own.share());
         Pledges.Comparison comparison = tally.ballot(task).pledges().compared(own, other, sent, expected);
-        guesses.addPledge(job.jobTask(task), budget(task, other.site()), own.result(), comparison);
+        ranOn.forEach(machine -> guesses.addPledge(job.jobSubject(task), guesses.budget(other.site(), machine), own.result(), comparison));
         announcer.confirm(
-                other.site(), new Confirmation(job.jobTask(task), Confirmation.pair(own.share(), other.share()), sent));
+                other.site(), new Confirmation(job.jobSubject(task), Confirmation.pair(own.share(), other.share()), sent));
     }
 
     private boolean takeStep(int task) {
@@ -153,10 +195,12 @@ final class Pledger {
     boolean isKnownAt(String site, int task, TaskResult result) {
         Ballot ballot = tally.ballot(task);
         boolean isKnown = ballot.pledges().matches(site, result);
-        for (Ballot.Vote vote : isKnown ? List.<Ballot.Vote>of() : ballot.votesWithinItsTries(site)) {
+        // Its guess at the range has taken the place of its last vote.
+boolean isOutOfTries = comparedRanges.get(job.ranges().enclosing(task)) && !site.equals(context.self()) && ballot.votesOf(site).size() == Ballot.MAX_VOTES_PER_SITE;
+for (Ballot.Vote vote : isKnown || isOutOfTries ? List.<Ballot.Vote>of() : ballot.votesWithinItsTries(site)) {
             boolean matches = vote.seal().equals(job.seal(site, task, result));
             boolean isAdmitted = site.equals(context.self())
-                    || guesses.addVote(job.jobTask(task), budget(task, site), result, vote.seal(), matches);
+                    || guesses.addVote(job.jobSubject(task), budget(task, site), result, vote.seal(), matches);
             isKnown |= isAdmitted && matches;
         }
         return isKnown;
@@ -171,7 +215,7 @@ final class Pledger {
         return guesses.budget(peer, machines.apply(task));
     }
 
-    void agreed(int task, TaskResult result, List<String> rightMachines) {
-        guesses.agreed(job.jobTask(task), result, rightMachines);
+    void agreed(int task, TaskResult result, Collection<String> rightMachines) {
+        guesses.agreed(job.jobSubject(task), result, rightMachines);
     }
 }

@@ -33,7 +33,9 @@ final class Progress {
         return isNew;
     }
 
-    /** Notes a vote that is heeded. Returns whether it is the first on its task. */
+    boolean hasVoted(String site, int task) { BitSet tasks = tasksBySite.get(site); return tasks != null && tasks.get(task); }
+
+/** Notes a vote that is heeded. Returns whether it is the first on its task. */
     boolean begin(int task) {
         boolean isFirst = !voted.get(task);
         if (isFirst) {

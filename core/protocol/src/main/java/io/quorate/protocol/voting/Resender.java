@@ -51,7 +51,9 @@ final class Resender {
     List<VotingMessage.Builder> answer(
             String peer, Resend request, IntPredicate ownDisputes, List<VotingMessage> statements) {
         BitSet tasks = BitSet.valueOf(request.getTasks().asReadOnlyByteBuffer());
-        for (int task = tasks.nextSetBit(0); job.stripes().contains(task); task = tasks.nextSetBit(task + 1)) {
+// A peer that has the range agreed does not ask, but this site may need its votes on the single tasks.
+tallies.jobRanges().filter(tallies::isSplit).forEach(tasks::set);
+        for (int task = tasks.nextSetBit(0); job.ranges().contains(task); task = tasks.nextSetBit(task + 1)) {
             if (isPageFull()) {
                 turnPage();
             }
@@ -92,10 +94,10 @@ final class Resender {
         List<Pledges.Own> pledged = ballot.pledges().own();
         pledged.forEach(pledge -> pledges.add(new Pledge(task, pledge.share())));
         confirmations.addAll(ballot.pledges().sentTo(peer, task));
-        if (disputed && tallies.agreed(task).isEmpty()) {
+        if (tallies.isSplit(task) || (disputed && tallies.agreed(task).isEmpty())) {
             page.addDisputed(task);
         }
-        if (!own.isEmpty()
+        if (tallies.isSplit(task) || !own.isEmpty()
                 || !pledged.isEmpty()
                 || (withBacking && tallies.settled(task).isPresent())) {
             tasksOnPage++;

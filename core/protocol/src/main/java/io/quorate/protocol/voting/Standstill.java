@@ -113,7 +113,7 @@ final class Standstill {
             return "too few sites vouch for the agreed result" + stripe.inWords();
         }
         int task = tally.unagreed().nextSetBit(0);
-        List<String> sites = List.copyOf(tally.ballot(task).participants());
+        List<String> sites = List.copyOf(tally.participants(task));
         return sites.isEmpty()
                 ? "no site has a result for " + stripe.describe(task)
                 : "no %d sites agree on %s, for which sites %s have a result"

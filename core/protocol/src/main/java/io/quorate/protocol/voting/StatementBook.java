@@ -40,8 +40,11 @@ final class StatementBook {
 
     private static final int MAX_INPUT_CHARACTERS = 300;
 
-    /** @param tasks the reduces that the statement vouches for: computed, and in the last round also stored */
-    private record OnResult(Signed signed, ByteString resultDigest, ByteString countersDigest, BitSet tasks) {}
+    /**
+ * @param tasks the reduces that the statement vouches for: computed, and in the last round also stored
+ * @param roundDigests those of the result, on the signer's word
+ */
+    private record OnResult(Signed signed, ByteString resultDigest, ByteString countersDigest, BitSet tasks, List<ByteString> roundDigests) {}
 
     private record OnFailure(Signed signed, FailureStatement statement) {}
 
@@ -70,13 +73,28 @@ final class StatementBook {
         this.resultDigest = Digests.of(result);
     }
 
-    /** Only when every task is agreed. */
+    /**
+ * Every task is agreed. A site that knows only the results of ranges lacks the rounds' digests, and takes any that complete
+ * the result which f+1 sites have signed for.
+ */
+void learnResult(Tally tally) {
+ for (OnResult statement : result == null ? onResult.values() : List.<OnResult>of()) {
+  JobResult completed = tally.resultWith(statement.roundDigests());
+  ByteString digest = Digests.of(completed);
+  if (onResult.values().stream().filter(each -> each.resultDigest().equals(digest)).count() >= context.federation().witnesses()) {
+   allAgreed(completed, tally.hasCounters());
+   return;
+  }
+ }
+}
+
+/** Only when every task is agreed. */
     List<Part> parts() {
         return result.getPartsList();
     }
 
     /** False unless the statement is genuine, comes with the totals that it needs, and says more than its signer's last. */
-    boolean addResult(Signed signed, StripeCounters totals) {
+    boolean addResult(Signed signed, StripeCounters totals, List<ByteString> roundDigests) {
         Optional<ResultStatement> opened =
                 Statements.openResult(context.notary(), signed, job.id(), job.specification());
         if (opened.isEmpty() || opened.get().getStripe() != job.stripe()) {
@@ -102,7 +120,7 @@ final class StatementBook {
         onResult.put(
                 signed.getSigner(),
                 new OnResult(
-                        signed, opened.get().getJobResultDigest(), opened.get().getCountersDigest(), tasks));
+                        signed, opened.get().getJobResultDigest(), opened.get().getCountersDigest(), tasks, roundDigests));
         if (hasTotals) {
             counters.put(opened.get().getCountersDigest(), totals);
         }
@@ -147,7 +165,7 @@ final class StatementBook {
                 .setStripe(job.stripe())
                 .addAllTotals(checked.totals())
                 .build();
-        return addResult(signed, totals) ? Optional.of(signed) : Optional.empty();
+        return addResult(signed, totals, result.getRoundDigestsList()) ? Optional.of(signed) : Optional.empty();
     }
 
     /** Sites vote on what is said of invalid input, in the very words that they would sign. Other attempts stay as they are. */
@@ -219,7 +237,7 @@ final class StatementBook {
     /** This site's result statement with its totals. Only once it has one. */
     VotingMessage ownResult() {
         OnResult own = onResult.get(context.self());
-        VotingMessage.Builder message = VotingMessage.newBuilder().setResultStatement(own.signed());
+        VotingMessage.Builder message = VotingMessage.newBuilder().setResultStatement(own.signed()).addAllRoundDigests(own.roundDigests());
         countersOf(own).ifPresent(message::setCounters);
         return message.build();
     }
@@ -247,7 +265,7 @@ final class StatementBook {
     }
 
     boolean hasStated(String site) {
-        return onResult.containsKey(site) && onResult.get(site).resultDigest().equals(resultDigest);
+        return onResult.containsKey(site) && (result == null || onResult.get(site).resultDigest().equals(resultDigest));
     }
 
     /** The reduces that still lack f+1 statements, and every task upstream of them; for counters, every task. */
@@ -263,6 +281,8 @@ final class StatementBook {
         }
         if (!needed.isEmpty()) {
             needed.set(0, hasCounters ? layout.tasks() : layout.first(layout.roundOf(needed.length() - 1)));
+// A signer must know every task's result, and knows those of a range by computing it.
+if (job.ranges().rangesInStripe() > 0) { needed.set(0, job.ranges().endTask(job.ranges().subjectsInStripe() - 1)); }
         }
         return needed;
     }
@@ -304,7 +324,7 @@ final class StatementBook {
         apart.allAgreed(offered.getResults(0), hasCounters);
         StripeCounters totals =
                 offered.getCountersList().stream().findFirst().orElse(StripeCounters.getDefaultInstance());
-        offered.getStatementsList().forEach(statement -> apart.addResult(statement, totals));
+        offered.getStatementsList().forEach(statement -> apart.addResult(statement, totals, List.of()));
         apart.certify();
         certificate = apart.certificate;
         return certificate.isPresent();

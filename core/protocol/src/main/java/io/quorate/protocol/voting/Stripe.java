@@ -45,6 +45,7 @@ final class Stripe {
     private final PartCheck parts;
     private final Pledger pledger;
     private final Voter voter;
+private final RangeVoter rangeVoter;
     private final ProbeReports probeReports;
     private final Lineup lineup;
     private final Progress progress;
@@ -80,7 +81,8 @@ final class Stripe {
         parts = new PartCheck(job, clock, site.host());
         pledger = new Pledger(context, job, tally, shared.quota(), announcer, log, shared.guesses(), results::machine);
         voter = new Voter(site, job, clock, tally, results, statements, announcer, parts, pledger);
-        probeReports = new ProbeReports(shared.probePledges(), clock, site.trust());
+        rangeVoter = new RangeVoter(context, job, tally, results, engine, pledger, voter, announcer);
+probeReports = new ProbeReports(shared.probePledges(), clock, site.trust());
         lineup = new Lineup(job, site.presence());
         standby = new Standby(context, job, record.getRunning(), clock, tally, lineup, recovery, statements, findings);
         progress = standby.progress();
@@ -113,9 +115,8 @@ final class Stripe {
         return record;
     }
 
-    void onDispute(String from, int task) {
-        disputes.announcedBy(from, task);
-    }
+    void onDispute(String from, int subject) {
+ if (job.ranges().isRange(subject)) { tally.split(subject); } else { tally.splitRangeOf(subject); disputes.announcedBy(from, subject); } }
 
     boolean disputes(int task) {
         return lineup.disputesOf(self).get(task);
@@ -124,7 +125,7 @@ final class Stripe {
     /** A statement counts only from its signer. A site that was handed its own would think that it had sent it. */
     void onStatements(String from, VotingMessage message) {
         statementsChanged |= message.getResultStatement().getSigner().equals(from)
-                && statements.addResult(message.getResultStatement(), message.getCounters());
+                && statements.addResult(message.getResultStatement(), message.getCounters(), message.getRoundDigestsList());
         statementsChanged |= message.getFailureStatement().getSigner().equals(from)
                 && statements.addFailure(message.getFailureStatement());
         if (statements.addCertificate(message.getCertificate())) {
@@ -145,7 +146,7 @@ final class Stripe {
         TaskState state = results.state(task);
         // What the engine finished while this site was restarting is a repeat to the engine, and new here.
         boolean counted = attempt.getRepeated()
-                && (state.latest().isPresent() || tally.ballot(task).resultsOf(self) > 0);
+                && (state.latest().isPresent() || progress.hasVoted(self, task));
         if (!counted) {
             claims.count(attempt);
             milestones.attemptEnded(task);
@@ -181,7 +182,8 @@ final class Stripe {
         if (trouble.hasDamagedInput()) {
             site.host().inputDamaged(job.id(), trouble.getDamagedInput());
         }
-        if (trouble.getMachineAtFault()) {
+        if (trouble.hasDamagedInput() || hadTrouble) { rangeVoter.holdsUp(attempt.getTask()); }
+if (trouble.getMachineAtFault()) {
             findings.machineAtFault(attempt.getMachine(), attempt.getTask(), predicate);
         } else if (!hadTrouble) {
             findings.ofTask(attempt.getTask(), attempt.getMachine(), predicate);
@@ -221,11 +223,14 @@ final class Stripe {
     }
 
     /** Called when this site's result for the task, or what is agreed about its input, may have changed. */
-    void takeStance(int task) {
-        vote(task);
-        judge(task);
-        disputes.examine(task);
-    }
+    void takeStance(int subject) {
+ if (job.ranges().isRange(subject)) { rangeVoter.review(subject); return; }
+ boolean hasResult = rangeVoter.offer(subject);
+ if (tally.isSingle(subject)) { vote(subject); judge(subject); disputes.examine(subject); } else {
+  if (hasResult) { keepTrackOfVote(self, subject, false); }
+  judge(subject);
+ }
+}
 
     private void vote(int task) {
         boolean isStuck = recovery.isStuck(task);
@@ -258,29 +263,31 @@ final class Stripe {
             Tally.Change change = next.get();
             keepTrack(change);
             if (change instanceof Tally.Voted voted) {
-                onVoted(voted.site(), voted.task());
-            } else if (change instanceof Tally.Settled settled) {
-                onSettled(settled.task(), settled.result());
-            } else if (change instanceof Tally.RoundAgreed agreed) {
-                onRoundAgreed(agreed.round());
-            }
+                onVoted(voted.site(), voted.task()); } else if (change instanceof Tally.Settled settled) { onSettled(settled.task(), settled.result());
+} else if (change instanceof Tally.Learned learned) { onKnown(learned.task(), learned.result());
+} else if (change instanceof Tally.Split split) { pledger.rangeSplit(split.range()); job.ranges().tasks(split.range()).forEach(this::takeStance);
+} else if (change instanceof Tally.RoundAgreed agreed) { milestones.agreed(agreed.round()); announcer.hurry();
+} else if (change instanceof Tally.RoundKnown known) { onRoundKnown(known.round()); }
         }
     }
 
     /** The part of following the tally that is repeated when the journal is replayed. */
     private void keepTrack(Tally.Change change) {
         if (change instanceof Tally.Voted voted) {
-            standby.voted(voted.site(), voted.task());
-            chart.voted(voted.site(), voted.task(), voted.isAnother());
+            boolean isRange = job.ranges().isRange(voted.task());
+job.ranges().tasks(voted.task()).filter(task -> !isRange || !progress.hasVoted(voted.site(), task)).forEach(task -> keepTrackOfVote(voted.site(), task, voted.isAnother()));
         } else if (change instanceof Tally.Settled) {
             progress.moved();
-        } else if (change instanceof Tally.RoundAgreed && tally.isAllAgreed()) {
+        } else if (change instanceof Tally.RoundAgreed) { statementsChanged = true; } else if (change instanceof Tally.RoundKnown && tally.knowsAllResults()) {
             statements.allAgreed(tally.result(), tally.hasCounters());
             statementsChanged = true;
         }
     }
 
-    private void onVoted(String voter, int task) {
+    private void keepTrackOfVote(String voter, int task, boolean isAnother) { standby.voted(voter, task); chart.voted(voter, task, isAnother); }
+
+private void onVoted(String voter, int task) {
+if (job.ranges().isRange(task)) { rangeVoter.review(task); return; }
         Optional<TaskResult> agreed = tally.agreed(task);
         if (agreed.isPresent()) {
             blameLosers(task, agreed.get());
@@ -297,7 +304,7 @@ final class Stripe {
 
     private void onSettled(int task, TaskResult result) {
         Reveal reveal =
-                Reveal.newBuilder().setTask(job.jobTask(task)).setResult(result).build();
+                Reveal.newBuilder().setTask(job.jobSubject(task)).setResult(result).build();
         log.next().addReveals(reveal);
         SortedSet<String> supporters = tally.ballot(task).supporters(result);
         if (supporters.contains(self)) {
@@ -306,14 +313,14 @@ final class Stripe {
         if (Tally.isFailure(result)) {
             findings.ofTask(task, "failed alike at sites " + Texts.list(supporters) + ".");
             statementsChanged = true;
-            announcer.hurry();
-            return;
-        }
-        if (findings.disputed().get(task)) {
+            announcer.hurry(); } else if (job.ranges().isRange(task)) { rangeVoter.review(task); } else { onKnown(task, result); } }
+
+private void onKnown(int task, TaskResult result) {
+rangeVoter.review(task);
+if (findings.disputed().get(task)) {
             announcer.hurryForDispute();
         }
-        blameLosers(task, result);
-        voter.agreed(task, result);
+        if (tally.isSingle(task)) { blameLosers(task, result); voter.agreed(task, result); }
         judge(task);
         if (recovery.isStuck(task)) {
             probeReports.stuckTaskAgreed();
@@ -336,9 +343,7 @@ final class Stripe {
         losers.forEach(loser -> findings.siteLost(loser, task, agreed, ballot.supporters(agreed)));
     }
 
-    private void onRoundAgreed(int round) {
-        milestones.agreed(round);
-        announcer.hurry();
+    private void onRoundKnown(int round) {
         if (round < layout.lastRound()) {
             for (int task = layout.first(round + 1); task < layout.end(round + 1); task++) {
                 takeStance(task);
@@ -351,7 +356,9 @@ final class Stripe {
     void advance() {
         parts.takeAnswer().ifPresent(this::onPartsChecked);
         pledger.resume(this::takeStance);
-        followTally();
+rangeVoter.resume();
+if (progress.isStuck()) { rangeVoter.giveUp(recovery::dispute); }
+do { followTally(); } while (rangeVoter.advance());
         chart.watchSites();
         if (!hasTooManyCounters
                 && results.counters().seemTooLarge()
@@ -419,6 +426,7 @@ final class Stripe {
             return;
         }
         statementsChanged = false;
+if (tally.isAllAgreed()) { statements.learnResult(tally); }
         if (standby.isRunning()) {
             recovery.want(statements.stillNeeded());
         }

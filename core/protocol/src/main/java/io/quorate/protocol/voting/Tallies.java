@@ -1,5 +1,7 @@
 package io.quorate.protocol.voting;
 
+import java.util.stream.IntStream;
+import java.util.Collection;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.wire.TaskResult;
 import java.util.BitSet;
@@ -7,59 +9,73 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
 
-/** The tallies of all of a job's stripes, for those who number tasks through the whole job, as messages do. */
-record Tallies(Stripes stripes, List<Tally> all) {
+/** The tallies of all of a job's stripes, for those who number tasks and ranges through the whole job, as messages do. */
+record Tallies(TaskRanges ranges, List<Tally> all) {
     Ballot ballot(int task) {
-        return of(task).ballot(stripes.taskInStripe(task));
+        return of(task).ballot(ranges.inStripe(task));
     }
 
     Optional<TaskResult> agreed(int task) {
-        return of(task).agreed(stripes.taskInStripe(task));
+        return of(task).agreed(ranges.inStripe(task));
     }
 
     Optional<TaskResult> settled(int task) {
-        return of(task).settled(stripes.taskInStripe(task));
+        return of(task).settled(ranges.inStripe(task));
     }
 
     boolean add(int task, Ballot.Vote vote) {
-        return of(task).add(stripes.taskInStripe(task), vote);
+        return of(task).add(ranges.inStripe(task), vote);
     }
 
     void addPledge(int task, Pledges.Entry pledge) {
-        of(task).addPledge(stripes.taskInStripe(task), pledge);
+        of(task).addPledge(ranges.inStripe(task), pledge);
     }
 
     boolean addConfirmation(String peer, Confirmation confirmation) {
         int task = confirmation.task();
-        return of(task).addConfirmation(stripes.taskInStripe(task), peer, confirmation);
+        return of(task).addConfirmation(ranges.inStripe(task), peer, confirmation);
     }
 
     void propose(String site, int task, TaskResult result) {
-        of(task).propose(site, stripes.taskInStripe(task), result);
+        of(task).propose(site, ranges.inStripe(task), result);
     }
 
     void count(int task, TaskResult result) {
-        of(task).count(stripes.taskInStripe(task), result);
+        of(task).count(ranges.inStripe(task), result);
     }
 
     void dropOlderResultsOf(String site, int task) {
-        of(task).dropOlderResultsOf(site, stripes.taskInStripe(task));
+        of(task).dropOlderResultsOf(site, ranges.inStripe(task));
     }
 
-    BitSet unagreed() {
+    boolean isSplit(int range) { return of(range).isSplit(ranges.inStripe(range)); }
+
+/** The site has revealed these subjects, which may complete the results of their ranges. */
+void learnFrom(String site, Collection<Integer> revealed) {
+ revealed.stream()
+  .filter(subject -> ranges.isRange(ranges.enclosing(ranges.inStripe(subject))))
+  .map(subject -> ranges.jobSubject(ranges.stripeOf(subject), ranges.enclosing(ranges.inStripe(subject))))
+  .distinct()
+  .forEach(range -> of(range).learnFrom(site, ranges.inStripe(range)));
+}
+
+/** The open tasks and ranges. */
+BitSet unagreed() {
         BitSet tasks = new BitSet();
         for (int stripe = 0; stripe < all.size(); stripe++) {
-            int first = stripes.jobTask(stripe, 0);
-            all.get(stripe).unagreed().stream().forEach(task -> tasks.set(first + task));
-        }
+            int first = ranges.jobSubject(stripe, 0);
+            all.get(stripe).unagreed().stream().forEach(task -> tasks.set(first + task)); }
+jobRanges().filter(range -> agreed(range).isEmpty()).forEach(tasks::set);
         return tasks;
     }
 
-    /** Negative if there is none. */
+    IntStream jobRanges() { return IntStream.range(ranges.jobSubjects() - all.size() * ranges.rangesInStripe(), ranges.jobSubjects()); }
+
+/** Negative if there is none. */
     int firstUnagreed() {
         for (int stripe = 0; stripe < all.size(); stripe++) {
-            if (!all.get(stripe).isAllAgreed()) {
-                return stripes.jobTask(stripe, all.get(stripe).firstUnagreed());
+            if (all.get(stripe).firstUnagreed() >= 0) {
+                return ranges.jobSubject(stripe, all.get(stripe).firstUnagreed());
             }
         }
         return -1;
@@ -82,6 +98,6 @@ record Tallies(Stripes stripes, List<Tally> all) {
     }
 
     private Tally of(int task) {
-        return all.get(stripes.stripeOf(task));
+        return all.get(ranges.stripeOf(task));
     }
 }

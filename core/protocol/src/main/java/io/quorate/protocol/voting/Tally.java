@@ -1,5 +1,7 @@
 package io.quorate.protocol.voting;
 
+import java.util.function.IntFunction;
+import java.util.SortedSet;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.hash.Hashing;
@@ -28,6 +30,9 @@ import java.util.TreeMap;
 /**
  * One site's count of the votes on one stripe. A task is agreed when one result opens the votes of f+1
  * distinct sites. It is settled when it is agreed, or when enough sites voted that it fails.
+ *
+ * <p>A {@linkplain TaskRanges range} has a ballot as a task has, and its agreement is that of all its tasks. Their results are <em>known</em> here
+ * once they are seen to add up to the range's, which a site that stands by never needs.
  */
 final class Tally {
     sealed interface Change {}
@@ -41,14 +46,23 @@ final class Tally {
 
     record Settled(int task, TaskResult result) implements Change {}
 
-    record RoundAgreed(int round) implements Change {}
+    /** The task's agreed result has become known through its range. */
+record Learned(int task, TaskResult result) implements Change {}
+
+record Split(int range) implements Change {}
+
+record RoundAgreed(int round) implements Change {}
+
+/** The agreed results of all its tasks are known, and so is its lineage. */
+record RoundKnown(int round) implements Change {}
 
     /** So many agreed tasks, and a sixteenth of all, keep the votes against them. */
     private static final int FEW_CONTESTED = 256;
 
     private final BoundJob job;
     private final TaskLayout layout;
-    private final Federation federation;
+    private final TaskRanges ranges;
+private final Federation federation;
     private final Queue<Change> changes = new ArrayDeque<>();
     private final Ballot[] ballots;
     private final UnanimousVotes unanimous;
@@ -58,7 +72,12 @@ final class Tally {
 
     private final Set<Integer> contested = new HashSet<>();
     private final TaskResult[] agreed;
-    private final BitSet unagreed = new BitSet();
+    private final BitSet agreedTasks = new BitSet();
+private final BitSet known = new BitSet();
+private final BitSet split = new BitSet();
+private final BitSet unagreed = new BitSet();
+private final int[] knownInRound;
+private final int[] knownInRange;
     private final int[] agreedInRound;
     private final ByteString[] lineages;
     private final SortedMap<Integer, TaskResult> failures = new TreeMap<>();
@@ -73,12 +92,15 @@ final class Tally {
         this.job = job;
         this.layout = job.layout();
         this.federation = federation;
-        ballots = new Ballot[layout.tasks()];
+        ranges = job.ranges();
+ballots = new Ballot[ranges.subjectsInStripe()];
         unanimous = new UnanimousVotes(job);
-        agreed = new TaskResult[layout.tasks()];
+        agreed = new TaskResult[ranges.subjectsInStripe()];
+knownInRound = new int[layout.lastRound() + 1];
         agreedInRound = new int[layout.lastRound() + 1];
         lineages = new ByteString[layout.lastRound() + 1];
-        unagreed.set(0, layout.tasks());
+        knownInRange = new int[ranges.rangesInStripe()];
+unagreed.set(0, layout.tasks());
     }
 
     /** For reading. An empty ballot is not kept, or a peer's question about every task would leave one for each. */
@@ -116,6 +138,7 @@ final class Tally {
 
     /** False if the vote was known. */
     boolean add(int task, Ballot.Vote vote) {
+splitRangeOf(task);
         Ballot ballot = ballot(task);
         int before = ballot.entriesOf(vote.site());
         if (!ballot.add(vote)) {
@@ -133,6 +156,7 @@ final class Tally {
 
     /** False if the pledge was known, or its task is agreed. Pledges never count towards an agreement. */
     boolean addPledge(int task, Pledges.Entry pledge) {
+splitRangeOf(task);
         if (agreed[task] != null) {
             return false;
         }
@@ -147,7 +171,36 @@ final class Tally {
         return true;
     }
 
-    /** False unless it is new. It is kept only beside a pledge, so that no ballot is kept for its sake. */
+    /** Whoever speaks of a single task has split its range. */
+void splitRangeOf(int subject) {
+ if (ranges.enclosing(subject) != subject) { split(ranges.enclosing(subject)); }
+}
+
+/** From now on the range's tasks are voted on singly, and each is open until its result is known. False if that was so. */
+boolean split(int range) {
+ if (split.get(range)) { return false; }
+ split.set(range);
+ ranges.tasks(range).filter(task -> !known.get(task)).forEach(unagreed::set);
+ changes.add(new Split(range));
+ return true;
+}
+
+boolean isSplit(int range) { return split.get(range); }
+
+/** Whether the task is voted on by itself. */
+boolean isSingle(int task) {
+ int range = ranges.enclosing(task);
+ return range == task || split.get(range);
+}
+
+/** The sites that have pledged or voted on the task, or on its range. */
+SortedSet<String> participants(int task) {
+ SortedSet<String> sites = ballot(task).participants();
+ sites.addAll(ballot(ranges.enclosing(task)).participants());
+ return sites;
+}
+
+/** False unless it is new. It is kept only beside a pledge, so that no ballot is kept for its sake. */
     boolean addConfirmation(int task, String peer, Confirmation confirmation) {
         Ballot ballot = ballot(task);
         Pledges pledges = ballot.pledges();
@@ -195,41 +248,90 @@ final class Tally {
             return;
         }
         if (agreed[task] != null) {
-            if (!failure && conflict.isEmpty()) {
-                conflict = OptionalInt.of(task);
-            }
-        } else if (!failure) {
-            agree(task, result);
-        } else if (failures.putIfAbsent(task, result) == null) {
+            if (!failure) { noteConflict(task); }
+} else if (!failure) { agree(task, result); } else if (!ranges.isRange(task) && !agreedTasks.get(task) && failures.putIfAbsent(task, result) == null) {
             noteSettlement(~job.jobTask(task), 1);
             changes.add(new Settled(task, result));
         }
     }
 
-    private void agree(int task, TaskResult result) {
-        agreed[task] = result;
-        unagreed.clear(task);
-        toCompact.add(task);
-        hasCounters |= result.hasCountersChecksum();
-        federation.sites().forEach(site -> pendingEntries.remove(site, ballots[task].entriesOf(site)));
-        ballot(task).dropCandidates();
-        // A task that f+1 sites finished does not fail, whatever happened to it earlier.
-        if (failures.remove(task) != null) {
-            noteSettlement(~job.jobTask(task), -1);
-        }
-        noteSettlement(job.jobTask(task), 2);
-        int round = layout.roundOf(task);
-        if (round < layout.lastRound()) {
-            intermediateBytes += result.getOutputBytes();
-        }
-        changes.add(new Settled(task, result));
-        if (++agreedInRound[round] == layout.size(round)) {
-            changes.add(new RoundAgreed(round));
-            lineages[round] = Digests.lineage(Arrays.stream(agreed, layout.first(round), layout.end(round))
-                    .map(TaskResult::getDigest)
-                    .toList());
-        }
-    }
+private void noteConflict(int subject) {
+ if (conflict.isEmpty()) { conflict = OptionalInt.of(ranges.firstTask(subject)); }
+}
+
+private void agree(int subject, TaskResult result) {
+ changes.add(new Settled(subject, result));
+ close(subject, result);
+ int range = ranges.enclosing(subject);
+ if (layout.roundOf(ranges.firstTask(subject)) < layout.lastRound() && !agreedTasks.get(subject)) {
+  intermediateBytes += result.getOutputBytes() - ranges.tasks(subject).filter(known::get).mapToLong(task -> agreed[task].getOutputBytes()).sum();
+ }
+ ranges.tasks(subject).filter(task -> !agreedTasks.get(task)).forEach(this::countAgreed);
+ if (ranges.isRange(subject)) {
+  if (!split.get(subject)) { unagreed.clear(ranges.firstTask(subject), ranges.endTask(subject)); }
+  return;
+ }
+ countKnown(subject);
+ if (range != subject && knowsResultsOf(range)) {
+  TaskResult sum = TaskRanges.combine(Arrays.asList(agreed).subList(ranges.firstTask(range), ranges.endTask(range)));
+  if (agreed[range] == null) { agree(range, sum); } else if (!agreed[range].equals(sum)) { noteConflict(range); }
+ }
+}
+
+/** Takes the proposed results of a range's tasks for the agreed ones, if with those that are known they add up to the range's. */
+void learn(int range, IntFunction<Optional<TaskResult>> proposed) {
+ if (agreed[range] == null || knowsResultsOf(range)) { return; }
+ List<TaskResult> results = ranges.tasks(range).mapToObj(task -> agreed(task).or(() -> proposed.apply(task))).takeWhile(Optional::isPresent).map(Optional::orElseThrow).toList();
+ if (ranges.firstTask(range) + results.size() == ranges.endTask(range)) { learn(range, results, TaskRanges.combine(results)); }
+}
+
+/** The same for the results that a site has revealed. */
+void learnFrom(String site, int range) { learn(range, task -> ballot(task).candidateOf(site)); }
+
+/** The same for results whose sum is at hand. Returns whether it is the agreed one. */
+boolean learn(int range, List<TaskResult> results, TaskResult sum) {
+ if (!sum.equals(agreed[range])) { return false; }
+ int first = ranges.firstTask(range);
+ for (int task = first; task < ranges.endTask(range); task++) {
+  if (!known.get(task)) {
+   changes.add(new Learned(task, results.get(task - first)));
+   close(task, results.get(task - first));
+   countKnown(task);
+  }
+ }
+ return true;
+}
+
+private void close(int subject, TaskResult result) {
+ agreed[subject] = result;
+ hasCounters |= result.hasCountersChecksum();
+ Ballot ballot = ballots[subject];
+ if (ballot != null) {
+  toCompact.add(subject);
+  federation.sites().forEach(site -> pendingEntries.remove(site, ballot.entriesOf(site)));
+  ballot.dropCandidates();
+ }
+}
+
+private void countAgreed(int task) {
+ agreedTasks.set(task);
+ // A task that f+1 sites finished does not fail, whatever happened to it earlier.
+ if (failures.remove(task) != null) { noteSettlement(~job.jobTask(task), -1); }
+ noteSettlement(job.jobTask(task), 2);
+ int round = layout.roundOf(task);
+ if (++agreedInRound[round] == layout.size(round)) { changes.add(new RoundAgreed(round)); }
+}
+
+private void countKnown(int task) {
+ known.set(task);
+ unagreed.clear(task);
+ if (ranges.enclosing(task) != task) { knownInRange[ranges.enclosing(task) - layout.tasks()]++; }
+ int round = layout.roundOf(task);
+ if (++knownInRound[round] == layout.size(round)) {
+  changes.add(new RoundKnown(round));
+  lineages[round] = Digests.lineage(Arrays.stream(agreed, layout.first(round), layout.end(round)).map(TaskResult::getDigest).toList());
+ }
+}
 
     /** An agreement weighs more than the failure that it may replace, so that the count only grows. */
     private void noteSettlement(int mark, int weight) {
@@ -263,7 +365,8 @@ final class Tally {
         return Optional.ofNullable(lineages[round]);
     }
 
-    BitSet unagreed() {
+    /** The open tasks: those that are not agreed, and those of a split range whose results are not known. */
+BitSet unagreed() {
         return (BitSet) unagreed.clone();
     }
 
@@ -273,8 +376,17 @@ final class Tally {
     }
 
     boolean isAllAgreed() {
-        return unagreed.isEmpty();
-    }
+        return mapsAgreed() + reducesAgreed() == layout.tasks(); }
+
+/** Not a copy, like the next. */
+BitSet agreedTasks() { return agreedTasks; }
+
+/** The tasks whose agreed results are known. */
+BitSet known() { return known; }
+
+boolean knowsResultsOf(int range) { return knownInRange[range - layout.tasks()] == ranges.endTask(range) - ranges.firstTask(range); }
+
+boolean knowsAllResults() { return !Arrays.asList(lineages).contains(null); }
 
     int mapsAgreed() {
         return agreedInRound[0];
@@ -312,13 +424,16 @@ final class Tally {
         conflict = OptionalInt.of(task);
     }
 
-    /** Only when every task is agreed. */
-    JobResult result() {
+    /** Only when all results are known. */
+JobResult result() { return resultWith(Arrays.asList(lineages)); }
+
+/** Only when every task is agreed. */
+JobResult resultWith(List<ByteString> roundDigests) {
         JobResult.Builder result = JobResult.newBuilder()
                 .setJobId(job.id())
                 .setStripe(job.stripe())
                 .setSpecificationDigest(job.specificationDigest())
-                .addAllRoundDigests(Arrays.asList(lineages))
+                .addAllRoundDigests(roundDigests)
                 .setIntermediateBytes(intermediateBytes);
         for (int task = layout.first(layout.lastRound()); task < layout.tasks(); task++) {
             result.addParts(Part.newBuilder()

@@ -26,7 +26,7 @@ final class UnanimousVotes {
     void keep(int task, List<Ballot.Vote> votes) {
         for (Ballot.Vote vote : votes) {
             Signed[] ofSite = batches.computeIfAbsent(
-                    vote.site(), site -> new Signed[job.layout().tasks()]);
+                    vote.site(), site -> new Signed[job.ranges().subjectsInStripe()]);
             ofSite[task] = vote.batch().orElse(NO_PROOF);
         }
     }

@@ -38,7 +38,7 @@ record VoteBatches(Context context, BoundJob job) {
                 .filter(batch -> batch.getJobKey().equals(job.key())
                         && batch.getTasksCount() <= MAX_VOTES_PER_BATCH
                         && batch.getSeals().size() == batch.getTasksCount() * Digests.BYTES
-                        && batch.getTasksList().stream().allMatch(job.stripes()::contains))
+                        && batch.getTasksList().stream().allMatch(job.ranges()::contains))
                 .map(batch -> IntStream.range(0, batch.getTasksCount())
                         .mapToObj(index -> voteAt(batch, index))
                         .toList())

@@ -92,7 +92,7 @@ final class VoteIntake {
         }
         boolean hasRoom = hasRoom(from);
         for (Pledge pledge : Pledge.unpack(message.getPledges())) {
-            if (job.stripes().contains(pledge.task()) && (hasRoom || isBacked(pledge.task()))) {
+            if (job.ranges().contains(pledge.task()) && (hasRoom || isBacked(pledge.task()))) {
                 tallies.addPledge(pledge.task(), new Pledges.OfPeer(from, pledge.share()));
                 older.added(from, pledge.task());
             }
@@ -101,9 +101,8 @@ final class VoteIntake {
             if (hasRoom) {
                 tallies.propose(from, task, result);
             } else {
-                tallies.count(task, result);
-            }
-        });
+                tallies.count(task, result); } });
+tallies.learnFrom(from, reveals.keySet());
     }
 
     /** Call it once the job has acted on a message, or on an entry of its journal. */
@@ -159,7 +158,7 @@ final class VoteIntake {
         for (Reveal reveal : message.getRevealsList()) {
             TaskResult result = reveal.getResult();
             // A seal does not cover unknown fields, and they would make one result look like two.
-            if (job.stripes().contains(reveal.getTask())
+            if (job.ranges().contains(reveal.getTask())
                     && result.getDigest().size() <= Digests.BYTES
                     && result.getPartSha256().size() <= Digests.BYTES
                     && result.getFailure() != FailureKind.UNRECOGNIZED

@@ -1,5 +1,6 @@
 package io.quorate.protocol.voting;
 
+import io.quorate.protocol.wire.Reveal;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Backoff;
 import io.quorate.protocol.model.Digests;
@@ -31,6 +32,7 @@ final class Voter {
     private final PartCheck parts;
     private final Pledger pledger;
     private final Trust trust;
+private final int witnesses;
 
     /** The tasks with a pledge that is compared with no other, and those with a pledge and no vote. */
     private final BitSet uncompared = new BitSet();
@@ -51,6 +53,7 @@ final class Voter {
             Pledger pledger) {
         this.self = site.context().self();
         this.trust = site.trust();
+this.witnesses = site.context().federation().witnesses();
         this.pledger = pledger;
         this.job = job;
         this.clock = clock;
@@ -91,7 +94,11 @@ final class Voter {
         }
         if (isSure && cast(task, job.seal(self, task, result))) {
             said = finish(unvoted, task);
-        }
+Ballot ballot = tally.ballot(task);
+if (agreed.isPresent() && ballot.supporters(result).size() <= witnesses) {
+ // It was agreed as part of a range, so a site that got the range wrong does not know the result yet.
+ announcer.reveal(Reveal.newBuilder().setTask(job.jobTask(task)).setResult(result).build(), ballot.holdersOf(result));
+} }
         tally.propose(self, task, result);
         return said;
     }
@@ -126,10 +133,13 @@ final class Voter {
                 .anyMatch(vote -> vote.seal().equals(seal));
     }
 
-    private boolean cast(int task, ByteString seal) {
+    /** Returns whether the vote is new. */
+boolean voteForRange(int range, TaskResult result) { return cast(range, job.seal(self, range, result)); }
+
+private boolean cast(int task, ByteString seal) {
         boolean isNew = tally.add(task, new Ballot.Vote(self, seal, Optional.empty()));
         if (isNew) {
-            announcer.vote(new Sealed(job.jobTask(task), seal));
+            announcer.vote(new Sealed(job.jobSubject(task), seal));
         }
         return isNew;
     }
@@ -199,7 +209,7 @@ final class Voter {
         if (!tally.failures().isEmpty()) {
             return stateFailure();
         }
-        if (tally.isAllAgreed()
+        if (tally.knowsAllResults()
                 && tally.conflict().isEmpty()
                 && !results.lacksCounters()
                 && parts.mayAsk()

@@ -92,7 +92,7 @@ class CunningLiarScenarioTest {
         scenario.world.oracle().onPledging = (node, pledges) -> {
             if (node.site().equals("b")) {
                 List<Integer> tasks =
-                        pledges.stream().map(Pledge::task).filter(seen::add).toList();
+                        scenario.world.oracle().boundJob("night").tasksOf(pledges.stream().map(Pledge::task).toList()).stream().filter(seen::add).toList();
                 if (!tasks.isEmpty()) {
                     action.accept(tasks);
                 }

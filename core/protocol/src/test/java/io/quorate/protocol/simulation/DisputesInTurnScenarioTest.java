@@ -95,7 +95,7 @@ class DisputesInTurnScenarioTest {
         oracle.onSigning = oracle.onSigning.andThen((node, signed) -> {
             if (hasBegun[0]
                     || !(signed instanceof VoteBatch batch)
-                    || !batch.getTasksList().contains(firstReduce)) {
+                    || !job.tasksOf(batch.getTasksList()).contains(firstReduce)) {
                 return;
             }
             hasBegun[0] = true;

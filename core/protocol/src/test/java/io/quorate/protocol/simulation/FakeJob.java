@@ -1,5 +1,6 @@
 package io.quorate.protocol.simulation;
 
+import io.quorate.protocol.voting.TaskRanges;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.evidence.Statements;
 import io.quorate.protocol.model.CounterChecksums;
@@ -33,6 +34,7 @@ final class FakeJob {
     private final ByteString specificationDigest;
     private final Stripes stripes;
     private final TaskLayout layout;
+private final TaskRanges ranges;
     private final TaskResult[] truths;
 
     /** Decides the tasks' results. */
@@ -98,7 +100,8 @@ final class FakeJob {
         request = SubmitJob.newBuilder().setId(id).setSpecification(specification);
         stripes = new Stripes(specification);
         layout = stripes.layout();
-        truths = new TaskResult[stripes.tasks()];
+        ranges = new TaskRanges(stripes);
+truths = new TaskResult[ranges.jobSubjects()];
     }
 
     FakeJob taking(int millisPerTask) {
@@ -242,7 +245,12 @@ final class FakeJob {
         return stripes;
     }
 
-    int roundOf(int task) {
+    TaskRanges ranges() { return ranges; }
+
+/** The tasks that these subjects of pledges or votes stand for. */
+List<Integer> tasksOf(List<Integer> subjects) { return subjects.stream().filter(ranges::contains).flatMap(subject -> ranges.jobTasks(subject).boxed()).toList(); }
+
+int roundOf(int task) {
         return layout.roundOf(stripes.taskInStripe(task));
     }
 
@@ -283,9 +291,9 @@ final class FakeJob {
         return roundOf(task) == layout.lastRound();
     }
 
-    /** What the task gives on the right input and a sound machine. */
+    /** What the task, or the range, gives on the right input and a sound machine. */
     TaskResult truth(int task) {
-        if (truths[task] == null) {
+        if (truths[task] == null && !stripes.contains(task)) { truths[task] = TaskRanges.combine(ranges.jobTasks(task).mapToObj(this::truth).toList()); } else if (truths[task] == null) {
             truths[task] = task == failingTask ? failure(failure, "the job's own") : output(task, 0);
         }
         return truths[task];

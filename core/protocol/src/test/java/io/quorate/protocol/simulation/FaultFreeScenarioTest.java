@@ -47,7 +47,7 @@ class FaultFreeScenarioTest {
         FakeJob job = large.job("night").writing(bytesPerTask, 1_000).taking(millisPerTask);
         large.run(job);
 
-        assertThat(large.world.oracle().traffic().bytesOf(job.id())).isBetween(200_000L, 256_000L + 1_000 * 1_006);
+        assertThat(large.world.oracle().traffic().bytesOf(job.id())).isBetween(20_000L, 200_000L);
     }
 
     @Test
@@ -58,10 +58,7 @@ class FaultFreeScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "with four replicas, tasks that write almost nothing cost a little more than the floor of 1 KB each",
-            withExceptions = AssertionError.class)
+    
     void trafficKeepsToTheBoundWithEverySiteAsAReplicaOfSlowerTasks() {
         Scenario large = new Scenario(World.Shape.of(1, 2), 2_000);
 

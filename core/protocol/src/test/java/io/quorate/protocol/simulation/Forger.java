@@ -48,18 +48,19 @@ final class Forger {
         }
         WorkAudit audit = world.dice().pick(audits);
         FakeJob job = audit.job();
-        int task = world.dice().below(job.stripes().tasks());
+        int subject = world.dice().below(job.ranges().jobSubjects());
+int task = job.tasksOf(List.of(subject)).get(0);
         int stripe = job.stripes().stripeOf(task);
         VotingMessage.Builder voting =
                 VotingMessage.newBuilder().setJobId(job.id()).setStripe(stripe);
         return switch (world.dice().below(job.stripes().count() == 1 ? 8 : 9)) {
-            case 0 -> List.of(voting(wrongVotes(audit, task)));
-            case 1 -> List.of(voting(voting.addDisputed(task)));
+            case 0 -> List.of(voting(wrongVotes(audit, subject)));
+            case 1 -> List.of(voting(voting.addDisputed(subject)));
             case 2 -> List.of(voting(voting.setResultStatement(sign(claimsAll(job, job.result(stripe))))));
             case 3 -> List.of(voting(voting.setFailureStatement(sign(claimsFailure(job, task)))));
             case 4 ->
                 List.of(voting(voting.setResend(Resend.newBuilder()
-                        .setTasks(allOf(job.stripes().tasks()))
+                        .setTasks(allOf(job.ranges().jobSubjects()))
                         .setWithBacking(true))));
             case 5 -> List.of(drainBudget(job));
             case 6 ->
@@ -75,7 +76,7 @@ final class Forger {
     /** Every liar's vote for one wrong result, more than once, and its reveal. */
     private VotingMessage.Builder wrongVotes(WorkAudit audit, int task) {
         TaskResult wrong = world.dice().chance(0.5)
-                ? audit.job().output(task, FORGED_ERROR)
+                ? audit.job().output(audit.job().tasksOf(List.of(task)).get(0), FORGED_ERROR)
                 : FakeJob.failure(FailureKind.FAILURE_KIND_EXCEPTION, "");
         VotingMessage.Builder message = VotingMessage.newBuilder()
                 .setJobId(audit.job().id())

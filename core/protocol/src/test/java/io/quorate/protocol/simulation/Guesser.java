@@ -25,7 +25,7 @@ import java.util.Set;
  * one result. From then on it seconds the error, to every site, whenever that site speaks of the task.
  */
 final class Guesser {
-    /** So many of its guesses at one result are wrong. */
+    /** So many of its guesses at one result of a task are wrong, and one at that of a range. */
     private static final int WRONG_GUESSES = 4;
 
     /** A site that starts again has forgotten how many guesses it answered. */
@@ -86,7 +86,8 @@ final class Guesser {
             Target target = new Target(from.site(), message.getIncarnation(), job.id(), confirmation.task());
             if (answered.containsKey(target) && isNewAnswer(target, confirmation)) {
                 hasTried = true;
-                boolean isFound = answered.get(target).values().stream().anyMatch(each -> each.size() > WRONG_GUESSES);
+                int wrongGuesses = job.stripes().contains(target.task()) ? WRONG_GUESSES : 1;
+boolean isFound = answered.get(target).values().stream().anyMatch(each -> each.size() > wrongGuesses);
                 guesses(from, job, target.task()).forEach(error -> act(from, job, key, target.task(), error, isFound));
                 tryAgain(target);
             }
@@ -138,6 +139,7 @@ final class Guesser {
     }
 
     private List<TaskResult> guesses(Node site, FakeJob job, int task) {
+if (!job.stripes().contains(task)) { return world.oracle().auditOf(site, job.id()).resultsOf(site, task).filter(sum -> !sum.equals(job.truth(task))).toList(); }
         return site.engine().reportedErrors().stream()
                 .filter(attempt -> attempt.getTask() == task)
                 .filter(attempt -> !sparesRepeatedErrors || !FakeEngine.isRepeatable(job, attempt))
@@ -167,7 +169,7 @@ final class Guesser {
 
     /** The errors that the site has made in the same map of other stripes may have the same cause. */
     private void foresee(FakeJob job, ByteString key, int task, Node site) {
-        for (int stripe = 0; stripe < job.stripes().count() && job.roundOf(task) == 0; stripe++) {
+        for (int stripe = 0; stripe < job.stripes().count() && job.stripes().contains(task) && job.roundOf(task) == 0; stripe++) {
             int sibling = job.stripes().jobTask(stripe, job.indexOf(task));
             for (TaskResult error : sibling == task ? List.<TaskResult>of() : guesses(site, job, sibling)) {
                 if (wasMadeIn(job, site, error) && learned.add(error) && seconds) {

@@ -1,5 +1,6 @@
 package io.quorate.protocol.simulation;
 
+import io.quorate.protocol.voting.TaskRanges;
 import io.quorate.protocol.wire.Heartbeat;
 import io.quorate.protocol.wire.Packed;
 import io.quorate.protocol.wire.PeerMessage;
@@ -151,8 +152,7 @@ final class Liar {
                         message.getPledges().getTasksList().stream(),
                         message.getConfirmations().getTasksList().stream())
                 .flatMap(tasks -> tasks)
-                .filter(task -> job != null && job.stripes().contains(task))
-                .map(task -> job.stripes().stripeOf(task))
+                .filter(task -> job != null && job.ranges().contains(task)).map(task -> job.ranges().stripeOf(task))
                 .findFirst()
                 .filter(any -> !message.hasResultStatement())
                 .orElse(message.getStripe());
@@ -166,8 +166,8 @@ final class Liar {
         }
         int stripes = job.stripes().count();
         int shift = world.dice().between(1, Math.max(1, stripes - 1));
-        IntUnaryOperator moved =
-                task -> (task + shift * job.layout().tasks()) % job.stripes().tasks();
+        TaskRanges ranges = job.ranges();
+IntUnaryOperator moved = subject -> ranges.contains(subject) ? ranges.jobSubject(Math.floorMod(ranges.stripeOf(subject) + shift, stripes), ranges.inStripe(subject)) : subject;
         VotingMessage.Builder copy = genuine.toBuilder().setStripe((genuine.getStripe() + shift) % stripes);
         copy.getRevealsBuilderList().forEach(reveal -> reveal.setTask(moved.applyAsInt(reveal.getTask())));
         for (Packed.Builder packed : List.of(copy.getPledgesBuilder(), copy.getConfirmationsBuilder())) {

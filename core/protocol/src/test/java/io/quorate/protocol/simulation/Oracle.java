@@ -361,7 +361,7 @@ final class Oracle {
                         () -> new Violation(ONLY_WHAT_A_CLIENT_ASKED, "a name is bound without a client's request"));
     }
 
-    private WorkAudit auditOf(Node node, String jobId) {
+    WorkAudit auditOf(Node node, String jobId) {
         WorkAudit audit = audits.get(jobId);
         require(audit != null, ONLY_WHAT_A_CLIENT_ASKED, "%s acts on %s, which is not bound", node, jobId);
         return audit;

@@ -1,5 +1,12 @@
 package io.quorate.protocol.simulation;
 
+import java.util.stream.Stream;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.TreeMap;
+import java.util.SortedMap;
+import java.util.IdentityHashMap;
+import io.quorate.protocol.voting.TaskRanges;
 import static io.quorate.protocol.simulation.Violation.Promise.CERTIFIED_STRIPE_IS_FINAL;
 import static io.quorate.protocol.simulation.Violation.Promise.NO_FALSE_FAILURE;
 import static io.quorate.protocol.simulation.Violation.Promise.NO_UNVOTED_RESULT;
@@ -52,7 +59,8 @@ final class WorkAudit {
     private List<JobResult> truths;
 
     private final Map<Work, List<Attempt>> attempts = new HashMap<>();
-    private final SetMultimap<Node, Integer> certified = HashMultimap.create();
+    private final IdentityHashMap<Attempt, Integer> order = new IdentityHashMap<>();
+private final SetMultimap<Node, Integer> certified = HashMultimap.create();
 
     /** For each site, the parts that it has signed for, and the stripes of those that it had when it lost its journal. */
     private final SetMultimap<Node, StoredPart> signedFor = HashMultimap.create();
@@ -93,8 +101,21 @@ final class WorkAudit {
         if (attempt.hasResult()) {
             attempts.computeIfAbsent(new Work(node, attempt.getTask()), work -> new ArrayList<>(2))
                     .add(attempt);
-        }
-    }
+order.put(attempt, order.size()); } }
+
+/** All that the site has had for a task or a range. A range has had a result whenever each of its tasks had one. */
+Stream<TaskResult> resultsOf(Node node, int subject) {
+ if (stripes.contains(subject)) { return attemptsOf(node, subject).stream().map(Attempt::getResult); }
+ List<Integer> tasks = job.tasksOf(List.of(subject));
+ SortedMap<Integer, TaskResult> latest = new TreeMap<>();
+ Set<TaskResult> sums = new LinkedHashSet<>();
+ tasks.stream().flatMap(task -> attemptsOf(node, task).stream()).sorted(Comparator.comparing(order::get)).forEach(attempt -> {
+  if (!attempt.getResult().equals(latest.put(attempt.getTask(), attempt.getResult())) && latest.size() == tasks.size()) {
+   sums.add(TaskRanges.combine(List.copyOf(latest.values())));
+  }
+ });
+ return sums.stream();
+}
 
     void pledged(Node node, Pledge pledge) {
         int task = pledge.task();
@@ -102,8 +123,7 @@ final class WorkAudit {
                 .sign(node.site(), NonceSeed.newBuilder().setJobKey(key).build())
                 .getSignature();
         require(
-                attemptsOf(node, task).stream()
-                        .map(attempt -> Digests.password(key, task, attempt.getResult()))
+                resultsOf(node, task).map(result -> Digests.password(key, task, result))
                         .map(password -> PlainKeyExchange.INSTANCE.share(Digests.secret(seed, password), password))
                         .anyMatch(pledge.share()::equals),
                 VOTES_ONLY_FOR_OWN_WORK,
@@ -129,16 +149,14 @@ final class WorkAudit {
                         job.id());
                 continue;
             }
-            TaskResult result = attemptsOf(node, task).stream()
-                    .map(Attempt::getResult)
-                    .filter(each -> seal.equals(seal(node.site(), task, each)))
+            TaskResult result = resultsOf(node, task).filter(each -> seal.equals(seal(node.site(), task, each)))
                     .findFirst()
                     .orElseThrow(() -> new Violation(
                             VOTES_ONLY_FOR_OWN_WORK,
                             "%s voted on task %s of %s for something that it never computed"
                                     .formatted(node, task, job.id())));
-            if (result.getFailureValue() != 0) {
-                requireRepeatedFailure(node, task, result.getDigest());
+            require(stripes.contains(task) || job.wavers() || result.equals(job.truth(task)), NO_WRONG_RESULT, "%s sealed a wrong result of range %s of %s", node, task, job.id());
+if (result.getFailureValue() != 0) { requireRepeatedFailure(node, task, result.getDigest());
             }
         }
     }
@@ -156,7 +174,7 @@ final class WorkAudit {
                 node,
                 task,
                 job.id());
-        requireWitnesses(task, node + " revealed");
+        job.ranges().jobTasks(task).forEach(each -> requireWitnesses(each, node + " revealed"));
     }
 
     void stated(Node node, ResultStatement statement) {

@@ -53,8 +53,9 @@ final class Fixtures {
         ByteString digest = Digests.of(specification);
         StripeOrders orders =
                 new StripeOrders(JobBinding.newBuilder().addAllOrder(SITES).build(), 2, 1);
-        return new BoundJob(
-                id, specification, digest, new Stripes(specification), 0, Digests.jobKey(id, digest), orders, 0);
+        Stripes stripes = new Stripes(specification);
+return new BoundJob(
+                id, specification, digest, stripes, new TaskRanges(stripes), 0, Digests.jobKey(id, digest), orders, 0);
     }
 
     static TaskResult result(String text) {

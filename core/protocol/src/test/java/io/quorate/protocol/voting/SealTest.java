@@ -174,7 +174,7 @@ class SealTest {
     }
 
     private Tallies tallies() {
-        return new Tallies(job.stripes(), List.of(tally));
+        return new Tallies(job.ranges(), List.of(tally));
     }
 
     private ByteString shareOfB(TaskResult result) {

@@ -25,7 +25,7 @@ class TallyTest {
     private final VoteIntake intake = new VoteIntake(
             context,
             job,
-            new Tallies(job.stripes(), List.of(tally)),
+            new Tallies(job.ranges(), List.of(tally)),
             new VoteLog(context.outbox(), job.id()),
             peer -> 0);
 

@@ -60,7 +60,7 @@ class VoteIntakeTest {
                 .setWithBacking(true)
                 .build();
 
-        new Resender(context("b"), job, new Tallies(job.stripes(), List.of(tally)))
+        new Resender(context("b"), job, new Tallies(job.ranges(), List.of(tally)))
                 .answer("c", request, task -> false, List.of())
                 .forEach(page -> intakeAt("c", behind).fromPeer("b", page.build()));
 
@@ -85,7 +85,7 @@ class VoteIntakeTest {
         return new VoteIntake(
                 context,
                 job,
-                new Tallies(job.stripes(), List.of(itsTally)),
+                new Tallies(job.ranges(), List.of(itsTally)),
                 new VoteLog(context.outbox(), job.id()),
                 peer -> 0);
     }

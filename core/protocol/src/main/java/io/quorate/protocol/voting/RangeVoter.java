@@ -1,0 +1,223 @@
+package io.quorate.protocol.voting;
+
+import io.quorate.protocol.core.Context;
+import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.TaskResult;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.IntConsumer;
+
+/**
+ * Pledges and votes for whole {@linkplain TaskRanges ranges} of one stripe, and splits a range when that cannot settle it. The
+ * {@link Voter} then speaks for each of its tasks.
+ *
+ * <pre>
+ * WHOLE   to SPLIT   when a peer's result for the range differs, or the agreed one does
+ *                    when a task fails, keeps meeting trouble, or has another result than was pledged
+ *                    when a peer has spent its guesses at ranges, or the stripe is stuck though f peers have spoken
+ *                    when a peer has split it
+ * SPLIT   is never left
+ * </pre>
+ *
+ * So a site pledges one result for a range, and a peer has one guess at it.
+ */
+final class RangeVoter {
+    /** This site's attempts at all tasks of a range, with the result that they add up to. */
+    private record Computed(List<Attempt> attempts, List<String> machines, TaskResult result) {
+        List<TaskResult> results() {
+            return attempts.stream().map(Attempt::getResult).toList();
+        }
+    }
+
+    private final Context context;
+    private final BoundJob job;
+    private final TaskRanges ranges;
+    private final Tally tally;
+    private final LocalResults results;
+    private final EngineRequests engine;
+    private final Pledger pledger;
+    private final Voter voter;
+    private final Announcer announcer;
+    /** The tasks that have had a result to vote for. */
+    private final BitSet finished = new BitSet();
+    /** The ranges with news, and those with a peer's pledge that has to wait for its answer. */
+    private final BitSet changed = new BitSet();
+
+    private final BitSet postponed = new BitSet();
+    private final BitSet recomputed = new BitSet();
+    /** By range, until the agreed results of all its tasks are known. */
+    private final SortedMap<Integer, Computed> pledged = new TreeMap<>();
+
+    RangeVoter(
+            Context context,
+            BoundJob job,
+            Tally tally,
+            LocalResults results,
+            EngineRequests engine,
+            Pledger pledger,
+            Voter voter,
+            Announcer announcer) {
+        this.context = context;
+        this.job = job;
+        this.ranges = job.ranges();
+        this.tally = tally;
+        this.results = results;
+        this.engine = engine;
+        this.pledger = pledger;
+        this.voter = voter;
+        this.announcer = announcer;
+    }
+
+    /** Called when this site's result for the task may have changed. Returns whether it has one that it stands behind. */
+    boolean offer(int task) {
+        int range = ranges.enclosing(task);
+        Optional<TaskResult> own = results.votable(task).map(Attempt::getResult);
+        if (range != task && own.isPresent()) {
+            finished.set(task);
+            changed.set(range);
+            Computed earlier = pledged.get(range);
+            if (Tally.isFailure(own.get())
+                    || (earlier != null && !earlier.attempts().get(task - ranges.firstTask(range)).getResult().equals(own.get()))) {
+                split(range);
+            }
+        }
+        return own.isPresent();
+    }
+
+    /** There is news of a range, or of one of its tasks. */
+    void review(int subject) {
+        if (ranges.isRange(ranges.enclosing(subject))) {
+            changed.set(ranges.enclosing(subject));
+        }
+    }
+
+    /** The task will give no result soon. The others of its range should not wait, since their agreement pays for repairs. */
+void holdsUp(int task) { if (!tally.isSingle(task)) { split(ranges.enclosing(task)); } }
+
+void resume() {
+        changed.or(postponed);
+        postponed.clear();
+    }
+
+    /** Returns whether there was any news to act on. */
+    boolean advance() {
+        int[] due = changed.stream().toArray();
+        changed.clear();
+        for (int range : due) {
+            if (tally.knowsResultsOf(range)) {
+                settleGuesses(range);
+            } else if (tally.agreed(range).isPresent()) {
+                compareWithAgreed(range);
+            } else if (!tally.isSplit(range)) {
+                computed(range).ifPresent(own -> compareWithPeers(range, own));
+            }
+        }
+        return due.length > 0;
+    }
+
+    private Optional<Computed> computed(int range) {
+        if (pledged.containsKey(range) || finished.nextClearBit(ranges.firstTask(range)) < ranges.endTask(range)) {
+            return Optional.ofNullable(pledged.get(range));
+        }
+        List<Attempt> attempts = new ArrayList<>();
+        for (int task = ranges.firstTask(range); task < ranges.endTask(range); task++) {
+            Optional<Attempt> attempt = results.votable(task).filter(each -> !Tally.isFailure(each.getResult()));
+            if (attempt.isEmpty()) {
+                finished.clear(task);
+                return Optional.empty();
+            }
+            attempts.add(attempt.get());
+        }
+        return Optional.of(new Computed(
+                attempts,
+                attempts.stream().map(Attempt::getMachine).distinct().toList(),
+                TaskRanges.combine(attempts.stream().map(Attempt::getResult).toList())));
+    }
+
+    /** A peer's vote supports no range, since testing it would give the peer a second guess. */
+    private void compareWithPeers(int range, Computed own) {
+        TaskResult result = own.result();
+        if (tally.ballot(range).pledges().contradicts(context.self(), result)) {
+            split(range);
+            return;
+        }
+        pledged.put(range, own);
+        boolean hasSpoken = pledger.pledgeRange(range, result, own.attempts());
+        hasSpoken |= pledger.confirmRange(range, result, own.machines());
+        Pledges pledges = tally.ballot(range).pledges();
+        List<String> peers = context.peers();
+        List<String> unanswered = peers.stream()
+                .filter(peer -> !pledges.of(peer).isEmpty() && !pledges.hasAnswered(peer))
+                .toList();
+        postponed.set(range, !unanswered.isEmpty());
+        if (peers.stream().filter(peer -> pledges.matches(peer, result)).count() >= context.federation().faults()) {
+            hasSpoken |= voter.voteForRange(range, result);
+        } else if (peers.stream().anyMatch(peer -> pledges.contradicts(peer, result))
+                || unanswered.stream().anyMatch(peer -> pledger.hasSpentItsGuessesAtRanges(peer, own.machines()))) {
+            split(range);
+        }
+        tally.propose(context.self(), range, result);
+        if (hasSpoken && engine.isRoundAnswered(job.layout().roundOf(ranges.firstTask(range)))) {
+            announcer.hurry();
+        }
+    }
+
+    private void compareWithAgreed(int range) {
+        if (tally.isSplit(range)) {
+            tally.learn(range, task -> finished.get(task) ? results.votable(task).map(Attempt::getResult) : Optional.empty());
+            return;
+        }
+        computed(range).ifPresent(own -> {
+            if (tally.learn(range, own.results(), own.result())) {
+                voter.voteForRange(range, own.result());
+            } else {
+                split(range);
+            }
+        });
+    }
+
+    private void settleGuesses(int range) {
+        Computed own = pledged.remove(range);
+        if (own != null) {
+            Set<String> right = new LinkedHashSet<>(own.machines());
+            own.attempts().stream()
+                    .filter(attempt -> !tally.agreed(attempt.getTask()).orElseThrow().equals(attempt.getResult()))
+                    .forEach(attempt -> right.remove(attempt.getMachine()));
+            pledger.agreed(range, tally.agreed(range).orElseThrow(), right);
+        }
+    }
+
+    /**
+     * The stripe is stuck, so a range that enough sites have computed is left to its tasks. If no peer says which task of an agreed
+     * range is wrong here, each must be run again.
+     */
+    void giveUp(IntConsumer runAgain) {
+        for (int range : pledged.keySet()) {
+            if (!tally.isSplit(range) && tally.ballot(range).participants().size() >= context.federation().witnesses()) {
+                split(range);
+            }
+        }
+        for (int range = job.layout().tasks(); range < ranges.subjectsInStripe(); range++) {
+            if (tally.isSplit(range)
+                    && tally.agreed(range).isPresent()
+                    && !recomputed.get(range)
+                    && !tally.knowsResultsOf(range)
+                    && finished.nextClearBit(ranges.firstTask(range)) >= ranges.endTask(range)) {
+                recomputed.set(range);
+                ranges.tasks(range).filter(task -> tally.agreed(task).isEmpty()).forEach(runAgain);
+            }
+        }
+    }
+
+    private void split(int range) {
+        if (!tally.knowsResultsOf(range) && tally.split(range)) {
+            announcer.dispute(job.jobSubject(range));
+        }
+    }
+}
