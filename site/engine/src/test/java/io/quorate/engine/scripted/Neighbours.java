@@ -308,6 +308,14 @@ public final class Neighbours {
         }
     }
 
+    /** Answers with its JVM's largest heap. */
+    public static final class ShowsItsHeap extends Answering {
+        @Override
+        String answer(String line) {
+            return Long.toString(Runtime.getRuntime().maxMemory());
+        }
+    }
+
     /** Prints 8 MB, and then its line. */
     public static final class Chatters extends Answering {
         @Override
