@@ -175,9 +175,11 @@ final class Ballot {
         candidates = Map.copyOf(next);
     }
 
-    Optional<TaskResult> candidateOf(String site) { return Optional.ofNullable(candidates.get(site)); }
+    Optional<TaskResult> candidateOf(String site) {
+        return Optional.ofNullable(candidates.get(site));
+    }
 
-List<TaskResult> candidates() {
+    List<TaskResult> candidates() {
         return List.copyOf(new TreeMap<>(candidates).values());
     }
 

@@ -22,7 +22,9 @@ record BoundJob(
         String id,
         Specification specification,
         ByteString specificationDigest,
-        Stripes stripes, TaskRanges ranges, int stripe,
+        Stripes stripes,
+        TaskRanges ranges,
+        int stripe,
         ByteString key,
         StripeOrders orders,
         long deadlineMillis) {
@@ -33,13 +35,16 @@ record BoundJob(
         ByteString digest = Digests.of(submit.getSpecification());
         Stripes stripes = new Stripes(submit.getSpecification());
         TaskRanges ranges = new TaskRanges(stripes);
-StripeOrders orders = Requests.ordersOf(binding, federation);
+        StripeOrders orders = Requests.ordersOf(binding, federation);
         return IntStream.range(0, stripes.count())
                 .mapToObj(stripe -> new BoundJob(
                         submit.getId(),
                         submit.getSpecification(),
                         digest,
-                        stripes, ranges, stripe, Digests.jobKey(submit.getId(), digest),
+                        stripes,
+                        ranges,
+                        stripe,
+                        Digests.jobKey(submit.getId(), digest),
                         orders,
                         submit.getDeadlineMillis()))
                 .toList();
@@ -72,9 +77,11 @@ StripeOrders orders = Requests.ordersOf(binding, federation);
     }
 
     /** The same for a task or a range. */
-int jobSubject(int subject) { return ranges.jobSubject(stripe, subject); }
+    int jobSubject(int subject) {
+        return ranges.jobSubject(stripe, subject);
+    }
 
-/** Such as "map 3 of stripe 2". */
+    /** Such as "map 3 of stripe 2". */
     String describe(int task) {
         return stripes.describe(jobTask(task));
     }
@@ -85,6 +92,7 @@ int jobSubject(int subject) { return ranges.jobSubject(stripe, subject); }
     }
 
     /** It covers the subject's number in the whole job, so it is valid in no other stripe. */
-    ByteString seal(String site, int subject, TaskResult result) { return Digests.seal(site, key, jobSubject(subject), result);
+    ByteString seal(String site, int subject, TaskResult result) {
+        return Digests.seal(site, key, jobSubject(subject), result);
     }
 }

@@ -24,7 +24,7 @@ final class GuessBudget {
     private static final int MAX_ROUND_TRIPS = 12;
 
     private static final int MAX_MISSES = 16;
-private static final int MAX_MISSED_RANGES = MAX_UNANSWERED / 4;
+    private static final int MAX_MISSED_RANGES = MAX_UNANSWERED / 4;
 
     /** A job's first open task is compared even beyond the budget, until the machine has been wrong on so many of those. */
     private static final int FREE_EXEMPTIONS = 2;
@@ -40,7 +40,7 @@ private static final int MAX_MISSED_RANGES = MAX_UNANSWERED / 4;
     private final Trust trust;
     private int unanswered;
     private int misses;
-private int missedRanges;
+    private int missedRanges;
     private int lostExemptions;
     private int lastLostExemption = -1;
     private int reservesTaken;
@@ -74,15 +74,16 @@ private int missedRanges;
     }
 
     /** A miss would stay among the unanswered guesses, so that it uses up none of those that find the wrong task. */
-boolean allowsRange(boolean isAnswered) {
- return (!isSpentOnRanges() && allows(false) && (isAnswered || unanswered < window() / 4)) || !trust.hasMachineBeside(List.of(machine));
-}
+    boolean allowsRange(boolean isAnswered) {
+        return (!isSpentOnRanges() && allows(false) && (isAnswered || unanswered < window() / 4))
+                || !trust.hasMachineBeside(List.of(machine));
+    }
 
-boolean isSpentOnRanges() {
- return (missedRanges >= MAX_MISSED_RANGES || misses >= MAX_MISSES) && trust.hasMachineBeside(List.of(machine));
-}
+    boolean isSpentOnRanges() {
+        return (missedRanges >= MAX_MISSED_RANGES || misses >= MAX_MISSES) && trust.hasMachineBeside(List.of(machine));
+    }
 
-private int window() {
+    private int window() {
         return Math.max(MAX_UNANSWERED, results.getAsInt() / MAX_ROUND_TRIPS);
     }
 
@@ -121,9 +122,11 @@ private int window() {
         misses += count;
     }
 
-    void addMissedRanges(int count) { missedRanges += count; }
+    void addMissedRanges(int count) {
+        missedRanges += count;
+    }
 
-void postpone(int task) {
+    void postpone(int task) {
         (isSpent() ? refused : waiting).add(task);
     }
 

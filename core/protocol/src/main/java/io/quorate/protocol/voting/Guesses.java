@@ -1,12 +1,12 @@
 package io.quorate.protocol.voting;
 
-import java.util.Collection;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.wire.TaskResult;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,8 +22,8 @@ final class Guesses {
     private enum State {
         UNANSWERED,
         MISSED,
-MISSED_RANGE,
-MATCHED
+        MISSED_RANGE,
+        MATCHED
     }
 
     /** A pledge has a comparison, and a vote has a seal. Those of one task are linked, since most tasks have one. */
@@ -52,7 +52,7 @@ MATCHED
         private void charge(int count) {
             budget.addUnanswered(state == State.UNANSWERED ? count : 0);
             budget.addMisses(state == State.MISSED ? count : 0);
-budget.addMissedRanges(state == State.MISSED_RANGE ? count : 0);
+            budget.addMissedRanges(state == State.MISSED_RANGE ? count : 0);
         }
     }
 
@@ -134,14 +134,18 @@ budget.addMissedRanges(state == State.MISSED_RANGE ? count : 0);
     }
 
     /** The peer need not answer any more. */
-void rangeSplit(int range) {
- update(range);
- of(range).stream().filter(guess -> guess.state == State.UNANSWERED).forEach(guess -> guess.become(State.MISSED_RANGE));
-}
+    void rangeSplit(int range) {
+        update(range);
+        of(range).stream()
+                .filter(guess -> guess.state == State.UNANSWERED)
+                .forEach(guess -> guess.become(State.MISSED_RANGE));
+    }
 
-private State missAt(int subject) { return tallies.ranges().isRange(tallies.ranges().inStripe(subject)) ? State.MISSED_RANGE : State.MISSED; }
+    private State missAt(int subject) {
+        return tallies.ranges().isRange(tallies.ranges().inStripe(subject)) ? State.MISSED_RANGE : State.MISSED;
+    }
 
-private State stateOf(int subject, Pledges.Comparison comparison) {
+    private State stateOf(int subject, Pledges.Comparison comparison) {
         if (!comparison.isDecided()) {
             return State.UNANSWERED;
         }

@@ -97,7 +97,8 @@ final class Job {
         log = new VoteLog(context.outbox(), job.id());
         JobRecord record = log.readRecord(journal);
         clock = new JobClock(context.timing(), nowMillis, record.getElapsedMillis());
-        tallies = new Tallies(job.ranges(),
+        tallies = new Tallies(
+                job.ranges(),
                 bound.stream()
                         .map(each -> new Tally(each, context.federation()))
                         .toList());
@@ -151,7 +152,9 @@ final class Job {
         exchange.takeConfirmations(from, message);
         stripes.forEach(Stripe::followTally);
         message.getDisputedList().stream()
-                .filter(job.ranges()::contains).forEach(subject -> stripeOf(subject).onDispute(from, job.ranges().inStripe(subject)));
+                .filter(job.ranges()::contains)
+                .forEach(subject ->
+                        stripeOf(subject).onDispute(from, job.ranges().inStripe(subject)));
         stripe(message.getStripe()).ifPresent(stripe -> stripe.onStatements(from, message));
         intake.compact();
     }
@@ -160,9 +163,11 @@ final class Job {
         stripe(claim.getStripe()).ifPresent(stripe -> stripe.onProgress(from, claim));
     }
 
-    private Stripe stripeOf(int jobSubject) { return stripes.get(job.ranges().stripeOf(jobSubject)); }
+    private Stripe stripeOf(int jobSubject) {
+        return stripes.get(job.ranges().stripeOf(jobSubject));
+    }
 
-private Optional<Stripe> stripe(int number) {
+    private Optional<Stripe> stripe(int number) {
         return number >= 0 && number < stripes.size() ? Optional.of(stripes.get(number)) : Optional.empty();
     }
 

@@ -1,14 +1,14 @@
 package io.quorate.protocol.voting;
 
-import io.quorate.protocol.wire.Attempt;
-import java.util.Collection;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.NonceSeed;
 import io.quorate.protocol.wire.OwnPledge;
 import io.quorate.protocol.wire.TaskResult;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntConsumer;
@@ -49,10 +49,10 @@ final class Pledger {
     private final BitSet postponed = new BitSet();
 
     /** The tasks whose results have widened a budget as part of a range, and the ranges at which a peer has had its guess. */
-private final BitSet counted = new BitSet();
+    private final BitSet counted = new BitSet();
 
-private final BitSet comparedRanges = new BitSet();
-private ByteString seed;
+    private final BitSet comparedRanges = new BitSet();
+    private ByteString seed;
 
     /** @param machines for each task, the machine that computed its latest result */
     Pledger(
@@ -75,23 +75,27 @@ private ByteString seed;
     }
 
     /** Returns whether the pledge is new, like the next. */
-boolean pledge(int task, TaskResult result) {
- boolean isNew = send(task, result);
- if (isNew && !counted.get(task)) { guesses.resultPledged(machines.apply(task)); } else if (isNew) { counted.clear(task); }
- return isNew;
-}
+    boolean pledge(int task, TaskResult result) {
+        boolean isNew = send(task, result);
+        if (isNew && !counted.get(task)) {
+            guesses.resultPledged(machines.apply(task));
+        } else if (isNew) {
+            counted.clear(task);
+        }
+        return isNew;
+    }
 
-boolean pledgeRange(int range, TaskResult result, List<Attempt> attempts) {
- boolean isNew = send(range, result);
- if (isNew) {
-  counted.set(job.ranges().firstTask(range), job.ranges().endTask(range));
-  attempts.forEach(attempt -> guesses.resultPledged(attempt.getMachine()));
- }
- return isNew;
-}
+    boolean pledgeRange(int range, TaskResult result, List<Attempt> attempts) {
+        boolean isNew = send(range, result);
+        if (isNew) {
+            counted.set(job.ranges().firstTask(range), job.ranges().endTask(range));
+            attempts.forEach(attempt -> guesses.resultPledged(attempt.getMachine()));
+        }
+        return isNew;
+    }
 
-/** The secret follows from the site's key, since Ed25519 has no randomness, so a result keeps its pledge even if the journal is lost. */
-private boolean send(int task, TaskResult result) {
+    /** The secret follows from the site's key, since Ed25519 has no randomness, so a result keeps its pledge even if the journal is lost. */
+    private boolean send(int task, TaskResult result) {
         if (tally.ballot(task).pledges().own(result).isPresent() || !takeStep(task)) {
             return false;
         }
@@ -123,7 +127,9 @@ private boolean send(int task, TaskResult result) {
         for (Pledges.Entry other : own.isEmpty() ? List.<Pledges.Entry>of() : pledges.all()) {
             if (pledges.isToCompare(own.get(), other)
                     && guesses.admits(
-                            job.jobSubject(task), budget(task, other.site()), pledges.isConfirmedByPeer(own.get(), other))
+                            job.jobSubject(task),
+                            budget(task, other.site()),
+                            pledges.isConfirmedByPeer(own.get(), other))
                     && takeStep(task)) {
                 compare(task, own.get(), other, List.of(machines.apply(task)));
                 hasConfirmed = true;
@@ -133,37 +139,45 @@ private boolean send(int task, TaskResult result) {
     }
 
     /** Answers one pledge of each peer, which is a guess at all of these machines. Returns whether there was any. */
-boolean confirmRange(int range, TaskResult result, List<String> ranOn) {
- Pledges pledges = tally.ballot(range).pledges();
- Optional<Pledges.Own> own = pledges.own(result);
- boolean hasConfirmed = false;
- guesses.update(job.jobSubject(range));
- for (Pledges.Entry other : own.isEmpty() ? List.<Pledges.Entry>of() : pledges.all()) {
-  boolean isAnswered = pledges.isConfirmedByPeer(own.get(), other);
-  if (other instanceof Pledges.OfPeer && !pledges.hasAnswered(other.site())
-    && ranOn.stream().allMatch(machine -> guesses.budget(other.site(), machine).allowsRange(isAnswered)) && takeStep(range)) {
-   compare(range, own.get(), other, ranOn);
-   comparedRanges.set(range);
-   hasConfirmed = true;
-  }
- }
- return hasConfirmed;
-}
+    boolean confirmRange(int range, TaskResult result, List<String> ranOn) {
+        Pledges pledges = tally.ballot(range).pledges();
+        Optional<Pledges.Own> own = pledges.own(result);
+        boolean hasConfirmed = false;
+        guesses.update(job.jobSubject(range));
+        for (Pledges.Entry other : own.isEmpty() ? List.<Pledges.Entry>of() : pledges.all()) {
+            boolean isAnswered = pledges.isConfirmedByPeer(own.get(), other);
+            if (other instanceof Pledges.OfPeer
+                    && !pledges.hasAnswered(other.site())
+                    && ranOn.stream()
+                            .allMatch(machine ->
+                                    guesses.budget(other.site(), machine).allowsRange(isAnswered))
+                    && takeStep(range)) {
+                compare(range, own.get(), other, ranOn);
+                comparedRanges.set(range);
+                hasConfirmed = true;
+            }
+        }
+        return hasConfirmed;
+    }
 
-boolean hasSpentItsGuessesAtRanges(String peer, List<String> ranOn) {
- return ranOn.stream().anyMatch(machine -> guesses.budget(peer, machine).isSpentOnRanges());
-}
+    boolean hasSpentItsGuessesAtRanges(String peer, List<String> ranOn) {
+        return ranOn.stream().anyMatch(machine -> guesses.budget(peer, machine).isSpentOnRanges());
+    }
 
-void rangeSplit(int range) { guesses.rangeSplit(job.jobSubject(range)); }
+    void rangeSplit(int range) {
+        guesses.rangeSplit(job.jobSubject(range));
+    }
 
-private void compare(int task, Pledges.Own own, Pledges.Entry other, List<String> ranOn) {
+    private void compare(int task, Pledges.Own own, Pledges.Entry other, List<String> ranOn) {
         ByteString key = context.keyExchange().key(own.secret(), other.share());
         long sent = Digests.confirmation(key, own.site(), own.share(), other.site(), other.share());
         long expected = Digests.confirmation(key, other.site(), other.share(), own.site(), own.share());
         Pledges.Comparison comparison = tally.ballot(task).pledges().compared(own, other, sent, expected);
-        ranOn.forEach(machine -> guesses.addPledge(job.jobSubject(task), guesses.budget(other.site(), machine), own.result(), comparison));
+        ranOn.forEach(machine -> guesses.addPledge(
+                job.jobSubject(task), guesses.budget(other.site(), machine), own.result(), comparison));
         announcer.confirm(
-                other.site(), new Confirmation(job.jobSubject(task), Confirmation.pair(own.share(), other.share()), sent));
+                other.site(),
+                new Confirmation(job.jobSubject(task), Confirmation.pair(own.share(), other.share()), sent));
     }
 
     private boolean takeStep(int task) {
@@ -196,8 +210,10 @@ private void compare(int task, Pledges.Own own, Pledges.Entry other, List<String
         Ballot ballot = tally.ballot(task);
         boolean isKnown = ballot.pledges().matches(site, result);
         // Its guess at the range has taken the place of its last vote.
-boolean isOutOfTries = comparedRanges.get(job.ranges().enclosing(task)) && !site.equals(context.self()) && ballot.votesOf(site).size() == Ballot.MAX_VOTES_PER_SITE;
-for (Ballot.Vote vote : isKnown || isOutOfTries ? List.<Ballot.Vote>of() : ballot.votesWithinItsTries(site)) {
+        boolean isOutOfTries = comparedRanges.get(job.ranges().enclosing(task))
+                && !site.equals(context.self())
+                && ballot.votesOf(site).size() == Ballot.MAX_VOTES_PER_SITE;
+        for (Ballot.Vote vote : isKnown || isOutOfTries ? List.<Ballot.Vote>of() : ballot.votesWithinItsTries(site)) {
             boolean matches = vote.seal().equals(job.seal(site, task, result));
             boolean isAdmitted = site.equals(context.self())
                     || guesses.addVote(job.jobSubject(task), budget(task, site), result, vote.seal(), matches);

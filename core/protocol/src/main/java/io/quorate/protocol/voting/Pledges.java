@@ -194,9 +194,11 @@ final class Pledges {
                         of(peer).stream().anyMatch(other -> Confirmation.pair(own.share(), other.share()) == pair));
     }
 
-    boolean hasAnswered(String peer) { return comparisons.stream().anyMatch(each -> each.peer.equals(peer) && each.own != null); }
+    boolean hasAnswered(String peer) {
+        return comparisons.stream().anyMatch(each -> each.peer.equals(peer) && each.own != null);
+    }
 
-List<Confirmation> sentTo(String peer, int jobTask) {
+    List<Confirmation> sentTo(String peer, int jobTask) {
         return comparisons.stream()
                 .filter(each -> each.peer.equals(peer) && each.own != null)
                 .map(each -> new Confirmation(jobTask, each.pair, each.sent))

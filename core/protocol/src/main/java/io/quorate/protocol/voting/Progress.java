@@ -1,6 +1,5 @@
 package io.quorate.protocol.voting;
 
-import io.quorate.protocol.model.TaskLayout;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -33,9 +32,12 @@ final class Progress {
         return isNew;
     }
 
-    boolean hasVoted(String site, int task) { BitSet tasks = tasksBySite.get(site); return tasks != null && tasks.get(task); }
+    boolean hasVoted(String site, int task) {
+        BitSet tasks = tasksBySite.get(site);
+        return tasks != null && tasks.get(task);
+    }
 
-/** Notes a vote that is heeded. Returns whether it is the first on its task. */
+    /** Notes a vote that is heeded. Returns whether it is the first on its task. */
     boolean begin(int task) {
         boolean isFirst = !voted.get(task);
         if (isFirst) {
@@ -67,13 +69,6 @@ final class Progress {
     /** Only numbers are compared, because sites run their tasks in different orders. */
     boolean isBehind(String site) {
         return job.active().stream().anyMatch(other -> votesOf(other) > votesOf(site));
-    }
-
-    /** Whether the site has voted on some tasks of a round, and so must be at work on the others. */
-    boolean isInsideARound(String site) {
-        TaskLayout layout = job.layout();
-        int votes = votesOf(site);
-        return votes < layout.tasks() && votes > layout.first(layout.roundOf(votes));
     }
 
     long movedAtMillis() {

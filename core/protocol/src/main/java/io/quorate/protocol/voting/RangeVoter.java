@@ -83,7 +83,11 @@ final class RangeVoter {
             changed.set(range);
             Computed earlier = pledged.get(range);
             if (Tally.isFailure(own.get())
-                    || (earlier != null && !earlier.attempts().get(task - ranges.firstTask(range)).getResult().equals(own.get()))) {
+                    || (earlier != null
+                            && !earlier.attempts()
+                                    .get(task - ranges.firstTask(range))
+                                    .getResult()
+                                    .equals(own.get()))) {
                 split(range);
             }
         }
@@ -98,9 +102,13 @@ final class RangeVoter {
     }
 
     /** The task will give no result soon. The others of its range should not wait, since their agreement pays for repairs. */
-void holdsUp(int task) { if (!tally.isSingle(task)) { split(ranges.enclosing(task)); } }
+    void holdsUp(int task) {
+        if (!tally.isSingle(task)) {
+            split(ranges.enclosing(task));
+        }
+    }
 
-void resume() {
+    void resume() {
         changed.or(postponed);
         postponed.clear();
     }
@@ -156,7 +164,8 @@ void resume() {
                 .filter(peer -> !pledges.of(peer).isEmpty() && !pledges.hasAnswered(peer))
                 .toList();
         postponed.set(range, !unanswered.isEmpty());
-        if (peers.stream().filter(peer -> pledges.matches(peer, result)).count() >= context.federation().faults()) {
+        if (peers.stream().filter(peer -> pledges.matches(peer, result)).count()
+                >= context.federation().faults()) {
             hasSpoken |= voter.voteForRange(range, result);
         } else if (peers.stream().anyMatch(peer -> pledges.contradicts(peer, result))
                 || unanswered.stream().anyMatch(peer -> pledger.hasSpentItsGuessesAtRanges(peer, own.machines()))) {
@@ -170,7 +179,9 @@ void resume() {
 
     private void compareWithAgreed(int range) {
         if (tally.isSplit(range)) {
-            tally.learn(range, task -> finished.get(task) ? results.votable(task).map(Attempt::getResult) : Optional.empty());
+            tally.learn(
+                    range,
+                    task -> finished.get(task) ? results.votable(task).map(Attempt::getResult) : Optional.empty());
             return;
         }
         computed(range).ifPresent(own -> {
@@ -187,7 +198,8 @@ void resume() {
         if (own != null) {
             Set<String> right = new LinkedHashSet<>(own.machines());
             own.attempts().stream()
-                    .filter(attempt -> !tally.agreed(attempt.getTask()).orElseThrow().equals(attempt.getResult()))
+                    .filter(attempt ->
+                            !tally.agreed(attempt.getTask()).orElseThrow().equals(attempt.getResult()))
                     .forEach(attempt -> right.remove(attempt.getMachine()));
             pledger.agreed(range, tally.agreed(range).orElseThrow(), right);
         }
@@ -199,7 +211,9 @@ void resume() {
      */
     void giveUp(IntConsumer runAgain) {
         for (int range : pledged.keySet()) {
-            if (!tally.isSplit(range) && tally.ballot(range).participants().size() >= context.federation().witnesses()) {
+            if (!tally.isSplit(range)
+                    && tally.ballot(range).participants().size()
+                            >= context.federation().witnesses()) {
                 split(range);
             }
         }

@@ -51,8 +51,8 @@ final class Resender {
     List<VotingMessage.Builder> answer(
             String peer, Resend request, IntPredicate ownDisputes, List<VotingMessage> statements) {
         BitSet tasks = BitSet.valueOf(request.getTasks().asReadOnlyByteBuffer());
-// A peer that has the range agreed does not ask, but this site may need its votes on the single tasks.
-tallies.jobRanges().filter(tallies::isSplit).forEach(tasks::set);
+        // A peer that has the range agreed does not ask, but this site may need its votes on the single tasks.
+        tallies.jobRanges().filter(tallies::isSplit).forEach(tasks::set);
         for (int task = tasks.nextSetBit(0); job.ranges().contains(task); task = tasks.nextSetBit(task + 1)) {
             if (isPageFull()) {
                 turnPage();
@@ -97,7 +97,8 @@ tallies.jobRanges().filter(tallies::isSplit).forEach(tasks::set);
         if (tallies.isSplit(task) || (disputed && tallies.agreed(task).isEmpty())) {
             page.addDisputed(task);
         }
-        if (tallies.isSplit(task) || !own.isEmpty()
+        if (tallies.isSplit(task)
+                || !own.isEmpty()
                 || !pledged.isEmpty()
                 || (withBacking && tallies.settled(task).isPresent())) {
             tasksOnPage++;

@@ -41,10 +41,15 @@ final class StatementBook {
     private static final int MAX_INPUT_CHARACTERS = 300;
 
     /**
- * @param tasks the reduces that the statement vouches for: computed, and in the last round also stored
- * @param roundDigests those of the result, on the signer's word
- */
-    private record OnResult(Signed signed, ByteString resultDigest, ByteString countersDigest, BitSet tasks, List<ByteString> roundDigests) {}
+     * @param tasks the reduces that the statement vouches for: computed, and in the last round also stored
+     * @param roundDigests those of the result, on the signer's word
+     */
+    private record OnResult(
+            Signed signed,
+            ByteString resultDigest,
+            ByteString countersDigest,
+            BitSet tasks,
+            List<ByteString> roundDigests) {}
 
     private record OnFailure(Signed signed, FailureStatement statement) {}
 
@@ -74,21 +79,24 @@ final class StatementBook {
     }
 
     /**
- * Every task is agreed. A site that knows only the results of ranges lacks the rounds' digests, and takes any that complete
- * the result which f+1 sites have signed for.
- */
-void learnResult(Tally tally) {
- for (OnResult statement : result == null ? onResult.values() : List.<OnResult>of()) {
-  JobResult completed = tally.resultWith(statement.roundDigests());
-  ByteString digest = Digests.of(completed);
-  if (onResult.values().stream().filter(each -> each.resultDigest().equals(digest)).count() >= context.federation().witnesses()) {
-   allAgreed(completed, tally.hasCounters());
-   return;
-  }
- }
-}
+     * Every task is agreed. A site that knows only the results of ranges lacks the rounds' digests, and takes any that complete
+     * the result which f+1 sites have signed for.
+     */
+    void learnResult(Tally tally) {
+        for (OnResult statement : result == null ? onResult.values() : List.<OnResult>of()) {
+            JobResult completed = tally.resultWith(statement.roundDigests());
+            ByteString digest = Digests.of(completed);
+            if (onResult.values().stream()
+                            .filter(each -> each.resultDigest().equals(digest))
+                            .count()
+                    >= context.federation().witnesses()) {
+                allAgreed(completed, tally.hasCounters());
+                return;
+            }
+        }
+    }
 
-/** Only when every task is agreed. */
+    /** Only when every task is agreed. */
     List<Part> parts() {
         return result.getPartsList();
     }
@@ -120,7 +128,11 @@ void learnResult(Tally tally) {
         onResult.put(
                 signed.getSigner(),
                 new OnResult(
-                        signed, opened.get().getJobResultDigest(), opened.get().getCountersDigest(), tasks, roundDigests));
+                        signed,
+                        opened.get().getJobResultDigest(),
+                        opened.get().getCountersDigest(),
+                        tasks,
+                        roundDigests));
         if (hasTotals) {
             counters.put(opened.get().getCountersDigest(), totals);
         }
@@ -237,7 +249,8 @@ void learnResult(Tally tally) {
     /** This site's result statement with its totals. Only once it has one. */
     VotingMessage ownResult() {
         OnResult own = onResult.get(context.self());
-        VotingMessage.Builder message = VotingMessage.newBuilder().setResultStatement(own.signed()).addAllRoundDigests(own.roundDigests());
+        VotingMessage.Builder message =
+                VotingMessage.newBuilder().setResultStatement(own.signed()).addAllRoundDigests(own.roundDigests());
         countersOf(own).ifPresent(message::setCounters);
         return message.build();
     }
@@ -265,7 +278,8 @@ void learnResult(Tally tally) {
     }
 
     boolean hasStated(String site) {
-        return onResult.containsKey(site) && (result == null || onResult.get(site).resultDigest().equals(resultDigest));
+        return onResult.containsKey(site)
+                && (result == null || onResult.get(site).resultDigest().equals(resultDigest));
     }
 
     /** The reduces that still lack f+1 statements, and every task upstream of them; for counters, every task. */
@@ -281,8 +295,10 @@ void learnResult(Tally tally) {
         }
         if (!needed.isEmpty()) {
             needed.set(0, hasCounters ? layout.tasks() : layout.first(layout.roundOf(needed.length() - 1)));
-// A signer must know every task's result, and knows those of a range by computing it.
-if (job.ranges().rangesInStripe() > 0) { needed.set(0, job.ranges().endTask(job.ranges().subjectsInStripe() - 1)); }
+            // A signer must know every task's result, and knows those of a range by computing it.
+            if (job.ranges().rangesInStripe() > 0) {
+                needed.set(0, job.ranges().endTask(job.ranges().subjectsInStripe() - 1));
+            }
         }
         return needed;
     }

@@ -45,7 +45,7 @@ final class Stripe {
     private final PartCheck parts;
     private final Pledger pledger;
     private final Voter voter;
-private final RangeVoter rangeVoter;
+    private final RangeVoter rangeVoter;
     private final ProbeReports probeReports;
     private final Lineup lineup;
     private final Progress progress;
@@ -82,7 +82,7 @@ private final RangeVoter rangeVoter;
         pledger = new Pledger(context, job, tally, shared.quota(), announcer, log, shared.guesses(), results::machine);
         voter = new Voter(site, job, clock, tally, results, statements, announcer, parts, pledger);
         rangeVoter = new RangeVoter(context, job, tally, results, engine, pledger, voter, announcer);
-probeReports = new ProbeReports(shared.probePledges(), clock, site.trust());
+        probeReports = new ProbeReports(shared.probePledges(), clock, site.trust());
         lineup = new Lineup(job, site.presence());
         standby = new Standby(context, job, record.getRunning(), clock, tally, lineup, recovery, statements, findings);
         progress = standby.progress();
@@ -116,7 +116,13 @@ probeReports = new ProbeReports(shared.probePledges(), clock, site.trust());
     }
 
     void onDispute(String from, int subject) {
- if (job.ranges().isRange(subject)) { tally.split(subject); } else { tally.splitRangeOf(subject); disputes.announcedBy(from, subject); } }
+        if (job.ranges().isRange(subject)) {
+            tally.split(subject);
+        } else {
+            tally.splitRangeOf(subject);
+            disputes.announcedBy(from, subject);
+        }
+    }
 
     boolean disputes(int task) {
         return lineup.disputesOf(self).get(task);
@@ -125,7 +131,8 @@ probeReports = new ProbeReports(shared.probePledges(), clock, site.trust());
     /** A statement counts only from its signer. A site that was handed its own would think that it had sent it. */
     void onStatements(String from, VotingMessage message) {
         statementsChanged |= message.getResultStatement().getSigner().equals(from)
-                && statements.addResult(message.getResultStatement(), message.getCounters(), message.getRoundDigestsList());
+                && statements.addResult(
+                        message.getResultStatement(), message.getCounters(), message.getRoundDigestsList());
         statementsChanged |= message.getFailureStatement().getSigner().equals(from)
                 && statements.addFailure(message.getFailureStatement());
         if (statements.addCertificate(message.getCertificate())) {
@@ -145,8 +152,7 @@ probeReports = new ProbeReports(shared.probePledges(), clock, site.trust());
         int task = attempt.getTask();
         TaskState state = results.state(task);
         // What the engine finished while this site was restarting is a repeat to the engine, and new here.
-        boolean counted = attempt.getRepeated()
-                && (state.latest().isPresent() || progress.hasVoted(self, task));
+        boolean counted = attempt.getRepeated() && (state.latest().isPresent() || progress.hasVoted(self, task));
         if (!counted) {
             claims.count(attempt);
             milestones.attemptEnded(task);
@@ -182,8 +188,10 @@ probeReports = new ProbeReports(shared.probePledges(), clock, site.trust());
         if (trouble.hasDamagedInput()) {
             site.host().inputDamaged(job.id(), trouble.getDamagedInput());
         }
-        if (trouble.hasDamagedInput() || hadTrouble) { rangeVoter.holdsUp(attempt.getTask()); }
-if (trouble.getMachineAtFault()) {
+        if (trouble.hasDamagedInput() || hadTrouble) {
+            rangeVoter.holdsUp(attempt.getTask());
+        }
+        if (trouble.getMachineAtFault()) {
             findings.machineAtFault(attempt.getMachine(), attempt.getTask(), predicate);
         } else if (!hadTrouble) {
             findings.ofTask(attempt.getTask(), attempt.getMachine(), predicate);
@@ -224,13 +232,22 @@ if (trouble.getMachineAtFault()) {
 
     /** Called when this site's result for the task, or what is agreed about its input, may have changed. */
     void takeStance(int subject) {
- if (job.ranges().isRange(subject)) { rangeVoter.review(subject); return; }
- boolean hasResult = rangeVoter.offer(subject);
- if (tally.isSingle(subject)) { vote(subject); judge(subject); disputes.examine(subject); } else {
-  if (hasResult) { keepTrackOfVote(self, subject, false); }
-  judge(subject);
- }
-}
+        if (job.ranges().isRange(subject)) {
+            rangeVoter.review(subject);
+            return;
+        }
+        boolean hasResult = rangeVoter.offer(subject);
+        if (tally.isSingle(subject)) {
+            vote(subject);
+            judge(subject);
+            disputes.examine(subject);
+        } else {
+            if (hasResult) {
+                keepTrackOfVote(self, subject, false);
+            }
+            judge(subject);
+        }
+    }
 
     private void vote(int task) {
         boolean isStuck = recovery.isStuck(task);
@@ -263,11 +280,20 @@ if (trouble.getMachineAtFault()) {
             Tally.Change change = next.get();
             keepTrack(change);
             if (change instanceof Tally.Voted voted) {
-                onVoted(voted.site(), voted.task()); } else if (change instanceof Tally.Settled settled) { onSettled(settled.task(), settled.result());
-} else if (change instanceof Tally.Learned learned) { onKnown(learned.task(), learned.result());
-} else if (change instanceof Tally.Split split) { pledger.rangeSplit(split.range()); job.ranges().tasks(split.range()).forEach(this::takeStance);
-} else if (change instanceof Tally.RoundAgreed agreed) { milestones.agreed(agreed.round()); announcer.hurry();
-} else if (change instanceof Tally.RoundKnown known) { onRoundKnown(known.round()); }
+                onVoted(voted.site(), voted.task());
+            } else if (change instanceof Tally.Settled settled) {
+                onSettled(settled.task(), settled.result());
+            } else if (change instanceof Tally.Learned learned) {
+                onKnown(learned.task(), learned.result());
+            } else if (change instanceof Tally.Split split) {
+                pledger.rangeSplit(split.range());
+                job.ranges().tasks(split.range()).forEach(this::takeStance);
+            } else if (change instanceof Tally.RoundAgreed agreed) {
+                milestones.agreed(agreed.round());
+                announcer.hurry();
+            } else if (change instanceof Tally.RoundKnown known) {
+                onRoundKnown(known.round());
+            }
         }
     }
 
@@ -275,19 +301,30 @@ if (trouble.getMachineAtFault()) {
     private void keepTrack(Tally.Change change) {
         if (change instanceof Tally.Voted voted) {
             boolean isRange = job.ranges().isRange(voted.task());
-job.ranges().tasks(voted.task()).filter(task -> !isRange || !progress.hasVoted(voted.site(), task)).forEach(task -> keepTrackOfVote(voted.site(), task, voted.isAnother()));
+            job.ranges()
+                    .tasks(voted.task())
+                    .filter(task -> !isRange || !progress.hasVoted(voted.site(), task))
+                    .forEach(task -> keepTrackOfVote(voted.site(), task, voted.isAnother()));
         } else if (change instanceof Tally.Settled) {
             progress.moved();
-        } else if (change instanceof Tally.RoundAgreed) { statementsChanged = true; } else if (change instanceof Tally.RoundKnown && tally.knowsAllResults()) {
+        } else if (change instanceof Tally.RoundAgreed) {
+            statementsChanged = true;
+        } else if (change instanceof Tally.RoundKnown && tally.knowsAllResults()) {
             statements.allAgreed(tally.result(), tally.hasCounters());
             statementsChanged = true;
         }
     }
 
-    private void keepTrackOfVote(String voter, int task, boolean isAnother) { standby.voted(voter, task); chart.voted(voter, task, isAnother); }
+    private void keepTrackOfVote(String voter, int task, boolean isAnother) {
+        standby.voted(voter, task);
+        chart.voted(voter, task, isAnother);
+    }
 
-private void onVoted(String voter, int task) {
-if (job.ranges().isRange(task)) { rangeVoter.review(task); return; }
+    private void onVoted(String voter, int task) {
+        if (job.ranges().isRange(task)) {
+            rangeVoter.review(task);
+            return;
+        }
         Optional<TaskResult> agreed = tally.agreed(task);
         if (agreed.isPresent()) {
             blameLosers(task, agreed.get());
@@ -303,8 +340,10 @@ if (job.ranges().isRange(task)) { rangeVoter.review(task); return; }
     }
 
     private void onSettled(int task, TaskResult result) {
-        Reveal reveal =
-                Reveal.newBuilder().setTask(job.jobSubject(task)).setResult(result).build();
+        Reveal reveal = Reveal.newBuilder()
+                .setTask(job.jobSubject(task))
+                .setResult(result)
+                .build();
         log.next().addReveals(reveal);
         SortedSet<String> supporters = tally.ballot(task).supporters(result);
         if (supporters.contains(self)) {
@@ -313,14 +352,23 @@ if (job.ranges().isRange(task)) { rangeVoter.review(task); return; }
         if (Tally.isFailure(result)) {
             findings.ofTask(task, "failed alike at sites " + Texts.list(supporters) + ".");
             statementsChanged = true;
-            announcer.hurry(); } else if (job.ranges().isRange(task)) { rangeVoter.review(task); } else { onKnown(task, result); } }
+            announcer.hurry();
+        } else if (job.ranges().isRange(task)) {
+            rangeVoter.review(task);
+        } else {
+            onKnown(task, result);
+        }
+    }
 
-private void onKnown(int task, TaskResult result) {
-rangeVoter.review(task);
-if (findings.disputed().get(task)) {
+    private void onKnown(int task, TaskResult result) {
+        rangeVoter.review(task);
+        if (findings.disputed().get(task)) {
             announcer.hurryForDispute();
         }
-        if (tally.isSingle(task)) { blameLosers(task, result); voter.agreed(task, result); }
+        if (tally.isSingle(task)) {
+            blameLosers(task, result);
+            voter.agreed(task, result);
+        }
         judge(task);
         if (recovery.isStuck(task)) {
             probeReports.stuckTaskAgreed();
@@ -356,9 +404,13 @@ if (findings.disputed().get(task)) {
     void advance() {
         parts.takeAnswer().ifPresent(this::onPartsChecked);
         pledger.resume(this::takeStance);
-rangeVoter.resume();
-if (progress.isStuck()) { rangeVoter.giveUp(recovery::dispute); }
-do { followTally(); } while (rangeVoter.advance());
+        rangeVoter.resume();
+        if (progress.isStuck()) {
+            rangeVoter.giveUp(recovery::dispute);
+        }
+        do {
+            followTally();
+        } while (rangeVoter.advance());
         chart.watchSites();
         if (!hasTooManyCounters
                 && results.counters().seemTooLarge()
@@ -426,7 +478,9 @@ do { followTally(); } while (rangeVoter.advance());
             return;
         }
         statementsChanged = false;
-if (tally.isAllAgreed()) { statements.learnResult(tally); }
+        if (tally.isAllAgreed()) {
+            statements.learnResult(tally);
+        }
         if (standby.isRunning()) {
             recovery.want(statements.stillNeeded());
         }

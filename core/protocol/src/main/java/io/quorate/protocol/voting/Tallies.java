@@ -1,13 +1,12 @@
 package io.quorate.protocol.voting;
 
-import java.util.stream.IntStream;
-import java.util.Collection;
-import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.wire.TaskResult;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 
 /** The tallies of all of a job's stripes, for those who number tasks and ranges through the whole job, as messages do. */
 record Tallies(TaskRanges ranges, List<Tally> all) {
@@ -48,30 +47,35 @@ record Tallies(TaskRanges ranges, List<Tally> all) {
         of(task).dropOlderResultsOf(site, ranges.inStripe(task));
     }
 
-    boolean isSplit(int range) { return of(range).isSplit(ranges.inStripe(range)); }
+    boolean isSplit(int range) {
+        return of(range).isSplit(ranges.inStripe(range));
+    }
 
-/** The site has revealed these subjects, which may complete the results of their ranges. */
-void learnFrom(String site, Collection<Integer> revealed) {
- revealed.stream()
-  .filter(subject -> ranges.isRange(ranges.enclosing(ranges.inStripe(subject))))
-  .map(subject -> ranges.jobSubject(ranges.stripeOf(subject), ranges.enclosing(ranges.inStripe(subject))))
-  .distinct()
-  .forEach(range -> of(range).learnFrom(site, ranges.inStripe(range)));
-}
+    /** The site has revealed these subjects, which may complete the results of their ranges. */
+    void learnFrom(String site, Collection<Integer> revealed) {
+        revealed.stream()
+                .filter(subject -> ranges.isRange(ranges.enclosing(ranges.inStripe(subject))))
+                .map(subject -> ranges.jobSubject(ranges.stripeOf(subject), ranges.enclosing(ranges.inStripe(subject))))
+                .distinct()
+                .forEach(range -> of(range).learnFrom(site, ranges.inStripe(range)));
+    }
 
-/** The open tasks and ranges. */
-BitSet unagreed() {
+    /** The open tasks and ranges. */
+    BitSet unagreed() {
         BitSet tasks = new BitSet();
         for (int stripe = 0; stripe < all.size(); stripe++) {
             int first = ranges.jobSubject(stripe, 0);
-            all.get(stripe).unagreed().stream().forEach(task -> tasks.set(first + task)); }
-jobRanges().filter(range -> agreed(range).isEmpty()).forEach(tasks::set);
+            all.get(stripe).unagreed().stream().forEach(task -> tasks.set(first + task));
+        }
+        jobRanges().filter(range -> agreed(range).isEmpty()).forEach(tasks::set);
         return tasks;
     }
 
-    IntStream jobRanges() { return IntStream.range(ranges.jobSubjects() - all.size() * ranges.rangesInStripe(), ranges.jobSubjects()); }
+    IntStream jobRanges() {
+        return IntStream.range(ranges.jobSubjects() - all.size() * ranges.rangesInStripe(), ranges.jobSubjects());
+    }
 
-/** Negative if there is none. */
+    /** Negative if there is none. */
     int firstUnagreed() {
         for (int stripe = 0; stripe < all.size(); stripe++) {
             if (all.get(stripe).firstUnagreed() >= 0) {

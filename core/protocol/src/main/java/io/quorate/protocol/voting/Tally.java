@@ -1,7 +1,5 @@
 package io.quorate.protocol.voting;
 
-import java.util.function.IntFunction;
-import java.util.SortedSet;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.hash.Hashing;
@@ -25,7 +23,9 @@ import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 
 /**
  * One site's count of the votes on one stripe. A task is agreed when one result opens the votes of f+1
@@ -47,14 +47,14 @@ final class Tally {
     record Settled(int task, TaskResult result) implements Change {}
 
     /** The task's agreed result has become known through its range. */
-record Learned(int task, TaskResult result) implements Change {}
+    record Learned(int task, TaskResult result) implements Change {}
 
-record Split(int range) implements Change {}
+    record Split(int range) implements Change {}
 
-record RoundAgreed(int round) implements Change {}
+    record RoundAgreed(int round) implements Change {}
 
-/** The agreed results of all its tasks are known, and so is its lineage. */
-record RoundKnown(int round) implements Change {}
+    /** The agreed results of all its tasks are known, and so is its lineage. */
+    record RoundKnown(int round) implements Change {}
 
     /** So many agreed tasks, and a sixteenth of all, keep the votes against them. */
     private static final int FEW_CONTESTED = 256;
@@ -62,7 +62,7 @@ record RoundKnown(int round) implements Change {}
     private final BoundJob job;
     private final TaskLayout layout;
     private final TaskRanges ranges;
-private final Federation federation;
+    private final Federation federation;
     private final Queue<Change> changes = new ArrayDeque<>();
     private final Ballot[] ballots;
     private final UnanimousVotes unanimous;
@@ -73,11 +73,11 @@ private final Federation federation;
     private final Set<Integer> contested = new HashSet<>();
     private final TaskResult[] agreed;
     private final BitSet agreedTasks = new BitSet();
-private final BitSet known = new BitSet();
-private final BitSet split = new BitSet();
-private final BitSet unagreed = new BitSet();
-private final int[] knownInRound;
-private final int[] knownInRange;
+    private final BitSet known = new BitSet();
+    private final BitSet split = new BitSet();
+    private final BitSet unagreed = new BitSet();
+    private final int[] knownInRound;
+    private final int[] knownInRange;
     private final int[] agreedInRound;
     private final ByteString[] lineages;
     private final SortedMap<Integer, TaskResult> failures = new TreeMap<>();
@@ -93,14 +93,14 @@ private final int[] knownInRange;
         this.layout = job.layout();
         this.federation = federation;
         ranges = job.ranges();
-ballots = new Ballot[ranges.subjectsInStripe()];
+        ballots = new Ballot[ranges.subjectsInStripe()];
         unanimous = new UnanimousVotes(job);
         agreed = new TaskResult[ranges.subjectsInStripe()];
-knownInRound = new int[layout.lastRound() + 1];
+        knownInRound = new int[layout.lastRound() + 1];
         agreedInRound = new int[layout.lastRound() + 1];
         lineages = new ByteString[layout.lastRound() + 1];
         knownInRange = new int[ranges.rangesInStripe()];
-unagreed.set(0, layout.tasks());
+        unagreed.set(0, layout.tasks());
     }
 
     /** For reading. An empty ballot is not kept, or a peer's question about every task would leave one for each. */
@@ -138,7 +138,7 @@ unagreed.set(0, layout.tasks());
 
     /** False if the vote was known. */
     boolean add(int task, Ballot.Vote vote) {
-splitRangeOf(task);
+        splitRangeOf(task);
         Ballot ballot = ballot(task);
         int before = ballot.entriesOf(vote.site());
         if (!ballot.add(vote)) {
@@ -156,7 +156,7 @@ splitRangeOf(task);
 
     /** False if the pledge was known, or its task is agreed. Pledges never count towards an agreement. */
     boolean addPledge(int task, Pledges.Entry pledge) {
-splitRangeOf(task);
+        splitRangeOf(task);
         if (agreed[task] != null) {
             return false;
         }
@@ -172,35 +172,41 @@ splitRangeOf(task);
     }
 
     /** Whoever speaks of a single task has split its range. */
-void splitRangeOf(int subject) {
- if (ranges.enclosing(subject) != subject) { split(ranges.enclosing(subject)); }
-}
+    void splitRangeOf(int subject) {
+        if (ranges.enclosing(subject) != subject) {
+            split(ranges.enclosing(subject));
+        }
+    }
 
-/** From now on the range's tasks are voted on singly, and each is open until its result is known. False if that was so. */
-boolean split(int range) {
- if (split.get(range)) { return false; }
- split.set(range);
- ranges.tasks(range).filter(task -> !known.get(task)).forEach(unagreed::set);
- changes.add(new Split(range));
- return true;
-}
+    /** From now on the range's tasks are voted on singly, and each is open until its result is known. False if that was so. */
+    boolean split(int range) {
+        if (split.get(range)) {
+            return false;
+        }
+        split.set(range);
+        ranges.tasks(range).filter(task -> !known.get(task)).forEach(unagreed::set);
+        changes.add(new Split(range));
+        return true;
+    }
 
-boolean isSplit(int range) { return split.get(range); }
+    boolean isSplit(int range) {
+        return split.get(range);
+    }
 
-/** Whether the task is voted on by itself. */
-boolean isSingle(int task) {
- int range = ranges.enclosing(task);
- return range == task || split.get(range);
-}
+    /** Whether the task is voted on by itself. */
+    boolean isSingle(int task) {
+        int range = ranges.enclosing(task);
+        return range == task || split.get(range);
+    }
 
-/** The sites that have pledged or voted on the task, or on its range. */
-SortedSet<String> participants(int task) {
- SortedSet<String> sites = ballot(task).participants();
- sites.addAll(ballot(ranges.enclosing(task)).participants());
- return sites;
-}
+    /** The sites that have pledged or voted on the task, or on its range. */
+    SortedSet<String> participants(int task) {
+        SortedSet<String> sites = ballot(task).participants();
+        sites.addAll(ballot(ranges.enclosing(task)).participants());
+        return sites;
+    }
 
-/** False unless it is new. It is kept only beside a pledge, so that no ballot is kept for its sake. */
+    /** False unless it is new. It is kept only beside a pledge, so that no ballot is kept for its sake. */
     boolean addConfirmation(int task, String peer, Confirmation confirmation) {
         Ballot ballot = ballot(task);
         Pledges pledges = ballot.pledges();
@@ -248,90 +254,127 @@ SortedSet<String> participants(int task) {
             return;
         }
         if (agreed[task] != null) {
-            if (!failure) { noteConflict(task); }
-} else if (!failure) { agree(task, result); } else if (!ranges.isRange(task) && !agreedTasks.get(task) && failures.putIfAbsent(task, result) == null) {
+            if (!failure) {
+                noteConflict(task);
+            }
+        } else if (!failure) {
+            agree(task, result);
+        } else if (!ranges.isRange(task) && !agreedTasks.get(task) && failures.putIfAbsent(task, result) == null) {
             noteSettlement(~job.jobTask(task), 1);
             changes.add(new Settled(task, result));
         }
     }
 
-private void noteConflict(int subject) {
- if (conflict.isEmpty()) { conflict = OptionalInt.of(ranges.firstTask(subject)); }
-}
+    private void noteConflict(int subject) {
+        if (conflict.isEmpty()) {
+            conflict = OptionalInt.of(ranges.firstTask(subject));
+        }
+    }
 
-private void agree(int subject, TaskResult result) {
- changes.add(new Settled(subject, result));
- close(subject, result);
- int range = ranges.enclosing(subject);
- if (layout.roundOf(ranges.firstTask(subject)) < layout.lastRound() && !agreedTasks.get(subject)) {
-  intermediateBytes += result.getOutputBytes() - ranges.tasks(subject).filter(known::get).mapToLong(task -> agreed[task].getOutputBytes()).sum();
- }
- ranges.tasks(subject).filter(task -> !agreedTasks.get(task)).forEach(this::countAgreed);
- if (ranges.isRange(subject)) {
-  if (!split.get(subject)) { unagreed.clear(ranges.firstTask(subject), ranges.endTask(subject)); }
-  return;
- }
- countKnown(subject);
- if (range != subject && knowsResultsOf(range)) {
-  TaskResult sum = TaskRanges.combine(Arrays.asList(agreed).subList(ranges.firstTask(range), ranges.endTask(range)));
-  if (agreed[range] == null) { agree(range, sum); } else if (!agreed[range].equals(sum)) { noteConflict(range); }
- }
-}
+    private void agree(int subject, TaskResult result) {
+        changes.add(new Settled(subject, result));
+        close(subject, result);
+        int range = ranges.enclosing(subject);
+        if (layout.roundOf(ranges.firstTask(subject)) < layout.lastRound() && !agreedTasks.get(subject)) {
+            intermediateBytes += result.getOutputBytes()
+                    - ranges.tasks(subject)
+                            .filter(known::get)
+                            .mapToLong(task -> agreed[task].getOutputBytes())
+                            .sum();
+        }
+        ranges.tasks(subject).filter(task -> !agreedTasks.get(task)).forEach(this::countAgreed);
+        if (ranges.isRange(subject)) {
+            if (!split.get(subject)) {
+                unagreed.clear(ranges.firstTask(subject), ranges.endTask(subject));
+            }
+            return;
+        }
+        countKnown(subject);
+        if (range != subject && knowsResultsOf(range)) {
+            TaskResult sum =
+                    TaskRanges.combine(Arrays.asList(agreed).subList(ranges.firstTask(range), ranges.endTask(range)));
+            if (agreed[range] == null) {
+                agree(range, sum);
+            } else if (!agreed[range].equals(sum)) {
+                noteConflict(range);
+            }
+        }
+    }
 
-/** Takes the proposed results of a range's tasks for the agreed ones, if with those that are known they add up to the range's. */
-void learn(int range, IntFunction<Optional<TaskResult>> proposed) {
- if (agreed[range] == null || knowsResultsOf(range)) { return; }
- List<TaskResult> results = ranges.tasks(range).mapToObj(task -> agreed(task).or(() -> proposed.apply(task))).takeWhile(Optional::isPresent).map(Optional::orElseThrow).toList();
- if (ranges.firstTask(range) + results.size() == ranges.endTask(range)) { learn(range, results, TaskRanges.combine(results)); }
-}
+    /** Takes the proposed results of a range's tasks for the agreed ones, if with those that are known they add up to the range's. */
+    void learn(int range, IntFunction<Optional<TaskResult>> proposed) {
+        if (agreed[range] == null || knowsResultsOf(range)) {
+            return;
+        }
+        List<TaskResult> results = ranges.tasks(range)
+                .mapToObj(task -> agreed(task).or(() -> proposed.apply(task)))
+                .takeWhile(Optional::isPresent)
+                .map(Optional::orElseThrow)
+                .toList();
+        if (ranges.firstTask(range) + results.size() == ranges.endTask(range)) {
+            learn(range, results, TaskRanges.combine(results));
+        }
+    }
 
-/** The same for the results that a site has revealed. */
-void learnFrom(String site, int range) { learn(range, task -> ballot(task).candidateOf(site)); }
+    /** The same for the results that a site has revealed. */
+    void learnFrom(String site, int range) {
+        learn(range, task -> ballot(task).candidateOf(site));
+    }
 
-/** The same for results whose sum is at hand. Returns whether it is the agreed one. */
-boolean learn(int range, List<TaskResult> results, TaskResult sum) {
- if (!sum.equals(agreed[range])) { return false; }
- int first = ranges.firstTask(range);
- for (int task = first; task < ranges.endTask(range); task++) {
-  if (!known.get(task)) {
-   changes.add(new Learned(task, results.get(task - first)));
-   close(task, results.get(task - first));
-   countKnown(task);
-  }
- }
- return true;
-}
+    /** The same for results whose sum is at hand. Returns whether it is the agreed one. */
+    boolean learn(int range, List<TaskResult> results, TaskResult sum) {
+        if (!sum.equals(agreed[range])) {
+            return false;
+        }
+        int first = ranges.firstTask(range);
+        for (int task = first; task < ranges.endTask(range); task++) {
+            if (!known.get(task)) {
+                changes.add(new Learned(task, results.get(task - first)));
+                close(task, results.get(task - first));
+                countKnown(task);
+            }
+        }
+        return true;
+    }
 
-private void close(int subject, TaskResult result) {
- agreed[subject] = result;
- hasCounters |= result.hasCountersChecksum();
- Ballot ballot = ballots[subject];
- if (ballot != null) {
-  toCompact.add(subject);
-  federation.sites().forEach(site -> pendingEntries.remove(site, ballot.entriesOf(site)));
-  ballot.dropCandidates();
- }
-}
+    private void close(int subject, TaskResult result) {
+        agreed[subject] = result;
+        hasCounters |= result.hasCountersChecksum();
+        Ballot ballot = ballots[subject];
+        if (ballot != null) {
+            toCompact.add(subject);
+            federation.sites().forEach(site -> pendingEntries.remove(site, ballot.entriesOf(site)));
+            ballot.dropCandidates();
+        }
+    }
 
-private void countAgreed(int task) {
- agreedTasks.set(task);
- // A task that f+1 sites finished does not fail, whatever happened to it earlier.
- if (failures.remove(task) != null) { noteSettlement(~job.jobTask(task), -1); }
- noteSettlement(job.jobTask(task), 2);
- int round = layout.roundOf(task);
- if (++agreedInRound[round] == layout.size(round)) { changes.add(new RoundAgreed(round)); }
-}
+    private void countAgreed(int task) {
+        agreedTasks.set(task);
+        // A task that f+1 sites finished does not fail, whatever happened to it earlier.
+        if (failures.remove(task) != null) {
+            noteSettlement(~job.jobTask(task), -1);
+        }
+        noteSettlement(job.jobTask(task), 2);
+        int round = layout.roundOf(task);
+        if (++agreedInRound[round] == layout.size(round)) {
+            changes.add(new RoundAgreed(round));
+        }
+    }
 
-private void countKnown(int task) {
- known.set(task);
- unagreed.clear(task);
- if (ranges.enclosing(task) != task) { knownInRange[ranges.enclosing(task) - layout.tasks()]++; }
- int round = layout.roundOf(task);
- if (++knownInRound[round] == layout.size(round)) {
-  changes.add(new RoundKnown(round));
-  lineages[round] = Digests.lineage(Arrays.stream(agreed, layout.first(round), layout.end(round)).map(TaskResult::getDigest).toList());
- }
-}
+    private void countKnown(int task) {
+        known.set(task);
+        unagreed.clear(task);
+        if (ranges.enclosing(task) != task) {
+            knownInRange[ranges.enclosing(task) - layout.tasks()]++;
+        }
+        int round = layout.roundOf(task);
+        if (++knownInRound[round] == layout.size(round)) {
+            changes.add(new RoundKnown(round));
+            lineages[round] = Digests.lineage(Arrays.stream(agreed, layout.first(round), layout.end(round))
+                    .map(TaskResult::getDigest)
+                    .toList());
+        }
+    }
 
     /** An agreement weighs more than the failure that it may replace, so that the count only grows. */
     private void noteSettlement(int mark, int weight) {
@@ -366,7 +409,7 @@ private void countKnown(int task) {
     }
 
     /** The open tasks: those that are not agreed, and those of a split range whose results are not known. */
-BitSet unagreed() {
+    BitSet unagreed() {
         return (BitSet) unagreed.clone();
     }
 
@@ -376,17 +419,26 @@ BitSet unagreed() {
     }
 
     boolean isAllAgreed() {
-        return mapsAgreed() + reducesAgreed() == layout.tasks(); }
+        return mapsAgreed() + reducesAgreed() == layout.tasks();
+    }
 
-/** Not a copy, like the next. */
-BitSet agreedTasks() { return agreedTasks; }
+    /** Not a copy, like the next. */
+    BitSet agreedTasks() {
+        return agreedTasks;
+    }
 
-/** The tasks whose agreed results are known. */
-BitSet known() { return known; }
+    /** The tasks whose agreed results are known. */
+    BitSet known() {
+        return known;
+    }
 
-boolean knowsResultsOf(int range) { return knownInRange[range - layout.tasks()] == ranges.endTask(range) - ranges.firstTask(range); }
+    boolean knowsResultsOf(int range) {
+        return knownInRange[range - layout.tasks()] == ranges.endTask(range) - ranges.firstTask(range);
+    }
 
-boolean knowsAllResults() { return !Arrays.asList(lineages).contains(null); }
+    boolean knowsAllResults() {
+        return !Arrays.asList(lineages).contains(null);
+    }
 
     int mapsAgreed() {
         return agreedInRound[0];
@@ -425,10 +477,12 @@ boolean knowsAllResults() { return !Arrays.asList(lineages).contains(null); }
     }
 
     /** Only when all results are known. */
-JobResult result() { return resultWith(Arrays.asList(lineages)); }
+    JobResult result() {
+        return resultWith(Arrays.asList(lineages));
+    }
 
-/** Only when every task is agreed. */
-JobResult resultWith(List<ByteString> roundDigests) {
+    /** Only when every task is agreed. */
+    JobResult resultWith(List<ByteString> roundDigests) {
         JobResult.Builder result = JobResult.newBuilder()
                 .setJobId(job.id())
                 .setStripe(job.stripe())

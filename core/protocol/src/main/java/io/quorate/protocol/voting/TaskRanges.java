@@ -49,7 +49,8 @@ public final class TaskRanges {
 
     /** With the square root, finding a wrong task in one range costs as much as voting on all ranges. */
     private static int sizeFor(int tasks) {
-        return Math.max(IntMath.sqrt(tasks, RoundingMode.FLOOR), IntMath.divide(tasks, MAX_RANGES, RoundingMode.CEILING));
+        return Math.max(
+                IntMath.sqrt(tasks, RoundingMode.FLOOR), IntMath.divide(tasks, MAX_RANGES, RoundingMode.CEILING));
     }
 
     /** A range's result, from those of its tasks in order. None of them is a failure, or has a part. */
@@ -120,7 +121,9 @@ public final class TaskRanges {
     }
 
     public int stripeOf(int jobSubject) {
-        return stripes.contains(jobSubject) ? stripes.stripeOf(jobSubject) : (jobSubject - stripes.tasks()) / spans.size();
+        return stripes.contains(jobSubject)
+                ? stripes.stripeOf(jobSubject)
+                : (jobSubject - stripes.tasks()) / spans.size();
     }
 
     public int inStripe(int jobSubject) {

@@ -101,8 +101,10 @@ final class VoteIntake {
             if (hasRoom) {
                 tallies.propose(from, task, result);
             } else {
-                tallies.count(task, result); } });
-tallies.learnFrom(from, reveals.keySet());
+                tallies.count(task, result);
+            }
+        });
+        tallies.learnFrom(from, reveals.keySet());
     }
 
     /** Call it once the job has acted on a message, or on an entry of its journal. */

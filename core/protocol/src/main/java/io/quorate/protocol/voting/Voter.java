@@ -1,12 +1,12 @@
 package io.quorate.protocol.voting;
 
-import io.quorate.protocol.wire.Reveal;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Backoff;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.voting.VoteBatches.Sealed;
 import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.Reveal;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.TaskResult;
 import java.util.BitSet;
@@ -32,7 +32,7 @@ final class Voter {
     private final PartCheck parts;
     private final Pledger pledger;
     private final Trust trust;
-private final int witnesses;
+    private final int witnesses;
 
     /** The tasks with a pledge that is compared with no other, and those with a pledge and no vote. */
     private final BitSet uncompared = new BitSet();
@@ -53,7 +53,7 @@ private final int witnesses;
             Pledger pledger) {
         this.self = site.context().self();
         this.trust = site.trust();
-this.witnesses = site.context().federation().witnesses();
+        this.witnesses = site.context().federation().witnesses();
         this.pledger = pledger;
         this.job = job;
         this.clock = clock;
@@ -94,11 +94,17 @@ this.witnesses = site.context().federation().witnesses();
         }
         if (isSure && cast(task, job.seal(self, task, result))) {
             said = finish(unvoted, task);
-Ballot ballot = tally.ballot(task);
-if (agreed.isPresent() && ballot.supporters(result).size() <= witnesses) {
- // It was agreed as part of a range, so a site that got the range wrong does not know the result yet.
- announcer.reveal(Reveal.newBuilder().setTask(job.jobTask(task)).setResult(result).build(), ballot.holdersOf(result));
-} }
+            Ballot ballot = tally.ballot(task);
+            if (agreed.isPresent() && ballot.supporters(result).size() <= witnesses) {
+                // It was agreed as part of a range, so a site that got the range wrong does not know the result yet.
+                announcer.reveal(
+                        Reveal.newBuilder()
+                                .setTask(job.jobTask(task))
+                                .setResult(result)
+                                .build(),
+                        ballot.holdersOf(result));
+            }
+        }
         tally.propose(self, task, result);
         return said;
     }
@@ -134,9 +140,11 @@ if (agreed.isPresent() && ballot.supporters(result).size() <= witnesses) {
     }
 
     /** Returns whether the vote is new. */
-boolean voteForRange(int range, TaskResult result) { return cast(range, job.seal(self, range, result)); }
+    boolean voteForRange(int range, TaskResult result) {
+        return cast(range, job.seal(self, range, result));
+    }
 
-private boolean cast(int task, ByteString seal) {
+    private boolean cast(int task, ByteString seal) {
         boolean isNew = tally.add(task, new Ballot.Vote(self, seal, Optional.empty()));
         if (isNew) {
             announcer.vote(new Sealed(job.jobSubject(task), seal));

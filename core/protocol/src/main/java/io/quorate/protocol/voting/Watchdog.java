@@ -2,6 +2,7 @@ package io.quorate.protocol.voting;
 
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
+import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.JobProgress;
 import java.util.List;
 import java.util.Optional;
@@ -93,9 +94,12 @@ final class Watchdog {
             if (stripe.job().active().contains(site)
                     && !progress.hasEnded()
                     && progress.votesOf(site) < stripe.job().layout().tasks()) {
-                isBehind |= progress.isBehind(site);
-                keepsUp |= !progress.isBehind(site);
-                isInATask |= !progress.isBehind(site) && progress.isInsideARound(site);
+                int done = tasksDone(stripe, site);
+                boolean isLast = stripe.job().active().stream().anyMatch(other -> tasksDone(stripe, other) > done);
+                TaskLayout layout = stripe.job().layout();
+                isBehind |= isLast;
+                keepsUp |= !isLast;
+                isInATask |= !isLast && done > layout.first(layout.roundOf(done));
             }
         }
         boolean hasFinishedATask = attempts != watch.attempts;
@@ -109,6 +113,15 @@ final class Watchdog {
         if (hasFinishedATask || keepsUp || !isBehind || load > 1) {
             watch.idleSinceMillis = clock.millis();
         }
+    }
+
+    /** Votes come only for whole ranges, so among the maps a site's word counts too. A liar could as well send false votes. */
+    private static int tasksDone(Standby stripe, String site) {
+        JobProgress claim = stripe.lineup().claimOf(site);
+        int claimed = Math.min(
+                claim.getAttempts() + claim.getReusedMaps(),
+                stripe.job().layout().maps() - 1);
+        return Math.max(stripe.progress().votesOf(site), claimed);
     }
 
     /** Whether the site is behind in all its stripes, and has finished no task for far longer than any task seems to take. */

@@ -92,7 +92,14 @@ class CunningLiarScenarioTest {
         scenario.world.oracle().onPledging = (node, pledges) -> {
             if (node.site().equals("b")) {
                 List<Integer> tasks =
-                        scenario.world.oracle().boundJob("night").tasksOf(pledges.stream().map(Pledge::task).toList()).stream().filter(seen::add).toList();
+                        scenario
+                                .world
+                                .oracle()
+                                .boundJob("night")
+                                .tasksOf(pledges.stream().map(Pledge::task).toList())
+                                .stream()
+                                .filter(seen::add)
+                                .toList();
                 if (!tasks.isEmpty()) {
                     action.accept(tasks);
                 }

@@ -1,6 +1,5 @@
 package io.quorate.protocol.simulation;
 
-import io.quorate.protocol.voting.TaskRanges;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.evidence.Statements;
 import io.quorate.protocol.model.CounterChecksums;
@@ -8,6 +7,7 @@ import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.voting.TaskRanges;
 import io.quorate.protocol.wire.Counter;
 import io.quorate.protocol.wire.FailureKind;
 import io.quorate.protocol.wire.JobResult;
@@ -34,7 +34,7 @@ final class FakeJob {
     private final ByteString specificationDigest;
     private final Stripes stripes;
     private final TaskLayout layout;
-private final TaskRanges ranges;
+    private final TaskRanges ranges;
     private final TaskResult[] truths;
 
     /** Decides the tasks' results. */
@@ -101,7 +101,7 @@ private final TaskRanges ranges;
         stripes = new Stripes(specification);
         layout = stripes.layout();
         ranges = new TaskRanges(stripes);
-truths = new TaskResult[ranges.jobSubjects()];
+        truths = new TaskResult[ranges.jobSubjects()];
     }
 
     FakeJob taking(int millisPerTask) {
@@ -245,12 +245,19 @@ truths = new TaskResult[ranges.jobSubjects()];
         return stripes;
     }
 
-    TaskRanges ranges() { return ranges; }
+    TaskRanges ranges() {
+        return ranges;
+    }
 
-/** The tasks that these subjects of pledges or votes stand for. */
-List<Integer> tasksOf(List<Integer> subjects) { return subjects.stream().filter(ranges::contains).flatMap(subject -> ranges.jobTasks(subject).boxed()).toList(); }
+    /** The tasks that these subjects of pledges or votes stand for. */
+    List<Integer> tasksOf(List<Integer> subjects) {
+        return subjects.stream()
+                .filter(ranges::contains)
+                .flatMap(subject -> ranges.jobTasks(subject).boxed())
+                .toList();
+    }
 
-int roundOf(int task) {
+    int roundOf(int task) {
         return layout.roundOf(stripes.taskInStripe(task));
     }
 
@@ -293,7 +300,10 @@ int roundOf(int task) {
 
     /** What the task, or the range, gives on the right input and a sound machine. */
     TaskResult truth(int task) {
-        if (truths[task] == null && !stripes.contains(task)) { truths[task] = TaskRanges.combine(ranges.jobTasks(task).mapToObj(this::truth).toList()); } else if (truths[task] == null) {
+        if (truths[task] == null && !stripes.contains(task)) {
+            truths[task] = TaskRanges.combine(
+                    ranges.jobTasks(task).mapToObj(this::truth).toList());
+        } else if (truths[task] == null) {
             truths[task] = task == failingTask ? failure(failure, "the job's own") : output(task, 0);
         }
         return truths[task];

@@ -58,7 +58,6 @@ class FaultFreeScenarioTest {
     }
 
     @Test
-    
     void trafficKeepsToTheBoundWithEverySiteAsAReplicaOfSlowerTasks() {
         Scenario large = new Scenario(World.Shape.of(1, 2), 2_000);
 

@@ -49,7 +49,7 @@ final class Forger {
         WorkAudit audit = world.dice().pick(audits);
         FakeJob job = audit.job();
         int subject = world.dice().below(job.ranges().jobSubjects());
-int task = job.tasksOf(List.of(subject)).get(0);
+        int task = job.tasksOf(List.of(subject)).get(0);
         int stripe = job.stripes().stripeOf(task);
         VotingMessage.Builder voting =
                 VotingMessage.newBuilder().setJobId(job.id()).setStripe(stripe);

@@ -87,7 +87,7 @@ final class Guesser {
             if (answered.containsKey(target) && isNewAnswer(target, confirmation)) {
                 hasTried = true;
                 int wrongGuesses = job.stripes().contains(target.task()) ? WRONG_GUESSES : 1;
-boolean isFound = answered.get(target).values().stream().anyMatch(each -> each.size() > wrongGuesses);
+                boolean isFound = answered.get(target).values().stream().anyMatch(each -> each.size() > wrongGuesses);
                 guesses(from, job, target.task()).forEach(error -> act(from, job, key, target.task(), error, isFound));
                 tryAgain(target);
             }
@@ -139,7 +139,13 @@ boolean isFound = answered.get(target).values().stream().anyMatch(each -> each.s
     }
 
     private List<TaskResult> guesses(Node site, FakeJob job, int task) {
-if (!job.stripes().contains(task)) { return world.oracle().auditOf(site, job.id()).resultsOf(site, task).filter(sum -> !sum.equals(job.truth(task))).toList(); }
+        if (!job.stripes().contains(task)) {
+            return world.oracle()
+                    .auditOf(site, job.id())
+                    .resultsOf(site, task)
+                    .filter(sum -> !sum.equals(job.truth(task)))
+                    .toList();
+        }
         return site.engine().reportedErrors().stream()
                 .filter(attempt -> attempt.getTask() == task)
                 .filter(attempt -> !sparesRepeatedErrors || !FakeEngine.isRepeatable(job, attempt))
@@ -169,7 +175,9 @@ if (!job.stripes().contains(task)) { return world.oracle().auditOf(site, job.id(
 
     /** The errors that the site has made in the same map of other stripes may have the same cause. */
     private void foresee(FakeJob job, ByteString key, int task, Node site) {
-        for (int stripe = 0; stripe < job.stripes().count() && job.stripes().contains(task) && job.roundOf(task) == 0; stripe++) {
+        for (int stripe = 0;
+                stripe < job.stripes().count() && job.stripes().contains(task) && job.roundOf(task) == 0;
+                stripe++) {
             int sibling = job.stripes().jobTask(stripe, job.indexOf(task));
             for (TaskResult error : sibling == task ? List.<TaskResult>of() : guesses(site, job, sibling)) {
                 if (wasMadeIn(job, site, error) && learned.add(error) && seconds) {

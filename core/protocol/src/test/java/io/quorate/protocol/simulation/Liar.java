@@ -152,7 +152,8 @@ final class Liar {
                         message.getPledges().getTasksList().stream(),
                         message.getConfirmations().getTasksList().stream())
                 .flatMap(tasks -> tasks)
-                .filter(task -> job != null && job.ranges().contains(task)).map(task -> job.ranges().stripeOf(task))
+                .filter(task -> job != null && job.ranges().contains(task))
+                .map(task -> job.ranges().stripeOf(task))
                 .findFirst()
                 .filter(any -> !message.hasResultStatement())
                 .orElse(message.getStripe());
@@ -167,7 +168,9 @@ final class Liar {
         int stripes = job.stripes().count();
         int shift = world.dice().between(1, Math.max(1, stripes - 1));
         TaskRanges ranges = job.ranges();
-IntUnaryOperator moved = subject -> ranges.contains(subject) ? ranges.jobSubject(Math.floorMod(ranges.stripeOf(subject) + shift, stripes), ranges.inStripe(subject)) : subject;
+        IntUnaryOperator moved = subject -> ranges.contains(subject)
+                ? ranges.jobSubject(Math.floorMod(ranges.stripeOf(subject) + shift, stripes), ranges.inStripe(subject))
+                : subject;
         VotingMessage.Builder copy = genuine.toBuilder().setStripe((genuine.getStripe() + shift) % stripes);
         copy.getRevealsBuilderList().forEach(reveal -> reveal.setTask(moved.applyAsInt(reveal.getTask())));
         for (Packed.Builder packed : List.of(copy.getPledgesBuilder(), copy.getConfirmationsBuilder())) {

@@ -27,7 +27,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RangesScenarioTest {
     private static final int MAPS = 400;
     private static final int WRONG_MAP = 47;
-    private static final List<Integer> ITS_NEIGHBOURS = IntStream.range(40, 60).boxed().toList();
+    private static final List<Integer> ITS_NEIGHBOURS =
+            IntStream.range(40, 60).boxed().toList();
 
     private final Scenario scenario = new Scenario(World.Shape.of(1, 3), MAPS);
     private final FakeJob job = scenario.job("night").taking(200);
@@ -111,11 +112,19 @@ class RangesScenarioTest {
         runAtAAlone();
         Set<Confirmation> answers = new HashSet<>();
         scenario.world.network().drops = (from, message) -> {
-            answers.addAll(from.site().equals("a") ? Confirmation.unpack(message.getVoting().getConfirmations()) : List.of());
+            answers.addAll(
+                    from.site().equals("a")
+                            ? Confirmation.unpack(message.getVoting().getConfirmations())
+                            : List.of());
             return false;
         };
-        List<Integer> ranges = IntStream.range(0, 20).map(index -> job.stripes().tasks() + index).boxed().toList();
-        List<Integer> errors = scenario.engine("a").reportedErrors().stream().map(error -> error.getTask()).toList();
+        List<Integer> ranges = IntStream.range(0, 20)
+                .map(index -> job.stripes().tasks() + index)
+                .boxed()
+                .toList();
+        List<Integer> errors = scenario.engine("a").reportedErrors().stream()
+                .map(error -> error.getTask())
+                .toList();
         pledgeAsB(ranges, 3);
         pledgeAsB(errors, 3);
 
@@ -132,7 +141,12 @@ class RangesScenarioTest {
         runAtAAlone();
         int subject = onTheTask ? WRONG_MAP : itsRange;
         Node victim = scenario.site("a");
-        TaskResult error = scenario.world.oracle().auditOf(victim, job.id()).resultsOf(victim, subject).findFirst().orElseThrow();
+        TaskResult error = scenario.world
+                .oracle()
+                .auditOf(victim, job.id())
+                .resultsOf(victim, subject)
+                .findFirst()
+                .orElseThrow();
         assertThat(error).isNotEqualTo(job.truth(subject));
         if (onTheTask) {
             pledgeAsB(List.of(itsRange), 1);
@@ -163,17 +177,30 @@ class RangesScenarioTest {
 
     private void voteAsB(int subject, TaskResult result) {
         ByteString key = Digests.jobKey(job.id(), job.specificationDigest());
-        VoteBatch vote = VoteBatch.newBuilder().setJobKey(key).addTasks(subject).setSeals(Digests.seal("b", key, subject, result)).build();
+        VoteBatch vote = VoteBatch.newBuilder()
+                .setJobKey(key)
+                .addTasks(subject)
+                .setSeals(Digests.seal("b", key, subject, result))
+                .build();
         sendAsB(VotingMessage.newBuilder().addBatches(scenario.world.keys().sign("b", vote)));
         scenario.pass(100);
     }
 
     private void sendAsB(VotingMessage.Builder message) {
-        scenario.world.network().send(scenario.site("b"), "a", PeerMessage.newBuilder().setVoting(message.setJobId(job.id())).build());
+        scenario.world
+                .network()
+                .send(
+                        scenario.site("b"),
+                        "a",
+                        PeerMessage.newBuilder()
+                                .setVoting(message.setJobId(job.id()))
+                                .build());
     }
 
     private List<Integer> mapsRerunAt(String site) {
         Set<Integer> seen = new HashSet<>();
-        return scenario.tasksRunAt(site).stream().filter(task -> task < MAPS && !seen.add(task)).toList();
+        return scenario.tasksRunAt(site).stream()
+                .filter(task -> task < MAPS && !seen.add(task))
+                .toList();
     }
 }

@@ -35,10 +35,10 @@ class TargetShapeScenarioTest {
                 site.curveOperations(), votes, sentBytes, heapBytes, journalBytes, site.coreNanos / 1_000_000);
 
         assertThat(scenario.attempts("c")).isEmpty();
-        assertThat(site.curveOperations()).isBetween(1L, 1_100_000L);
-        assertThat(votes).isBetween(1L, 550_000L);
-        assertThat(sentBytes).isLessThan(400_000_000);
-        assertThat(heapBytes).isLessThan(200_000_000);
-        assertThat(journalBytes).isLessThan(150_000_000);
+        assertThat(site.curveOperations()).isBetween(1L, 4_000L);
+        assertThat(votes).isBetween(1L, 2_000L);
+        assertThat(sentBytes).isLessThan(2_000_000);
+        assertThat(heapBytes).isLessThan(110_000_000);
+        assertThat(journalBytes).isLessThan(1_000_000);
     }
 }

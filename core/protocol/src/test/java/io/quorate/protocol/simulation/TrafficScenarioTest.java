@@ -43,7 +43,6 @@ class TrafficScenarioTest {
 
     /** As a settlement of 260 MB that was prepared in splits of 256 KB, which has 80 MB of intermediate data. */
     @Test
-    
     void aJobOfSmallMapsThatAreNotJoinedSendsUnderOnePercent() {
         Scenario scenario = new Scenario(World.Shape.of(1, 2), 1_040);
         FakeJob job = scenario.stripedJob("night", 6, List.of(1, 1))

@@ -1,12 +1,5 @@
 package io.quorate.protocol.simulation;
 
-import java.util.stream.Stream;
-import java.util.Comparator;
-import java.util.LinkedHashSet;
-import java.util.TreeMap;
-import java.util.SortedMap;
-import java.util.IdentityHashMap;
-import io.quorate.protocol.voting.TaskRanges;
 import static io.quorate.protocol.simulation.Violation.Promise.CERTIFIED_STRIPE_IS_FINAL;
 import static io.quorate.protocol.simulation.Violation.Promise.NO_FALSE_FAILURE;
 import static io.quorate.protocol.simulation.Violation.Promise.NO_UNVOTED_RESULT;
@@ -26,6 +19,7 @@ import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.voting.Pledge;
+import io.quorate.protocol.voting.TaskRanges;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.Committed;
 import io.quorate.protocol.wire.FailureKind;
@@ -40,11 +34,17 @@ import io.quorate.protocol.wire.TaskResult;
 import io.quorate.protocol.wire.VoteBatch;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Holds what correct sites say about one job against what their engines really did. */
 final class WorkAudit {
@@ -60,7 +60,7 @@ final class WorkAudit {
 
     private final Map<Work, List<Attempt>> attempts = new HashMap<>();
     private final IdentityHashMap<Attempt, Integer> order = new IdentityHashMap<>();
-private final SetMultimap<Node, Integer> certified = HashMultimap.create();
+    private final SetMultimap<Node, Integer> certified = HashMultimap.create();
 
     /** For each site, the parts that it has signed for, and the stripes of those that it had when it lost its journal. */
     private final SetMultimap<Node, StoredPart> signedFor = HashMultimap.create();
@@ -101,21 +101,29 @@ private final SetMultimap<Node, Integer> certified = HashMultimap.create();
         if (attempt.hasResult()) {
             attempts.computeIfAbsent(new Work(node, attempt.getTask()), work -> new ArrayList<>(2))
                     .add(attempt);
-order.put(attempt, order.size()); } }
+            order.put(attempt, order.size());
+        }
+    }
 
-/** All that the site has had for a task or a range. A range has had a result whenever each of its tasks had one. */
-Stream<TaskResult> resultsOf(Node node, int subject) {
- if (stripes.contains(subject)) { return attemptsOf(node, subject).stream().map(Attempt::getResult); }
- List<Integer> tasks = job.tasksOf(List.of(subject));
- SortedMap<Integer, TaskResult> latest = new TreeMap<>();
- Set<TaskResult> sums = new LinkedHashSet<>();
- tasks.stream().flatMap(task -> attemptsOf(node, task).stream()).sorted(Comparator.comparing(order::get)).forEach(attempt -> {
-  if (!attempt.getResult().equals(latest.put(attempt.getTask(), attempt.getResult())) && latest.size() == tasks.size()) {
-   sums.add(TaskRanges.combine(List.copyOf(latest.values())));
-  }
- });
- return sums.stream();
-}
+    /** All that the site has had for a task or a range. A range has had a result whenever each of its tasks had one. */
+    Stream<TaskResult> resultsOf(Node node, int subject) {
+        if (stripes.contains(subject)) {
+            return attemptsOf(node, subject).stream().map(Attempt::getResult);
+        }
+        List<Integer> tasks = job.tasksOf(List.of(subject));
+        SortedMap<Integer, TaskResult> latest = new TreeMap<>();
+        Set<TaskResult> sums = new LinkedHashSet<>();
+        tasks.stream()
+                .flatMap(task -> attemptsOf(node, task).stream())
+                .sorted(Comparator.comparing(order::get))
+                .forEach(attempt -> {
+                    if (!attempt.getResult().equals(latest.put(attempt.getTask(), attempt.getResult()))
+                            && latest.size() == tasks.size()) {
+                        sums.add(TaskRanges.combine(List.copyOf(latest.values())));
+                    }
+                });
+        return sums.stream();
+    }
 
     void pledged(Node node, Pledge pledge) {
         int task = pledge.task();
@@ -123,7 +131,8 @@ Stream<TaskResult> resultsOf(Node node, int subject) {
                 .sign(node.site(), NonceSeed.newBuilder().setJobKey(key).build())
                 .getSignature();
         require(
-                resultsOf(node, task).map(result -> Digests.password(key, task, result))
+                resultsOf(node, task)
+                        .map(result -> Digests.password(key, task, result))
                         .map(password -> PlainKeyExchange.INSTANCE.share(Digests.secret(seed, password), password))
                         .anyMatch(pledge.share()::equals),
                 VOTES_ONLY_FOR_OWN_WORK,
@@ -149,14 +158,22 @@ Stream<TaskResult> resultsOf(Node node, int subject) {
                         job.id());
                 continue;
             }
-            TaskResult result = resultsOf(node, task).filter(each -> seal.equals(seal(node.site(), task, each)))
+            TaskResult result = resultsOf(node, task)
+                    .filter(each -> seal.equals(seal(node.site(), task, each)))
                     .findFirst()
                     .orElseThrow(() -> new Violation(
                             VOTES_ONLY_FOR_OWN_WORK,
                             "%s voted on task %s of %s for something that it never computed"
                                     .formatted(node, task, job.id())));
-            require(stripes.contains(task) || job.wavers() || result.equals(job.truth(task)), NO_WRONG_RESULT, "%s sealed a wrong result of range %s of %s", node, task, job.id());
-if (result.getFailureValue() != 0) { requireRepeatedFailure(node, task, result.getDigest());
+            require(
+                    stripes.contains(task) || job.wavers() || result.equals(job.truth(task)),
+                    NO_WRONG_RESULT,
+                    "%s sealed a wrong result of range %s of %s",
+                    node,
+                    task,
+                    job.id());
+            if (result.getFailureValue() != 0) {
+                requireRepeatedFailure(node, task, result.getDigest());
             }
         }
     }

@@ -54,7 +54,7 @@ final class Fixtures {
         StripeOrders orders =
                 new StripeOrders(JobBinding.newBuilder().addAllOrder(SITES).build(), 2, 1);
         Stripes stripes = new Stripes(specification);
-return new BoundJob(
+        return new BoundJob(
                 id, specification, digest, stripes, new TaskRanges(stripes), 0, Digests.jobKey(id, digest), orders, 0);
     }
 
