@@ -21,8 +21,8 @@ import java.util.Map;
 final class ShuffleInput {
     private static final class Source {
         final OutputSnapshot.Source wanted;
-        int stride = 1;
         int blocks;
+        int expectedBlocks = 1;
         boolean whole;
         int nextSlice;
 
@@ -48,7 +48,10 @@ final class ShuffleInput {
     /** The blocks of this slice come next. */
     void moveTo(int laterSlice) {
         slice = laterSlice;
-        byRun.values().forEach(source -> source.blocks = 0);
+        byRun.values().forEach(source -> {
+            source.blocks = 0;
+            source.expectedBlocks = source.nextSlice == laterSlice ? 1 : 0;
+        });
     }
 
     /** Passes on those pieces that belong to the input. The stream has a block for each run of one Spark task. */
@@ -57,7 +60,6 @@ final class ShuffleInput {
         for (boolean open = reader.open(blocks, place); open; open = reader.wasWhole() && reader.openNext(place)) {
             Source source = byRun.getOrDefault(reader.run(), unwanted);
             source.blocks++;
-            source.stride = stride;
             for (Piece piece = reader.next(); piece != null; piece = reader.next()) {
                 int index = Collections.binarySearch(source.wanted.writtenAs(), piece.task());
                 if (index >= 0) {
@@ -78,10 +80,10 @@ final class ShuffleInput {
                 .orElse(0);
     }
 
-    /** After the last block: the wanted runs whose block did not arrive exactly once, and whole. */
+    /** After the last block: the wanted runs whose block, if they have one here, did not arrive exactly once, and whole. */
     List<Long> incompleteRuns() {
         return byRun.values().stream()
-                .filter(source -> slice % source.stride == 0 && (source.blocks != 1 || !source.whole))
+                .filter(source -> source.blocks != source.expectedBlocks || !source.whole)
                 .map(source -> source.wanted.run())
                 .toList();
     }

@@ -463,9 +463,9 @@ public final class SparkDriver {
         }
 
         private Object answer(Planner planner, Object message) {
-            if (message instanceof Messages.TaskEnded ended) {
+            if (message instanceof Messages.TasksEnded ended) {
                 return planner.find(ended.job())
-                        .map(job -> job.taskEnded(ended.run(), ended.report()))
+                        .map(job -> job.tasksEnded(ended.run(), ended.reports()))
                         .orElse(JobStages.Next.FAIL);
             }
             if (message instanceof Messages.RunStarted run) {
@@ -476,6 +476,16 @@ public final class SparkDriver {
                         .flatMap(job -> job.start(run.stage(), run.batch(), run.run(), run.executor()));
                 assignment.ifPresent(owner::runStarted);
                 return assignment.isPresent() ? assignment.get() : new Messages.Refused();
+            }
+            if (message instanceof Messages.OutputHeld output) {
+                return planner.find(output.job())
+                        .map(job -> job.leavesOutput(output.run(), output.held(), output.last()))
+                        .orElse(false);
+            }
+            if (message instanceof Messages.WritingStarts writing) {
+                return new Messages.LeftOutputs(planner.find(writing.job())
+                        .map(job -> job.startsWriting(writing.run()))
+                        .orElse(List.of()));
             }
             if (message instanceof Messages.DiskFailed failure) {
                 planner.diskFailed(failure.job(), failure.run(), failure.description());
