@@ -145,6 +145,11 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [a-slow-quorum](a-slow-quorum.md) | How long may a bare quorum of slow sites take to decide? |
 | [several-inputs](several-inputs.md) | How does a job read several datasets without a copy? |
 | [maps-packed-by-bytes](maps-packed-by-bytes.md) | How do maps follow bytes, and still survive a correction? |
+| [one-pass-from-files](one-pass-from-files.md) | What did a night from files read twice? |
+| [fetching-and-verifying](fetching-and-verifying.md) | Why were `verify`, `get` and `put` slow? |
+| [takeovers-without-waiting](takeovers-without-waiting.md) | Once a takeover is cheap, which waits can go, and what does each gain? |
+| [vector-instructions](vector-instructions.md) | Where should vector code live, and when may a task run it? |
+| [cheaper-input-sums](cheaper-input-sums.md) | What is the cheapest sound way to check, hash and read input? |
 
 ## Bugs
 
