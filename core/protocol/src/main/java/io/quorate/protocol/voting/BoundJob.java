@@ -23,6 +23,7 @@ record BoundJob(
         Specification specification,
         ByteString specificationDigest,
         Stripes stripes,
+        TaskRanges ranges,
         int stripe,
         ByteString key,
         StripeOrders orders,
@@ -33,6 +34,7 @@ record BoundJob(
         SubmitJob submit = Requests.submitOf(binding);
         ByteString digest = Digests.of(submit.getSpecification());
         Stripes stripes = new Stripes(submit.getSpecification());
+        TaskRanges ranges = new TaskRanges(stripes);
         StripeOrders orders = Requests.ordersOf(binding, federation);
         return IntStream.range(0, stripes.count())
                 .mapToObj(stripe -> new BoundJob(
@@ -40,6 +42,7 @@ record BoundJob(
                         submit.getSpecification(),
                         digest,
                         stripes,
+                        ranges,
                         stripe,
                         Digests.jobKey(submit.getId(), digest),
                         orders,
@@ -73,6 +76,11 @@ record BoundJob(
         return stripes.jobTask(stripe, task);
     }
 
+    /** The same for a task or a range. */
+    int jobSubject(int subject) {
+        return ranges.jobSubject(stripe, subject);
+    }
+
     /** Such as "map 3 of stripe 2". */
     String describe(int task) {
         return stripes.describe(jobTask(task));
@@ -83,8 +91,8 @@ record BoundJob(
         return stripes.count() == 1 ? "" : " stripe " + stripe;
     }
 
-    /** It covers the task's number in the whole job, so it is valid in no other stripe. */
-    ByteString seal(String site, int task, TaskResult result) {
-        return Digests.seal(site, key, jobTask(task), result);
+    /** It covers the subject's number in the whole job, so it is valid in no other stripe. */
+    ByteString seal(String site, int subject, TaskResult result) {
+        return Digests.seal(site, key, jobSubject(subject), result);
     }
 }
