@@ -37,12 +37,23 @@ record SiteCatalog(Client client, SiteOptions sites, Terminal terminal, Supplier
     public TableSource locate(String table, String location, List<TableColumn> declared) {
         String[] parts = location.replaceFirst("/+$", "").split("/", 2);
         TableSource source = new TableSource(parts[0], parts.length > 1 ? parts[1] : "", declared);
-        if (parts.length > 1
-                && client.filesOf(source.dataset()).keySet().stream().noneMatch(source::holds)) {
+        if (parts.length > 1 && matchesNoFile(source)) {
             throw QuorateException.refused("dataset " + source.dataset() + " has no file at "
                     + Untrusted.line(source.path()) + "; see `quorate dataset files " + source.dataset() + "`");
         }
         return source;
+    }
+
+    /** A query may be repeated after its dataset was removed. Whether a new one can run is for its submission to say. */
+    private boolean matchesNoFile(TableSource source) {
+        try {
+            return client.listFiles(source.dataset()).stream().noneMatch(file -> source.holds(file.getPath()));
+        } catch (QuorateException e) {
+            if (e.kind() != QuorateException.Kind.REFUSED) {
+                throw e;
+            }
+            return false;
+        }
     }
 
     @Override
@@ -69,20 +80,26 @@ record SiteCatalog(Client client, SiteOptions sites, Terminal terminal, Supplier
     }
 
     private boolean commits(String table, String id, JobRequest request) {
+        boolean ranBefore;
         try {
-            if (!SubmitCommand.bind(client, request, timeLeft.get()).repeated()) {
-                terminal.note("job " + id + " finds the columns of table " + table);
-            }
+            ranBefore = SubmitCommand.bind(client, request, timeLeft.get()).repeated();
         } catch (QuorateException e) {
             if (e.kind() != QuorateException.Kind.CONFLICT) {
                 throw e;
             }
             return false;
         }
+        if (!ranBefore) {
+            terminal.note("job " + id + " finds the columns of table " + table);
+        }
         Outcome outcome = client.await(id, timeLeft.get().orElse(Client.FOREVER))
                 .orElseThrow(() -> QuorateException.noAnswer("job " + id + " has not found the columns of table "
                         + table + " yet, so the query is not submitted; repeat the command"));
-        if (outcome.state() == JobState.FAILED) {
+        // A fault of the files has no sites' accounts, and would come again. Any other, such as lack of memory, may
+        // have passed.
+        if (outcome.failure()
+                .filter(failure -> !ranBefore || failure.accounts().isEmpty())
+                .isPresent()) {
             throw QuorateException.refused(
                     "table " + table + " cannot be read: " + outcome.reason().orElseThrow());
         }

@@ -79,8 +79,9 @@ class SqlIT {
                 .toList();
         Path folder = lab.write("sql-guide", Map.of("euros.sql", blocks.get(0), "moves.sql", blocks.get(2)));
 
-        ProcessBuilder shell =
-                new ProcessBuilder("bash", "-ec", blocks.get(1) + blocks.get(3)).directory(folder.toFile());
+        ProcessBuilder shell = new ProcessBuilder(
+                        "bash", "-ec", "(" + blocks.get(1) + ") &\n" + blocks.get(3) + "wait $!")
+                .directory(folder.toFile());
         shell.environment().put("PATH", Checkout.ROOT + ":" + System.getenv("PATH"));
         shell.environment().put("QUORATE_HOME", lab.home().toString());
         shell.environment().put("QUORATE_NO_BUILD", "1");

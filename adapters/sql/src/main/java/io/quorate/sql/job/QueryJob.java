@@ -1,14 +1,27 @@
 package io.quorate.sql.job;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.quorate.api.AdapterContext;
+import io.quorate.api.Context;
 import io.quorate.api.Job;
 import io.quorate.api.Parameters;
 import io.quorate.api.PartitionReducer;
 import io.quorate.api.Plan;
+import io.quorate.api.RawSplit;
 import io.quorate.api.Round;
 import io.quorate.api.SplitMapper;
 import io.quorate.sql.ChainLayout;
+import io.quorate.sql.Fragment;
 import io.quorate.sql.QueryPlan;
+import io.quorate.sql.QueryTable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
+import java.util.stream.Collectors;
 
 /** Runs the {@link QueryPlan} that is shipped with it. */
 public final class QueryJob implements Job {
@@ -41,8 +54,7 @@ public final class QueryJob implements Job {
 
     @Override
     public Plan plan(Parameters parameters) {
-        SplitMapper scan = (split, context) -> TaskDatabase.run(
-                context, memoryBytes, split.path() + ": ", db -> new QueryTask(0, db, context).map(split));
+        SplitMapper scan = this::map;
         Plan plan = Plan.map(() -> scan).rawInput().writtenAs((key, value, part) -> value.writeTo(part));
         for (int number = 1; number <= Integer.parseInt(parameters.require(ROUNDS)); number++) {
             Round round = round(number);
@@ -51,9 +63,32 @@ public final class QueryJob implements Job {
         return plan;
     }
 
+    private void map(RawSplit split, AdapterContext context) throws IOException {
+        QueryPlan plan = readPlan(context);
+        Map<QueryTable, List<Fragment>> scans = plan.fragments().stream()
+                .filter(fragment -> fragment.scan()
+                        .filter(scan -> scan.table().source().holdsSplitOf(context))
+                        .isPresent())
+                .collect(Collectors.groupingBy(
+                        fragment -> fragment.scan().orElseThrow().table(), LinkedHashMap::new, Collectors.toList()));
+        if (!scans.isEmpty()) {
+            TaskDatabase.run(
+                    context,
+                    memoryBytes,
+                    split.path() + ": ",
+                    db -> new QueryTask(plan, 0, db, context).map(split, scans));
+        }
+    }
+
+    private static QueryPlan readPlan(Context context) throws IOException {
+        try (InputStream file = context.openFile(PLAN_FILE)) {
+            return QueryPlan.decode(new String(file.readAllBytes(), UTF_8));
+        }
+    }
+
     private Round round(int number) {
-        PartitionReducer reducer = (keys, context) ->
-                TaskDatabase.run(context, memoryBytes, "", db -> new QueryTask(number, db, context).reduce(keys));
+        PartitionReducer reducer = (keys, context) -> TaskDatabase.run(
+                context, memoryBytes, "", db -> new QueryTask(readPlan(context), number, db, context).reduce(keys));
         return Round.of(() -> reducer)
                 .partitionedBy((key, partitions) -> ChunkKey.decode(key).target() % partitions);
     }

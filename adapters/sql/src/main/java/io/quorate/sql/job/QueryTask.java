@@ -1,7 +1,6 @@
 package io.quorate.sql.job;
 
 import static io.quorate.sql.SqlText.literal;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.quorate.api.AdapterContext;
 import io.quorate.api.Bytes;
@@ -21,8 +20,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.sql.SQLException;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
@@ -46,26 +43,18 @@ final class QueryTask {
     private final QueryPlan plan;
     private final ChainLayout layout;
 
-    QueryTask(int round, DuckDb db, AdapterContext context) throws IOException, SQLException {
+    QueryTask(QueryPlan plan, int round, DuckDb db, AdapterContext context) throws IOException, SQLException {
         this.round = round;
         this.db = db;
         this.context = context;
-        try (InputStream file = context.openFile(QueryJob.PLAN_FILE)) {
-            plan = QueryPlan.decode(new String(file.readAllBytes(), UTF_8));
-        }
+        this.plan = plan;
         layout = new ChainLayout(plan);
         // No round with one partition comes before a partitioned one, so a task that needs their number has it.
         db.execute("SET VARIABLE " + Fragment.PARTITIONS_VARIABLE + " = " + context.partitions() + "::UBIGINT");
     }
 
-    void map(RawSplit split) throws IOException, SQLException {
-        Map<QueryTable, List<Fragment>> scans = new LinkedHashMap<>();
-        for (Fragment fragment : plan.fragments()) {
-            fragment.scan()
-                    .filter(scan -> scan.table().source().holdsSplitOf(context))
-                    .ifPresent(scan -> scans.computeIfAbsent(scan.table(), table -> new ArrayList<>())
-                            .add(fragment));
-        }
+    /** Runs the fragments of each table that the split belongs to. */
+    void map(RawSplit split, Map<QueryTable, List<Fragment>> scans) throws IOException, SQLException {
         for (Map.Entry<QueryTable, List<Fragment>> ofTable : scans.entrySet()) {
             SortedSet<Integer> columns = new TreeSet<>();
             ofTable.getValue()

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -61,13 +62,16 @@ final class JsonLinesReader implements FormatReader {
         if (lines.isEmpty()) {
             return Optional.empty();
         }
-        Stream<String> pointers = columns.stream()
-                .map(column -> "/" + column.name().replace("~", "~0").replace("/", "~1"));
+        Stream<String> pointers = columns.stream().map(JsonLinesReader::pointer);
         String unknownKey = "list_filter(json_keys(json), lambda name: NOT list_contains("
                 + list(TableColumn.names(table.schema().stored()).stream()) + ", name))[1]";
         load(
                 lines,
-                FormatReader.selectList(columns, column -> "members[" + (columns.indexOf(column) + 1) + "]"),
+                FormatReader.selectList(
+                        columns,
+                        column -> column.type().startsWith("DECIMAL")
+                                ? allDigits(column)
+                                : "members[" + (columns.indexOf(column) + 1) + "]"),
                 columns.isEmpty() ? "NULL" : "json_extract_string(json, " + list(pointers) + ")",
                 table.source().declared().isEmpty()
                         ? "'the key ' || left(" + unknownKey
@@ -78,6 +82,17 @@ final class JsonLinesReader implements FormatReader {
             throw failure(lines, misfit.get().row(), misfit.get().problem());
         }
         return Optional.of("FROM " + TextRows.TABLE);
+    }
+
+    private static String pointer(TableColumn column) {
+        return "/" + column.name().replace("~", "~0").replace("/", "~1");
+    }
+
+    /** DuckDB parses a number with a point as a double, so this puts it in quotes first. No string can hold a key's bare quotes. */
+    private static String allDigits(TableColumn column) {
+        String member = "(\"" + Pattern.quote(column.name()) + "\"\\s*:\\s*)(-?\\d+\\.\\d+)([\\s,}])";
+        return "json_extract_string(regexp_replace(json, " + literal(member) + ", '\\1\"\\2\"\\3', 'g'), "
+                + literal(pointer(column)) + ")";
     }
 
     /**

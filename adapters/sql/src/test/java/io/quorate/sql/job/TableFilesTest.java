@@ -156,6 +156,14 @@ class TableFilesTest {
     }
 
     @Test
+    void aDecimalInJsonKeepsMoreDigitsThanADouble() throws Exception {
+        write(
+                "a.jsonl",
+                "{\"note\": \"\\\"d\\\": 1.5,\", \"d\": 12345678901234567.89}\n{\"d\": \"0.01\"}\n{\"d\": 7}\n");
+        assertTable("d decimal(20,2)", "d DECIMAL(20,2)", "0.01\n7.00\n12345678901234567.89\n");
+    }
+
+    @Test
     void textThatIsNotUtf8IsNamed() throws Exception {
         Files.writeString(file("a.csv"), "id,name\n1,Société\n", ISO_8859_1);
         assertFails("", "FROM t", "t/a.csv, line 2:", "utf-8");
