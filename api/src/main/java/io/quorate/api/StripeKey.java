@@ -1,8 +1,6 @@
 package io.quorate.api;
 
-import java.util.List;
-import java.util.Optional;
-import java.util.function.ToIntFunction;
+import java.util.Objects;
 
 /**
  * Says which key of the last round a line, or a key of an earlier round, contributes to: see {@link Plan#stripedBy}.
@@ -19,14 +17,15 @@ public interface StripeKey {
      */
     Bytes of(Bytes source, BytesBuilder scratch);
 
-    /**
-     * May offer a quicker way to a line's stripe than building its key, for a {@link Jobs#isBuiltIn built-in} job, which asks this of every line. The
-     * function returns how many of the starts are at or below a valid line's stripe key, and for another line any number
-     * from zero to all of them. A wrong answer fails the job when the line's pair leaves that stripe.
-     *
-     * @param starts the smallest key of each stripe but the first, in order. They can be any bytes
-     */
-    default Optional<ToIntFunction<Bytes>> searchAmong(List<Bytes> starts) {
-        return Optional.empty();
+    /** The bytes of a key from {@code start} up to {@code end}. One or two whole words are found quickest. */
+    record Within(int start, int end) implements StripeKey {
+        public Within {
+            Objects.checkFromToIndex(start, end, Context.MAX_PAIR_BYTES);
+        }
+
+        @Override
+        public Bytes of(Bytes source, BytesBuilder scratch) {
+            return scratch.viewPart(source, start, end);
+        }
     }
 }

@@ -1,39 +1,141 @@
 package io.quorate.kernel;
 
+import static java.util.Objects.checkFromIndexSize;
+
 import io.quorate.api.Bytes;
+import io.quorate.api.BytesBuilder;
+import io.quorate.api.PairWidth;
+import io.quorate.api.Round;
+import io.quorate.api.StripeKey;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
- * The context of a user's mapper in a job of several stripes. The mapper sees every line, exactly as it does without
- * stripes, and cannot tell which stripes are computed. Each pair goes to the stripe of its key, or nowhere if this scan
- * is not for that stripe. So whatever the mapper remembers, all stripes together get the pairs of the unstriped job.
+ * The context of a mapper in a job of several stripes. The mapper sees every line, exactly as it does without stripes,
+ * and cannot tell which stripes are computed. Each pair goes to the stripe of its key, where it is collected, set aside
+ * or dropped. So whatever the mapper remembers, all stripes together get the pairs of the unstriped job.
  */
 final class DealingContext extends TaskContext {
-    private final StripeRanges ranges;
-    /** By stripe, and null for those that are skipped. */
-    private final Collector[] collectors;
+    /** The blocks of six stripes stay in the second-level cache. */
+    private static final int BLOCK_BYTES = 16 * 1024;
 
-    DealingContext(Task task, StripeRanges ranges, Map<Integer, Collector> byStripe) {
+    private final StripeRanges ranges;
+    private final StripeKey stripeKey;
+    private final BytesBuilder scratch = new BytesBuilder();
+
+    /** The stripe key may move the view that it is given. */
+    private final Bytes keyView = new Bytes();
+
+    // By stripe, which has one of the two at most.
+    private final Collector[] collectors;
+    private final SetAsideWriter[] writers;
+
+    /** By stripe, the pairs of batches that wait to be passed on. Which way a pair goes is then no branch to mispredict. */
+    private final PieceBuilder[] blocks;
+
+    private final StripeRanges.BatchSearch search;
+
+    DealingContext(
+            Task task,
+            Round round,
+            StripeRanges ranges,
+            Map<Integer, Collector> mapped,
+            Map<Integer, SetAsideWriter> setAside) {
         super(task);
         this.ranges = ranges;
+        this.search = ranges.new BatchSearch();
+        this.stripeKey = ranges.count() == 1 ? StripeKey.ITSELF : round.stripeKey();
         this.collectors = new Collector[ranges.count()];
-        byStripe.forEach((stripe, collector) -> collectors[stripe] = collector);
+        this.writers = new SetAsideWriter[ranges.count()];
+        this.blocks = new PieceBuilder[ranges.count()];
+        Arrays.setAll(blocks, stripe -> new PieceBuilder(false));
+        mapped.forEach((stripe, collector) -> collectors[stripe] = collector);
+        setAside.forEach((stripe, writer) -> writers[stripe] = writer);
     }
 
     @Override
     public void emit(Bytes key, Bytes value) {
         checkSize(key, value);
-        Collector collector = collectors[ranges.stripeOf(key)];
-        if (collector != null) {
-            collector.emit(key, value);
+        task.requireOpen();
+        try {
+            int stripe = ranges.stripeOf(stripeKey.of(keyView.viewPart(key, 0, key.length()), scratch.clear()));
+            if (collectors[stripe] != null) {
+                collectors[stripe].emit(key, value);
+            } else if (writers[stripe] != null) {
+                writers[stripe].add(key, value);
+            }
+        } catch (RuntimeException e) {
+            // Only some scans meet this. A mapper that swallowed it could tell them apart.
+            throw task.blame().insistOn(e);
         }
     }
 
-    /** Every scan counts the same, so only one stripe may report it. */
-    void giveCountersToLastStripe() {
-        Collector last = collectors[collectors.length - 1];
-        if (last != null) {
-            counters().forEach((name, value) -> last.counter(name).add(value));
+    @Override
+    public void emitAll(PairWidth width, long[] words, int pairs) {
+        int keyBytes = Long.BYTES * width.keyWords();
+        StripeKey place = stripeKey.equals(StripeKey.ITSELF) ? new StripeKey.Within(0, keyBytes) : stripeKey;
+        if (!(place instanceof StripeKey.Within within && isOneOrTwoWords(within) && within.end() <= keyBytes)) {
+            super.emitAll(width, words, pairs);
+            return;
         }
+        checkFromIndexSize(0, pairs, words.length / width.words());
+        task.requireOpen();
+        long[] stripes = search.stripesOf(
+                words, within.start() / Long.BYTES, width.words(), pairs, within.end() - within.start());
+        for (int pair = 0; pair < pairs; pair++) {
+            PieceBuilder block = blocks[(int) stripes[pair]];
+            block.add(width, words, pair * width.words());
+            if (block.length() >= BLOCK_BYTES) {
+                passOn((int) stripes[pair]);
+            }
+        }
+    }
+
+    private static boolean isOneOrTwoWords(StripeKey.Within within) {
+        int bytes = within.end() - within.start();
+        return within.start() % Long.BYTES == 0 && (bytes == Long.BYTES || bytes == 2 * Long.BYTES);
+    }
+
+    private void passOn(int stripe) {
+        PieceBuilder block = blocks[stripe];
+
+        try {
+            if (collectors[stripe] != null) {
+                collectors[stripe].emitBlock(block);
+            } else if (writers[stripe] != null) {
+                writers[stripe].addAll(block);
+            }
+        } catch (RuntimeException e) {
+            throw task.blame().insistOn(e);
+        } catch (VirtualMachineError e) {
+            throw task.blame().onMachine(e);
+        } finally {
+            block.truncate(0);
+        }
+    }
+
+    /** Returns the stripes that were set aside whole. */
+    List<Integer> finish() throws IOException, JobFailure {
+        task.blame().run(() -> IntStream.range(0, blocks.length).forEach(this::passOn));
+        List<Integer> whole = new ArrayList<>();
+        for (int stripe = 0; stripe < ranges.count(); stripe++) {
+            // Every scan counts the same, so only one stripe may report it.
+            SortedMap<String, Long> counters = stripe == ranges.count() - 1 ? counters() : new TreeMap<>();
+            if (collectors[stripe] != null) {
+                collectors[stripe].count(counters);
+            } else if (writers[stripe] != null
+                    && writers[stripe].finish(
+                            new ScanSummary(counters, Optional.ofNullable(task.lines), task.reusableWith))) {
+                whole.add(stripe);
+            }
+        }
+        return whole;
     }
 }

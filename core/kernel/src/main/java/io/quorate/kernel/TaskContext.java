@@ -11,6 +11,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -64,7 +65,14 @@ abstract class TaskContext implements Context {
         lines().excuse(reason);
     }
 
+    private void requireCurrentLine() {
+        if (task.isInBatch) {
+            throw new IllegalStateException("a batch has no current line: leave that line to Mapper.map");
+        }
+    }
+
     private LineTally lines() {
+        requireCurrentLine();
         if (task.lines == null) {
             throw new IllegalStateException("only a mapper that is given lines can reject one");
         }
@@ -88,6 +96,7 @@ abstract class TaskContext implements Context {
 
     @Override
     public final long inputOffset() {
+        requireCurrentLine();
         return position().offsetBytes().getAsLong();
     }
 
@@ -103,6 +112,10 @@ abstract class TaskContext implements Context {
     public final RejectLimit rejectLimit() {
         return task.rejectLimit.orElseThrow(
                 () -> new IllegalStateException("only the reducers of a round with Round.judgingFiles have the limit"));
+    }
+
+    final void count(Map<String, Long> counts) {
+        counts.forEach((name, value) -> counter(name).add(value));
     }
 
     /** From now on counters are still made, but stay at zero. */

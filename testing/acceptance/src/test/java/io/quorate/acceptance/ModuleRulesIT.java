@@ -61,7 +61,9 @@ class ModuleRulesIT {
     @ParameterizedTest
     @ValueSource(strings = {"api", "jobs"})
     void aJobsAuthorNeedsOnlyTheJdk(String module) {
-        assertThat(typesUsedBy(module)).allMatch(type -> type.matches("(java|io\\.quorate)\\..*"));
+        assertThat(typesUsedBy(module))
+                .allMatch(type ->
+                        type.matches("(java|jdk\\.incubator\\.vector|com\\.sun\\.management|io\\.quorate)\\..*"));
     }
 
     /** A site shows a job's jar nothing else, and only the planner stays at the client. */
