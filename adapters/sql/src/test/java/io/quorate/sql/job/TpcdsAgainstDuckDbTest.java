@@ -105,9 +105,9 @@ class TpcdsAgainstDuckDbTest {
     /** Adds every column to the last ORDER BY, which is how a cut plan breaks ties. */
     private static String withoutTies(String query) throws SQLException {
         if (!query.contains("\nORDER BY")) {
-return "FROM (" + query + ") ORDER BY ALL";
-}
-String all = IntStream.rangeClosed(
+            return "FROM (" + query + ") ORDER BY ALL";
+        }
+        String all = IntStream.rangeClosed(
                         1, warehouse.plainRows("DESCRIBE " + query).size())
                 .mapToObj(place -> ", " + place)
                 .collect(Collectors.joining());
