@@ -175,6 +175,10 @@ final class Ballot {
         candidates = Map.copyOf(next);
     }
 
+    Optional<TaskResult> candidateOf(String site) {
+        return Optional.ofNullable(candidates.get(site));
+    }
+
     List<TaskResult> candidates() {
         return List.copyOf(new TreeMap<>(candidates).values());
     }

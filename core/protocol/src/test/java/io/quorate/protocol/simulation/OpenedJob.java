@@ -31,6 +31,7 @@ final class OpenedJob {
     private final Stripes stripes;
     private final TaskLayout layout;
     private final BitSet held = new BitSet();
+    private final BitSet wrong = new BitSet();
     private final Map<Integer, List<String>> avoided = new HashMap<>();
 
     /** By the first task of their round. */
@@ -70,6 +71,18 @@ final class OpenedJob {
                 inEveryStripe(task).forEach(setAside::remove);
             }
         }
+    }
+
+    /** The tasks of a run that takes this one and, for a map, the waiting ones among so many splits. */
+    List<Integer> computedWith(int task, int splits) {
+        int end = job.roundOf(task) > 0
+                ? task + 1
+                : Math.min(task + splits, roundOf(task).end());
+        return IntStream.range(task, end)
+                .filter(waiting::get)
+                .boxed()
+                .flatMap(each -> computedWith(each).stream())
+                .toList();
     }
 
     /** The first scan of a split sets aside the records of the stripes that it does not compute. */
@@ -162,6 +175,7 @@ final class OpenedJob {
         outputs[task] = output;
         lineages.remove(roundOf(task).first());
         held.set(task);
+        wrong.set(task, output.error() != 0);
         rotten.clear(task);
         lost.clear(task);
     }
@@ -176,7 +190,7 @@ final class OpenedJob {
     /** What is wrong with the segments that the task would read now, or 0. */
     long inputError(int task) {
         long error = 0;
-        if (job.roundOf(task) > 0) {
+        if (job.roundOf(task) > 0 && inputOf(task).anyIn(wrong)) {
             Round input = inputOf(task);
             int partition = job.indexOf(task);
             int partitions = layout.size(job.roundOf(task));
