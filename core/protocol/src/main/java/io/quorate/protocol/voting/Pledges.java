@@ -194,6 +194,10 @@ final class Pledges {
                         of(peer).stream().anyMatch(other -> Confirmation.pair(own.share(), other.share()) == pair));
     }
 
+    boolean hasAnswered(String peer) {
+        return comparisons.stream().anyMatch(each -> each.peer.equals(peer) && each.own != null);
+    }
+
     List<Confirmation> sentTo(String peer, int jobTask) {
         return comparisons.stream()
                 .filter(each -> each.peer.equals(peer) && each.own != null)
