@@ -50,6 +50,9 @@ That fits the failure, but we have no measurement of the machine that failed.
 | `nice` alone | Not tried. Maven's one share would still be split among all clients and the engine's tests |
 | Fewer labs at once | Not tried. It lengthens the run, and the shares stay unfair |
 
+**That alone made it worse for the engine's tests.** They stayed in Maven's session, whose share shrank with every new one, and at a load of 290 an engine did not start in two minutes.
+So in tier 2 each test JVM but the simulation's, and each process of an engine's test, has a session too.
+
 The clients' 30 s were a bug as well: `hadoop` did not apply its `--timeout` of 4 minutes to the submission.
 
 ## Wrong guesses

@@ -72,7 +72,8 @@ final class Rig implements Closeable {
     }
 
     static ProcessBuilder java(List<String> options, Path log, String... mainAndArguments) {
-        List<String> command = new ArrayList<>();
+        // Like a lab's processes, each gets a session, and so as large a share of a busy host.
+        List<String> command = new ArrayList<>(List.of("setsid"));
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.add("-XX:+UseParallelGC");
         Stream.of("java.lang", "java.lang.invoke", "java.nio", "java.util", "sun.nio.ch")
