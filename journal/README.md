@@ -150,6 +150,12 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [takeovers-without-waiting](takeovers-without-waiting.md) | Once a takeover is cheap, which waits can go, and what does each gain? |
 | [vector-instructions](vector-instructions.md) | Where should vector code live, and when may a task run it? |
 | [cheaper-input-sums](cheaper-input-sums.md) | What is the cheapest sound way to check, hash and read input? |
+| [declaring-a-job-regroupable](declaring-a-job-regroupable.md) | How does a job earn its shortcuts? |
+| [what-a-scan-sets-aside](what-a-scan-sets-aside.md) | In what form are other stripes' pairs kept? |
+| [batches-in-the-kernel](batches-in-the-kernel.md) | How near its roofline is the kernel, and what did each change gain? |
+| [one-scan](one-scan.md) | How does a takeover do without the input? |
+| [large-blocks](large-blocks.md) | How do shuffle blocks get large without a second pass? |
+| [sql](sql.md) | How is a query cut so that its receipt means something? |
 
 ## Bugs
 
