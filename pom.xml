@@ -467,7 +467,6 @@
       <properties>
         <spotless.check.skip>true</spotless.check.skip>
         <protobuf.skip>true</protobuf.skip>
-        <jvm>${maven.multiModuleProjectDirectory}/testing/scripts/setsid/bin/java</jvm>
       </properties>
       <build>
         <plugins>

@@ -51,7 +51,7 @@ That fits the failure, but we have no measurement of the machine that failed.
 | Fewer labs at once | Not tried. It lengthens the run, and the shares stay unfair |
 
 **That alone made it worse for the engine's tests.** They stayed in Maven's session, whose share shrank with every new one, and at a load of 290 an engine did not start in two minutes.
-So in tier 2 each test JVM but the simulation's, and each process of an engine's test, has a session too.
+So each process of an engine's test has a session too. A wrapper that did the same for Surefire's JVMs ran no test at all, and was dropped.
 
 The clients' 30 s were a bug as well: `hadoop` did not apply its `--timeout` of 4 minutes to the submission.
 
