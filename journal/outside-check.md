@@ -167,7 +167,7 @@ of 140 s; the sites were restored 4 to 5 s after the healing.
 
 ## The runs before the release
 
-All on `697ec26`; [docs/promises.md](../docs/promises.md#the-latest-runs) has the counts, and the runs in the lab.
+All on `697ec26`; [the last section](#before-the-release) has the counts, and the runs in the lab.
 
 Seed 903 ran on virtual machines: four sites of a head with two cores and two workers with one, HDFS, 80 ms and 200 Mbit/s, and the clients on four cores,
 which were what limited the load. The faults were made by hand, in this order, and noted with `scripts/check-faults`.
@@ -208,3 +208,49 @@ reached c meanwhile, and the repeat took 4 s. HDFS's error had been masked by on
 it does not change how fast output is restored. The verdict stands, and no run on separate machines followed.
 
 Also seen: `quorate sites` called the replaced site d `ready` while none of its machines had joined. So the table's times do not include the machines' joining.
+
+## The counts of earlier runs
+
+### Before the fixes
+
+On commit `629ef2a`, with stripes and kept maps, **all fifteen verdicts held** in one run: seed 1801 with `--duration 6m --lies --workers 2 --store hdfs`, which
+made 605 jobs, 3,086 calls and 52 faults. Of its results 26 were in stripes. Four nights were prepared and corrected, all before the finale, and six of those eight jobs reused maps.
+
+On commit `d5e80da`, with Spark's scheduler and shuffle, **all fifteen verdicts held** in one run: seed 1701 with `--duration 6m --lies --workers 2 --store hdfs`, which
+made 919 jobs, 4,432 calls and 46 faults.
+
+On commit `6db2557`, and so with the former engine, judged by the checker of `3e77966`. **All fifteen verdicts held on both seeds**, each run once, on a host that was overloaded with other work.
+
+| Seed | Options | Hours | Jobs | Calls | Faults; of them lies | Episodes beyond f | Verdicts |
+|---|---|---|---|---|---|---|---|
+| 1501 | `--duration 8m --lies --large 2` | 0.35 | 664 | 3,156 | 46; 9 | 3 | 15 held |
+| 1502 | `--duration 5m --workers 2 --store hdfs` | 0.29 | 555 | 2,715 | 41; 3 | 2 | 15 held |
+
+They checked 1,918 downloads, among them those of 23 meddling jobs and 48 of their neighbours. Of the faults, 17 were rounds of cleaning scratch folders.
+The finale has not been run on a commit that has the defects which it looks for. The checker's slow job, `MarkedJob`, runs in child JVMs,
+so faults seldom strike a task in the executor's own JVM here. The tests in `acceptance` do that.
+
+### Before the release
+
+On commit `697ec26`. **In the lab all fifteen verdicts held on every seed. On separate machines `COMPLETES` was broken, by one call.**
+No run gave a wrong answer or lost a result. The labs ran two at a time, on a host that was overloaded with other work.
+
+| Seed | Options | Hours | Jobs | Calls | Faults; of them lies | Episodes beyond f | Verdicts |
+|---|---|---|---|---|---|---|---|
+| 901 | `--duration 30m --lies --large 2` | 0.87 | 1,912 | 8,875 | 104; 31 | 8 | 15 held |
+| 902 | `--duration 30m --lies --large 2 --workers 2` | 0.84 | 1,761 | 8,247 | 98; 29 | 8 | 15 held |
+| 904 | `--duration 5m --large 6 --workers 2 --store hdfs` | 0.27 | 365 | 1,833 | 29; 1 | 2 | 15 held |
+| 905 | `--duration 5m --large 6` | 0.29 | 503 | 2,398 | 32; 3 | 2 | 15 held |
+| 903 | `--attach --duration 55m`, on 13 machines with HDFS | 1.19 | 1,460 | 7,933 | 23 episodes; 4 | 7 | 10 held, **1 broken**, 4 untested |
+
+The labs' faults were 67 kills, 66 corruptions, 22 cuts, 17 pauses, 11 partitions, 6 wipes, 5 rollbacks, 5 orders to damage files, and each of the nine lies at least
+five times. No disk was filled: those cards were not dealt. 7,207 downloads were checked, among them those of 311 streaming and 26 Hadoop jobs.
+Fourteen jobs were held to the 1% itself, and sent at most 0.31%.
+
+The separate machines lost power everywhere at once six times, and at one or two sites three times, and two whole sites were destroyed. With one site gone, another's
+HDFS refused writes for 14 s, and a `dataset from-job` that met this waited out its three minutes instead of asking again. Repeating it worked.
+`d256f4d` mends that, and **the run on separate machines was not repeated after it**. [A section above](#the-runs-before-the-release) has
+the schedule, the failure, and the earlier runs.
+
+On `d256f4d`, seed 906 (`--duration 4m --workers 2 --store hdfs`) had 279 jobs, 1,339 calls and 20 faults in 0.19 hours, and all fifteen verdicts held.
+No fault in it was aimed at the mended write.
