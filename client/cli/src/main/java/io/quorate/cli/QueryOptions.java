@@ -37,7 +37,7 @@ final class QueryOptions {
     /** Each is a job at the sites, or a JVM here. */
     private static final int TABLES_AT_ONCE = 4;
 
-    private static final Pattern EXPLAIN = Pattern.compile("(?i)\\A(\\s++|--.*+)*+EXPLAIN\\b");
+    private static final Pattern EXPLAIN = Pattern.compile("(?i)\\A(\\s++|--.*+|/\\*(?s:.*?)\\*/)*+EXPLAIN\\b");
 
     @Option(
             names = "--table",

@@ -55,7 +55,7 @@ class QueryWithoutSitesTest {
     @ParameterizedTest
     @ValueSource(strings = {"try", "sql id"})
     void explainShowsTheColumnsAndTheFragments(String command) {
-        assertThat(run("-- the plan\nexplain SELECT max(rate) FROM r;", command.split(" ", -1)))
+        assertThat(run("-- the plan\n/* of\nthis */ explain SELECT max(rate) FROM r;", command.split(" ", -1)))
                 .as("%s", printed)
                 .isZero();
         assertThat(printed.toString(UTF_8))

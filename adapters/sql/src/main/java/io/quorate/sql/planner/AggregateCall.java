@@ -95,6 +95,16 @@ record AggregateCall(List<Accumulator> accumulators, Function<List<Symbol>, Scal
         throw AllowedFunctions.refusal(name);
     }
 
+    /** Whether the call takes its value from one row, which the order of rows may decide. */
+    static boolean choosesRow(PlanNode call) {
+        return CHOOSING.contains(call.text("name"));
+    }
+
+    /** Whether its value shows the order of rows, and not only in how it is rounded. */
+    static boolean showsOrder(PlanNode call) {
+        return choosesRow(call) || JOINING.contains(call.text("name"));
+    }
+
     private static AggregateCall plain(Accumulator only) {
         // A sum of infinities is a NaN, which a projection makes canonical.
         return new AggregateCall(

@@ -33,7 +33,7 @@ record AggregateCutter(FragmentGraph graph) {
         List<Symbol> keys = groups.stream().distinct().toList();
         Accumulation accumulation = new Accumulation();
         List<Scalar> results = aggregate.list("expressions").stream()
-                .map(call -> accumulation.add(call, before, input.order()))
+                .map(call -> accumulation.add(call, before, input))
                 .toList();
 
         // A row belongs to a group of every set, so only the keys that all sets have can divide the rows.
@@ -62,6 +62,13 @@ record AggregateCutter(FragmentGraph graph) {
             markers.add(marker);
             definitions.put(marker, Sql.of("grouping", tuple(groups, function.numbers())));
         }
+        List<Symbol> identity = new ArrayList<>(keys);
+        if (hasSets && !keys.isEmpty()) {
+            // A total has the same keys as a group of NULLs.
+            Symbol set = graph.newSymbol("BIGINT");
+            identity.add(set);
+            definitions.put(set, Sql.of("grouping(", Sql.list(keys), ")"));
+        }
         rows = graph.bringTogether(rows, common);
         Relation grouped = hasSets
                 ? rows.select(
@@ -79,7 +86,7 @@ record AggregateCutter(FragmentGraph graph) {
         List<Symbol> values = results.stream().map(after::add).toList();
         return after.relation()
                 .withColumns(concat(concat(groups, values), markers))
-                .withOrder(List.of())
+                .identifiedBy(identity)
                 .withSize(sizeAfter(input, keys));
     }
 
@@ -89,7 +96,7 @@ record AggregateCutter(FragmentGraph graph) {
 
     private static Relation group(Relation rows, List<Symbol> keys, Map<Symbol, Sql> aggregates) {
         return rows.select(aggregates, Sql.of(" GROUP BY ", keys.isEmpty() ? "()" : Sql.list(keys)))
-                .withOrder(List.of())
+                .identifiedBy(keys)
                 .withSize(sizeAfter(rows, keys));
     }
 
@@ -108,14 +115,16 @@ record AggregateCutter(FragmentGraph graph) {
         boolean allDistinct = true;
 
         /** Returns the call's value, over its accumulators. */
-        Scalar add(PlanNode node, Projection before, List<SortKey> inputOrder) {
+        Scalar add(PlanNode node, Projection before, Relation input) {
             AggregateCall call = AggregateCall.of(node);
-            boolean distinct = node.text("aggregate_type").equals("DISTINCT");
+            boolean distinct = node.text("aggregate_type").equals("DISTINCT") && !AggregateCall.choosesRow(node);
             List<Symbol> arguments = before.addAll(node.children());
             Optional<Symbol> filter = node.find("filter").map(before::add);
             List<SortKey> asked = before.addOrders(
                     node.find("order_bys").map(by -> by.list("orders")).orElse(List.of()));
-            List<SortKey> order = distinct ? asked : concat(asked, inputOrder);
+            List<SortKey> order = distinct
+                    ? asked
+                    : AggregateCall.showsOrder(node) ? input.totalOrder(asked) : concat(asked, input.order());
             allDistinct &= distinct;
             List<Symbol> values = new ArrayList<>();
             for (AggregateCall.Accumulator accumulator : call.accumulators()) {

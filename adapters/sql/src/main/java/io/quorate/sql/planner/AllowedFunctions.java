@@ -54,6 +54,11 @@ public final class AllowedFunctions {
     }
 
     static RefusedQueryException refusal(String name) {
+        if (name.equals("row")) {
+            return RefusedQueryException.unsupported(
+                    "a row such as (a, b) in this place",
+                    "compare its columns one by one, or count the rows of a SELECT DISTINCT");
+        }
         String what = "the function " + name;
         if (OF_THE_PROCESSOR.contains(name)) {
             return RefusedQueryException.unsupported(

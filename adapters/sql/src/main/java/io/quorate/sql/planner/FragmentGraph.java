@@ -192,7 +192,8 @@ final class FragmentGraph {
                             columns.get(place).type()) + " AS "
                     + SqlText.identifier(columns.get(place).name()));
         }
-        List<SortKey> order = SortKey.total(result.order(), result.columns());
+        List<SortKey> order =
+                SortKey.total(result.order().isEmpty() ? List.of() : result.totalOrder(), result.columns());
         return "SELECT " + list + " FROM "
                 + result.query().write(SortKey.clause(order).reads(), reads) + " AS result ORDER BY "
                 + order.stream()

@@ -83,7 +83,10 @@ final class JoinCutter {
                 otherConditions.add(both.sql(conjunct));
             }
         }
-        this.left = onLeft.relation();
+        // Otherwise a left row of NULLs without a partner would tie with a right one.
+        List<Symbol> hasLeft =
+                kind == JoinKind.FULL ? List.of(onLeft.add(new Scalar(Sql.of("true"), "BOOLEAN"))) : List.of();
+        this.left = onLeft.relation().withTies(SortKey.total(leftInput.ties(), hasLeft));
         this.right = onRight.relation();
     }
 
@@ -118,7 +121,9 @@ final class JoinCutter {
         Sql condition =
                 Sql.all(concat(comparisons.stream().map(JoinComparison::sql).toList(), otherConditions));
         List<Symbol> ofRight = concat(
-                partners.columns(),
+                concat(
+                        partners.columns(),
+                        partners.totalOrder().stream().map(SortKey::symbol).toList()),
                 comparisons.stream().map(JoinComparison::right).toList());
         Relation.Subquery query = (wanted, reads) -> {
             Sql list = Relation.selectList(wanted, Map.of());
@@ -205,6 +210,7 @@ final class JoinCutter {
                 concat(left.columns(), added),
                 placed.distribution(),
                 left.order(),
+                kind.showsRight() ? concat(left.ties(), right.totalOrder()) : left.ties(),
                 new RowEstimate(unfiltered, selectivity));
     }
 }

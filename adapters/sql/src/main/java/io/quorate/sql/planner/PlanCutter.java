@@ -1,5 +1,6 @@
 package io.quorate.sql.planner;
 
+import io.quorate.sql.Fragment;
 import io.quorate.sql.QueryTable;
 import io.quorate.sql.RefusedQueryException;
 import java.util.ArrayDeque;
@@ -10,6 +11,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The allow-list of operators. It walks DuckDB's optimised plan from the scans up, and cuts it where rows must move. */
 final class PlanCutter {
@@ -21,9 +23,9 @@ final class PlanCutter {
     /** For each correlated subquery that is being cut, innermost first: the outer columns that it refers to. */
     private final Deque<Relation> outerRows = new ArrayDeque<>();
 
-    PlanCutter(FragmentGraph graph, Map<String, QueryTable> tablesByFile) {
+    PlanCutter(FragmentGraph graph, Map<String, QueryTable> tablesByFile, List<Fragment.TableScan> allScans) {
         this.graph = graph;
-        this.scans = new ScanCutter(graph, tablesByFile);
+        this.scans = new ScanCutter(graph, tablesByFile, allScans);
         this.aggregates = new AggregateCutter(graph);
     }
 
@@ -31,7 +33,7 @@ final class PlanCutter {
         String type = operator.type().replaceFirst("^LOGICAL_", "");
         return switch (type) {
             case "GET" -> scans.cut(operator);
-            case "DUMMY_SCAN" -> constants(List.of("INTEGER"), List.of(Sql.of("(0)")));
+            case "DUMMY_SCAN" -> constants(List.of("INTEGER"), List.of(Sql.of("0")));
             case "EMPTY_RESULT" -> noRows(operator);
             case "EXPRESSION_GET" -> values(operator);
             case "PROJECTION" -> project(operator);
@@ -66,8 +68,7 @@ final class PlanCutter {
     private Relation noRows(PlanNode operator) {
         List<String> types =
                 operator.list("return_types").stream().map(SqlTypes::nameOf).toList();
-        Sql nulls = Sql.of(
-                "(", Sql.list(types.stream().map(type -> Sql.cast("NULL", type)).toList()), ")");
+        Sql nulls = Sql.list(types.stream().map(type -> Sql.cast("NULL", type)).toList());
         return constants(types, List.of(nulls)).where(List.of(Sql.of("false")));
     }
 
@@ -79,12 +80,9 @@ final class PlanCutter {
         return constants(
                 operator.list("expr_types").stream().map(SqlTypes::nameOf).toList(),
                 operator.list("expressions").stream()
-                        .map(row -> Sql.of(
-                                "(",
-                                Sql.list(constant.scalars(row.items()).stream()
-                                        .map(Scalar::canonical)
-                                        .toList()),
-                                ")"))
+                        .map(row -> Sql.list(constant.scalars(row.items()).stream()
+                                .map(Scalar::canonical)
+                                .toList()))
                         .toList());
     }
 
@@ -92,10 +90,16 @@ final class PlanCutter {
         List<Symbol> columns = types.stream().map(graph::newSymbol).toList();
         Map<Symbol, Sql> typed =
                 columns.stream().collect(Collectors.toMap(symbol -> symbol, symbol -> Sql.cast(symbol, symbol.type())));
+        Symbol place = graph.newSymbol("INTEGER");
+        List<Sql> numbered = IntStream.range(0, rows.size())
+                .mapToObj(row -> Sql.of("(", row, ", ", rows.get(row), ")"))
+                .toList();
         Relation.Subquery query = (wanted, reads) -> "(SELECT "
                 + Relation.selectList(wanted, typed).text() + " FROM (VALUES "
-                + Sql.list(rows).text() + ") AS constants(" + Sql.list(columns).text() + "))";
-        return new Relation(query, columns, Distribution.CONSTANT, List.of(), RowEstimate.of(rows.size()));
+                + Sql.list(numbered).text() + ") AS constants(" + place.name() + ", "
+                + Sql.list(columns).text() + "))";
+        List<SortKey> ties = SortKey.total(List.of(), List.of(place));
+        return new Relation(query, columns, Distribution.CONSTANT, List.of(), ties, RowEstimate.of(rows.size()));
     }
 
     private Relation project(PlanNode operator) {
@@ -117,7 +121,8 @@ final class PlanCutter {
     private Relation order(PlanNode operator) {
         Projection projection = new Projection(graph, input(operator, 0));
         List<SortKey> order = projection.addOrders(operator.list("orders"));
-        return projection.relation().withOrder(order);
+        Relation rows = projection.relation();
+        return rows.withTies(rows.totalOrder()).withOrder(order);
     }
 
     /** Each task keeps its own first rows, among which are the first of all. */
@@ -137,10 +142,7 @@ final class PlanCutter {
     }
 
     private static Relation slice(Relation rows, String bounds) {
-        return rows.withQuery((wanted, reads) -> {
-            Sql clauses = Sql.of(SortKey.clause(rows.totalOrder(List.of(), wanted)), bounds);
-            return rows.select(Map.of(), clauses).query().write(wanted, reads);
-        });
+        return rows.select(Map.of(), Sql.of(SortKey.clause(rows.totalOrder()), bounds));
     }
 
     private static OptionalLong count(PlanNode bound) {
@@ -157,11 +159,11 @@ final class PlanCutter {
         Relation input = input(operator, 0);
         Projection projection = new Projection(graph, input);
         List<Symbol> keys = projection.addAll(operator.list("distinct_targets"));
+        List<SortKey> order = projection.addOrders(
+                operator.find("order_by").map(by -> by.list("orders")).orElse(List.of()));
         if (keys.containsAll(input.columns())) {
             return aggregates.distinct(input);
         }
-        List<SortKey> order = projection.addOrders(
-                operator.find("order_by").map(by -> by.list("orders")).orElse(List.of()));
         return WindowCutter.firstOfEach(graph, projection.relation(), keys, order);
     }
 
@@ -181,15 +183,19 @@ final class PlanCutter {
 
     private Relation withNewSymbols(Relation shared) {
         Map<Symbol, Sql> definitions = new TreeMap<>();
+        Map<Symbol, Symbol> renamed = new TreeMap<>();
         UnaryOperator<Symbol> rename = old -> {
-            Symbol symbol = graph.newSymbol(old.type());
+            Symbol symbol = renamed.computeIfAbsent(old, any -> graph.newSymbol(old.type()));
             definitions.put(symbol, Sql.of(old));
             return symbol;
         };
         List<Symbol> columns = shared.columns().stream().map(rename).toList();
-        List<SortKey> order = shared.order().stream()
-                .map(key -> new SortKey(rename.apply(key.symbol()), key.direction()))
-                .toList();
-        return shared.select(definitions, Sql.of()).withColumns(columns).withOrder(order);
+        UnaryOperator<SortKey> renameKey = key -> new SortKey(rename.apply(key.symbol()), key.direction());
+        List<SortKey> order = shared.order().stream().map(renameKey).toList();
+        List<SortKey> ties = shared.ties().stream().map(renameKey).toList();
+        return shared.select(definitions, Sql.of())
+                .withColumns(columns)
+                .withOrder(order)
+                .withTies(ties);
     }
 }

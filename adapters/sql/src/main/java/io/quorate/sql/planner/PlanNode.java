@@ -24,6 +24,9 @@ record PlanNode(JsonElement json, Set<JsonElement> read) {
             bound_columns bindings ctename materialize column_count allow_out_of_order distinct_type distinct_validity
             child_filter ordinality_idx total_files filtered_files constant_integer constant_percentage has_index index_type""");
 
+    /** One of DuckDB's types of error. */
+    private static final String NOT_IMPLEMENTED = "not implemented";
+
     /** Throws DuckDB's complaint, if the document is one. */
     static PlanNode parse(String document) {
         PlanNode root =
@@ -32,6 +35,16 @@ record PlanNode(JsonElement json, Set<JsonElement> read) {
             throw new RefusedQueryException(root.text("error_message"));
         }
         return root;
+    }
+
+    /** As {@link #parse}, for a syntax tree, which DuckDB can show only of a SELECT. */
+    static PlanNode parseStatements(String document) {
+        JsonElement failure = JsonParser.parseString(document).getAsJsonObject().get("error_type");
+        if (failure != null && failure.getAsString().equals(NOT_IMPLEMENTED)) {
+            throw RefusedQueryException.unsupported(
+                    "a statement other than SELECT, or a PIVOT without IN", "give one SELECT");
+        }
+        return parse(document);
     }
 
     Optional<PlanNode> find(String field) {

@@ -13,9 +13,16 @@ import java.util.stream.Stream;
  * @param columns in the places by which DuckDB's next operator names them. Symbols that were computed on the way, such as
  *     sort keys, can be read too
  * @param order the order that the query asks for. Rows are sorted only where it shows: in a LIMIT, a window or the result
+ * @param ties orders the rows that tie in that order, as their places in a table would for DuckDB. It starts at the scans
+ *     and does not depend on who reads the rows, so that all parts of a query agree on which row comes first
  */
 record Relation(
-        Subquery query, List<Symbol> columns, Distribution distribution, List<SortKey> order, RowEstimate size) {
+        Subquery query,
+        List<Symbol> columns,
+        Distribution distribution,
+        List<SortKey> order,
+        List<SortKey> ties,
+        RowEstimate size) {
     /** SQL is written last, from the result down, so that no column is computed or exchanged unless it is read. */
     @FunctionalInterface
     interface Subquery {
@@ -50,11 +57,14 @@ record Relation(
                 : select(Map.of(), Sql.of(" WHERE ", Sql.all(conditions))).withSize(size.filtered());
     }
 
-    /** The keys and then this relation's order, with ties broken by all that is read of the rows afterwards. */
-    List<SortKey> totalOrder(List<SortKey> keys, Collection<Symbol> read) {
-        return SortKey.total(
-                concat(keys, order),
-                concat(columns.stream().filter(read::contains).toList(), read));
+    /** Rows that tie in this order are the same in all that the query reads. */
+    List<SortKey> totalOrder() {
+        return totalOrder(List.of());
+    }
+
+    /** The order that a stable sort by the keys would give. */
+    List<SortKey> totalOrder(List<SortKey> keys) {
+        return SortKey.total(concat(keys, concat(order, ties)), List.of());
     }
 
     /** The query with exactly the columns at these places. */
@@ -77,23 +87,32 @@ record Relation(
     }
 
     Relation withQuery(Subquery newQuery) {
-        return new Relation(newQuery, columns, distribution, order, size);
+        return new Relation(newQuery, columns, distribution, order, ties, size);
     }
 
     Relation withColumns(List<Symbol> newColumns) {
-        return new Relation(query, List.copyOf(newColumns), distribution, order, size);
+        return new Relation(query, List.copyOf(newColumns), distribution, order, ties, size);
     }
 
     Relation withDistribution(Distribution newDistribution) {
-        return new Relation(query, columns, newDistribution, order, size);
+        return new Relation(query, columns, newDistribution, order, ties, size);
     }
 
     Relation withOrder(List<SortKey> newOrder) {
-        return new Relation(query, columns, distribution, newOrder, size);
+        return new Relation(query, columns, distribution, newOrder, ties, size);
+    }
+
+    Relation withTies(List<SortKey> newTies) {
+        return new Relation(query, columns, distribution, order, newTies, size);
+    }
+
+    /** Without the input's order: for new rows, which these symbols tell apart. */
+    Relation identifiedBy(List<Symbol> symbols) {
+        return withOrder(List.of()).withTies(SortKey.total(List.of(), symbols));
     }
 
     Relation withSize(RowEstimate newSize) {
-        return new Relation(query, columns, distribution, order, newSize);
+        return new Relation(query, columns, distribution, order, ties, newSize);
     }
 
     static <T> List<T> concat(Collection<T> first, Collection<T> second) {

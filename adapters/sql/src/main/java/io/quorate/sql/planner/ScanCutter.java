@@ -14,8 +14,12 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Turns DuckDB's scan of a table's stand-in, with the filters that it pushed there, into a scan of each split. */
-record ScanCutter(FragmentGraph graph, Map<String, QueryTable> tablesByFile) {
+/**
+ * Turns DuckDB's scan of a table's stand-in, with the filters that it pushed there, into a scan of each split.
+ *
+ * @param allScans what the whole query reads. Every scan of a table breaks ties by all of that, in the table's order
+ */
+record ScanCutter(FragmentGraph graph, Map<String, QueryTable> tablesByFile, List<Fragment.TableScan> allScans) {
     /** What DuckDB scans when it needs only the number of rows. */
     private static final String NO_COLUMN = Long.toUnsignedString(-2);
 
@@ -36,28 +40,36 @@ record ScanCutter(FragmentGraph graph, Map<String, QueryTable> tablesByFile) {
                 List.of(),
                 Distribution.SPLITS,
                 List.of(),
+                List.of(),
                 RowEstimate.of((double) table.schema().rows()));
 
         Projection projection = new Projection(graph, stored.where(filters));
         List<Symbol> scanned = new ArrayList<>();
         for (PlanNode column : scan.list("column_indexes")) {
-            Scalar value = new Scalar(Sql.of("true"), "BOOLEAN");
-            if (!column.text("index").equals(NO_COLUMN)) {
-                Symbol symbol = field.apply(column.number("index"));
-                // As an expression, so that the projection makes it canonical.
-                value = SqlTypes.isFloating(symbol.type())
-                        ? new Scalar(Sql.of("(", symbol, ")"), symbol.type())
-                        : Scalar.of(symbol);
-            }
-            scanned.add(projection.add(value));
+            scanned.add(projection.add(
+                    column.text("index").equals(NO_COLUMN)
+                            ? new Scalar(Sql.of("true"), "BOOLEAN")
+                            : valueOf(field.apply(column.number("index")))));
         }
+        List<Symbol> ties = allScans.stream()
+                .filter(each -> each.table().name().equals(table.name()))
+                .flatMap(each -> each.columns().stream())
+                .sorted()
+                .map(place -> projection.add(valueOf(field.apply(place))))
+                .toList();
         List<Integer> kept = scan.get("projection_ids").numbers();
         return projection
                 .relation()
+                .identifiedBy(ties)
                 .withColumns(
                         kept.isEmpty()
                                 ? scanned
                                 : kept.stream().map(scanned::get).toList());
+    }
+
+    /** A float becomes an expression, so that a projection makes it canonical. */
+    private static Scalar valueOf(Symbol field) {
+        return SqlTypes.isFloating(field.type()) ? new Scalar(Sql.of("(", field, ")"), field.type()) : Scalar.of(field);
     }
 
     private Symbol symbolFor(QueryTable table, int place) {

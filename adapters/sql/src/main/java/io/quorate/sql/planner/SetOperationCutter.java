@@ -1,5 +1,7 @@
 package io.quorate.sql.planner;
 
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -7,17 +9,67 @@ import java.util.stream.Collectors;
 
 /** Cuts UNION, INTERSECT and EXCEPT. */
 record SetOperationCutter(FragmentGraph graph) {
+    private static final String UNION_ALL = "UNION ALL";
+
     Relation cut(PlanNode operation, List<Relation> inputs) {
         String keyword = operation.type().substring("LOGICAL_".length());
-        boolean isUnion = keyword.equals("UNION");
         boolean keepsDuplicates = operation.is("setop_all");
         List<String> types = typesOf(inputs.get(0));
         if (types.size() != operation.number("column_count")
                 || !inputs.stream().allMatch(input -> typesOf(input).equals(types))) {
             throw new IllegalStateException("the inputs of " + keyword + " have different columns");
         }
-        double rows = inputs.stream().mapToDouble(Relation::rows).sum();
         List<Symbol> columns = types.stream().map(graph::newSymbol).toList();
+        if (!keyword.equals("UNION")) {
+            return combine(keyword + (keepsDuplicates ? " ALL" : ""), inputs, columns);
+        }
+        return keepsDuplicates
+                ? append(inputs, columns)
+                : new AggregateCutter(graph).distinct(combine(UNION_ALL, inputs, columns));
+    }
+
+    /** One input after another, each in its own order. Their keys travel in further columns, which they share if they can. */
+    private Relation append(List<Relation> inputs, List<Symbol> columns) {
+        Symbol inputNumber = graph.newSymbol("INTEGER");
+        List<SortKey> ties = new ArrayList<>(SortKey.total(List.of(), List.of(inputNumber)));
+        List<Map<Symbol, Sql>> keys = new ArrayList<>();
+        for (Relation input : inputs) {
+            Map<Symbol, Sql> values = new HashMap<>(Map.of(inputNumber, Sql.of(keys.size())));
+            int place = 0;
+            for (SortKey key : input.totalOrder()) {
+                place = placeFor(key, ties, place + 1);
+                values.put(ties.get(place).symbol(), Sql.of(key.symbol()));
+            }
+            keys.add(values);
+        }
+        List<Symbol> further = ties.stream().map(SortKey::symbol).toList();
+        List<Relation> widened = new ArrayList<>();
+        for (Relation input : inputs) {
+            Map<Symbol, Sql> values = keys.get(widened.size());
+            further.forEach(symbol -> values.putIfAbsent(symbol, Sql.cast("NULL", symbol.type())));
+            widened.add(input.select(values, Sql.of()).withColumns(Relation.concat(input.columns(), further)));
+        }
+        return combine(UNION_ALL, widened, Relation.concat(columns, further))
+                .withColumns(columns)
+                .withTies(ties);
+    }
+
+    /** The first place from {@code start} on that has the key's type and direction. It is added if there is none. */
+    private int placeFor(SortKey key, List<SortKey> ties, int start) {
+        String type = key.symbol().type();
+        for (int place = start; place < ties.size(); place++) {
+            SortKey tie = ties.get(place);
+            if (tie.symbol().type().equals(type) && tie.direction().equals(key.direction())) {
+                return place;
+            }
+        }
+        ties.add(new SortKey(graph.newSymbol(type), key.direction()));
+        return ties.size() - 1;
+    }
+
+    private Relation combine(String operator, List<Relation> inputs, List<Symbol> columns) {
+        boolean isUnion = operator.equals(UNION_ALL);
+        double rows = inputs.stream().mapToDouble(Relation::rows).sum();
         List<Relation> placed;
         Distribution distribution;
         if (graph.areFew(rows) || inputs.stream().allMatch(Relation::isSingle)) {
@@ -34,18 +86,17 @@ record SetOperationCutter(FragmentGraph graph) {
                     .toList();
             distribution = Distribution.hashed(columns.stream().map(Set::of).toList());
         }
-        String operator = " " + keyword + (isUnion || keepsDuplicates ? " ALL " : " ");
         Relation.Subquery query = (wanted, reads) -> {
             List<Symbol> kept = isUnion ? List.copyOf(wanted) : columns;
             List<Integer> places = kept.stream().map(columns::indexOf).toList();
             String operands = placed.stream()
                     .map(input -> input.writeColumns(places, reads))
-                    .collect(Collectors.joining(operator));
+                    .collect(Collectors.joining(" " + operator + " "));
             return "(SELECT " + Relation.selectList(wanted, Map.of()).text() + " FROM (" + operands + ") AS operands("
                     + (kept.isEmpty() ? "present" : Sql.list(kept).text()) + "))";
         };
-        Relation result = new Relation(query, columns, distribution, List.of(), RowEstimate.of(rows));
-        return isUnion && !keepsDuplicates ? new AggregateCutter(graph).distinct(result) : result;
+        return new Relation(
+                query, columns, distribution, List.of(), SortKey.total(List.of(), columns), RowEstimate.of(rows));
     }
 
     private static List<String> typesOf(Relation relation) {

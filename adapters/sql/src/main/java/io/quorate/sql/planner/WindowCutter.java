@@ -11,11 +11,10 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 
 /**
- * Cuts one operator's window functions. Where SQL leaves the order of tied rows open, they are numbered by all that is
- * read of them, once for each PARTITION BY and ORDER BY, so that all functions over that window see one order.
+ * Cuts one operator's window functions. Where SQL leaves the order of tied rows open, they are numbered in the input's
+ * total order, once for each PARTITION BY and ORDER BY. From then on that number tells equal rows apart.
  */
 final class WindowCutter {
     /** These give tied rows one value, so ties must stay. */
@@ -158,12 +157,9 @@ final class WindowCutter {
 
     private Symbol defineRowNumber(WindowOrder window) {
         Symbol number = graph.newSymbol("BIGINT");
-        Relation before = rows;
-        rows = before.withQuery((wanted, reads) -> {
-            List<SortKey> order = before.totalOrder(window.order, new TreeSet<>(wanted).headSet(number, false));
-            Sql call = over(Sql.of("row_number()"), new WindowOrder(window.partitions, order), Sql.of());
-            return before.select(Map.of(number, call), Sql.of()).query().write(wanted, reads);
-        });
+        Sql call = over(
+                Sql.of("row_number()"), new WindowOrder(window.partitions, rows.totalOrder(window.order)), Sql.of());
+        rows = rows.select(Map.of(number, call), Sql.of()).withTies(SortKey.total(rows.ties(), List.of(number)));
         return number;
     }
 

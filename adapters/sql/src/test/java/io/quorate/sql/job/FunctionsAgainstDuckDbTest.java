@@ -113,6 +113,7 @@ class FunctionsAgainstDuckDbTest {
                                 "SELECT count(*), sum(a) FROM t WHERE false",
                                 "SELECT count(*) FROM (SELECT max(a) FROM t)",
                                 "SELECT count(*) FROM (FROM t LIMIT 7)",
+                                "SELECT DISTINCT ON (a, b) a FROM t ORDER BY a, b",
                                 "SELECT avg(d)::VARCHAR, avg(b)::VARCHAR FROM t GROUP BY a ORDER BY a"))
                 .flatMap(Function.identity());
     }

@@ -57,7 +57,9 @@ class RefusalsTest {
             SELECT * FROM 'rates.csv' | which no --table names
             SELECT * FROM information_schema.tables | which no --table names
             SELECT 1 FROM t; SELECT 2 FROM t | exactly one
-            COPY t TO 'out.csv' | SELECT
+            COPY t TO 'out.csv' | a statement other than SELECT
+            PIVOT t ON a USING sum(b) | PIVOT
+            SELECT count(DISTINCT (a, b)) FROM t | a row such as (a, b)
             LOAD parquet | SELECT
             SELECT nothing FROM t | table t(a INTEGER
             """)
