@@ -37,6 +37,21 @@ Rows travel as Parquet, sorted by every column. A test runs a join and two windo
 bytes from every task; with 70 MiB it runs out of memory. Sums of doubles are sorted within each task and across tasks. That
 repeats, but depends on the splits; sending all rows to one sorted sum would not, and would not scale.
 
+## Ties and sums must agree within a query
+
+At first each operator broke ties by the columns that it read. That repeats, so all tests passed, but of the tied rows `EUR,900` and
+`USD,100`, `arg_max(cur, day), arg_max(amt, day)` made `EUR,100`. The test now asks for DuckDB's answer under one of the table's orders.
+
+| Option | Verdict |
+|---|---|
+| One order for each operator, and no inlining of `WITH` | Two subqueries, or a window above another, still disagree |
+| Sort by all of a table's columns | Reads and exchanges columns that the query never names |
+| A row's file and place | Every reader would have to number rows across splits, and the answer would change with the files |
+| **Sort by the columns that the query reads anywhere** | Chosen. The plan is cut twice to learn them, and they travel up to the last operator that breaks a tie |
+
+Likewise a sum of doubles took one step in one place and two in another, so `HAVING sum(x) IN (SELECT sum(x) ...)` lost 3 of 6 rows. Now it
+takes two only if no other operator could add the same values. An exact accumulator would scale too, but DuckDB has none. Neither cost was measured.
+
 ## What went wrong
 
 - **A window's `FILTER` was dropped**, and TPC-H, TPC-DS, a test of every function and 120 random queries all passed. The plan

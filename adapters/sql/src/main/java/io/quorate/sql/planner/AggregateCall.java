@@ -105,6 +105,11 @@ record AggregateCall(List<Accumulator> accumulators, Function<List<Symbol>, Scal
         return choosesRow(call) || JOINING.contains(call.text("name"));
     }
 
+    static boolean addsDoubles(PlanNode call) {
+        return (SUMS.contains(call.text("name")) || MEANS.contains(call.text("name")))
+                && SqlTypes.isFloating(Expressions.typeOf(call.children().get(0)));
+    }
+
     private static AggregateCall plain(Accumulator only) {
         // A sum of infinities is a NaN, which a projection makes canonical.
         return new AggregateCall(
@@ -150,7 +155,10 @@ record AggregateCall(List<Accumulator> accumulators, Function<List<Symbol>, Scal
         int lost = name.endsWith("_pop") ? 0 : 1;
         return new AggregateCall(
                 List.of(new Accumulator("list", "", SORTED_VALUES, true, Optional.empty()), count("count")), values -> {
-                    Sql mean = Sql.of("list_sum(", values.get(0), ") / ", values.get(1));
+                    Sql quotient = Sql.of("list_sum(", values.get(0), ") / ", values.get(1));
+                    // Rounding must not move the mean of equal values away from them.
+                    Sql atLeastMin = Sql.of("greatest(", quotient, ", list_min(", values.get(0), "))");
+                    Sql mean = Sql.of("least(", atLeastMin, ", list_max(", values.get(0), "))");
                     Sql squares =
                             Sql.of("list_sum(list_transform(", values.get(0), ", lambda x: (x - mean) * (x - mean)))");
                     Sql variance = Sql.of(

@@ -10,14 +10,19 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** Cuts GROUP BY and DISTINCT. Where partial results can be merged, each task aggregates its own rows before the exchange. */
-record AggregateCutter(FragmentGraph graph) {
+record AggregateCutter(FragmentGraph graph, boolean splitsFloatingSums) {
     /** A guess, for want of statistics. */
     private static final int ROWS_PER_GROUP = 4;
 
     Relation distinct(Relation input) {
         List<Symbol> keys = input.columns().stream().distinct().toList();
         Relation partial = input.distribution().keepsTogether(keys) ? input : group(input, keys, Map.of());
-        return group(graph.bringTogether(partial, keys), keys, Map.of()).withSize(input.size());
+        List<SortKey> kept = input.order().stream()
+                .takeWhile(key -> keys.contains(key.symbol()))
+                .toList();
+        return group(graph.bringTogether(partial, keys), keys, Map.of())
+                .withTies(SortKey.total(kept, keys))
+                .withSize(input.size());
     }
 
     Relation cut(PlanNode aggregate, Relation input) {
@@ -122,9 +127,7 @@ record AggregateCutter(FragmentGraph graph) {
             Optional<Symbol> filter = node.find("filter").map(before::add);
             List<SortKey> asked = before.addOrders(
                     node.find("order_bys").map(by -> by.list("orders")).orElse(List.of()));
-            List<SortKey> order = distinct
-                    ? asked
-                    : AggregateCall.showsOrder(node) ? input.totalOrder(asked) : concat(asked, input.order());
+            List<SortKey> order = !distinct && AggregateCall.showsOrder(node) ? input.totalOrder(asked) : asked;
             allDistinct &= distinct;
             List<Symbol> values = new ArrayList<>();
             for (AggregateCall.Accumulator accumulator : call.accumulators()) {
@@ -132,7 +135,9 @@ record AggregateCutter(FragmentGraph graph) {
                 Sql sql = Sql.cast(accumulator.call(distinct, arguments, order, filter), value.type());
                 values.add(value);
                 whole.put(value, sql);
-                if (accumulator.merge().isPresent() && !distinct && (asked.isEmpty() || !accumulator.needsOrder())) {
+                if (accumulator.merge().isPresent()
+                        && !distinct
+                        && ((asked.isEmpty() && splitsFloatingSums) || !accumulator.needsOrder())) {
                     Symbol part = graph.newSymbol(value.type());
                     partial.put(part, new Scalar(sql, part.type()).canonical());
                     merged.put(value, Sql.cast(accumulator.merge().get().apply(part), value.type()));

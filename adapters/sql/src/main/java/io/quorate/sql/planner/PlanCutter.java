@@ -23,10 +23,14 @@ final class PlanCutter {
     /** For each correlated subquery that is being cut, innermost first: the outer columns that it refers to. */
     private final Deque<Relation> outerRows = new ArrayDeque<>();
 
-    PlanCutter(FragmentGraph graph, Map<String, QueryTable> tablesByFile, List<Fragment.TableScan> allScans) {
+    PlanCutter(
+            FragmentGraph graph,
+            Map<String, QueryTable> tablesByFile,
+            List<Fragment.TableScan> allScans,
+            boolean splitsFloatingSums) {
         this.graph = graph;
         this.scans = new ScanCutter(graph, tablesByFile, allScans);
-        this.aggregates = new AggregateCutter(graph);
+        this.aggregates = new AggregateCutter(graph, splitsFloatingSums);
     }
 
     Relation cut(PlanNode operator) {
@@ -48,7 +52,7 @@ final class PlanCutter {
             case "DELIM_JOIN" -> correlatedJoin(operator);
             case "DELIM_GET" -> aggregates.distinct(withNewSymbols(outerRows.element()));
             case "UNION", "INTERSECT", "EXCEPT" ->
-                new SetOperationCutter(graph)
+                new SetOperationCutter(graph, aggregates)
                         .cut(
                                 operator,
                                 operator.children().stream().map(this::cut).toList());

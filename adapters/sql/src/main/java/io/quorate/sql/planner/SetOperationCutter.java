@@ -8,7 +8,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Cuts UNION, INTERSECT and EXCEPT. */
-record SetOperationCutter(FragmentGraph graph) {
+record SetOperationCutter(FragmentGraph graph, AggregateCutter aggregates) {
     private static final String UNION_ALL = "UNION ALL";
 
     Relation cut(PlanNode operation, List<Relation> inputs) {
@@ -23,9 +23,7 @@ record SetOperationCutter(FragmentGraph graph) {
         if (!keyword.equals("UNION")) {
             return combine(keyword + (keepsDuplicates ? " ALL" : ""), inputs, columns);
         }
-        return keepsDuplicates
-                ? append(inputs, columns)
-                : new AggregateCutter(graph).distinct(combine(UNION_ALL, inputs, columns));
+        return keepsDuplicates ? append(inputs, columns) : aggregates.distinct(combine(UNION_ALL, inputs, columns));
     }
 
     /** One input after another, each in its own order. Their keys travel in further columns, which they share if they can. */

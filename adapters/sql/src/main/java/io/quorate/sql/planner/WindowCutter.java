@@ -65,7 +65,14 @@ final class WindowCutter {
                 .toList();
         WindowCutter cutter = new WindowCutter(graph, before.relation());
         List<Symbol> values = calls.stream().map(cutter::add).toList();
-        return cutter.rows.withColumns(concat(input.columns(), values));
+        // As in DuckDB, a window over all rows leaves them in its order.
+        List<SortKey> sorted = calls.stream()
+                .map(WindowCall::window)
+                .filter(window -> window.partitions.isEmpty() && !window.order.isEmpty())
+                .findFirst()
+                .map(WindowOrder::order)
+                .orElse(List.of());
+        return cutter.rows.withColumns(concat(input.columns(), values)).withTies(cutter.rows.totalOrder(sorted));
     }
 
     /** The first row, in this order, of those that agree on the keys. */

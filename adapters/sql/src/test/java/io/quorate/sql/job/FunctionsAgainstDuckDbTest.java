@@ -113,6 +113,9 @@ class FunctionsAgainstDuckDbTest {
                                 "SELECT count(*), sum(a) FROM t WHERE false",
                                 "SELECT count(*) FROM (SELECT max(a) FROM t)",
                                 "SELECT count(*) FROM (FROM t LIMIT 7)",
+                                "SELECT a, count(DISTINCT s) FROM t GROUP BY a HAVING sum(n / 7) IN (SELECT sum(n / 7) FROM t GROUP BY a) ORDER BY a",
+                                "SELECT n FROM t QUALIFY avg(n / 7) OVER (PARTITION BY a) IN (SELECT avg(n / 7) FROM t GROUP BY a) ORDER BY n",
+                                "SELECT stddev(n % 20 / 10), var_pop(n % 20 / 10) FROM t GROUP BY n % 20",
                                 "SELECT DISTINCT ON (a, b) a FROM t ORDER BY a, b",
                                 "SELECT avg(d)::VARCHAR, avg(b)::VARCHAR FROM t GROUP BY a ORDER BY a"))
                 .flatMap(Function.identity());

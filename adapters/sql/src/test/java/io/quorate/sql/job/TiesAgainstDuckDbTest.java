@@ -38,6 +38,8 @@ class TiesAgainstDuckDbTest {
             SELECT first(amt), arg_min(cur, n) FROM (SELECT *, row_number() OVER () AS n FROM t)
             SELECT amt, cur, row_number() OVER () FROM t LIMIT 1
             SELECT amt, cur, sum(amt) OVER (ORDER BY day ROWS UNBOUNDED PRECEDING) FROM t ORDER BY day
+            SELECT cur, row_number() OVER (ORDER BY amt) FROM t LIMIT 1
+            SELECT DISTINCT cur FROM (FROM t ORDER BY cur DESC) LIMIT 1
             SELECT lag(k) OVER (), row_number() OVER () FROM t LIMIT 1
             SELECT string_agg(cur), string_agg(amt) FROM (SELECT cur, amt FROM t UNION ALL (SELECT cur, -amt FROM t ORDER BY rate DESC) UNION ALL SELECT 'CHF', 7)
             SELECT first(a), first(b) FROM (VALUES (3, 1), (1, 3), (2, 2)) v(a, b)
