@@ -10,14 +10,19 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** Cuts GROUP BY and DISTINCT. Where partial results can be merged, each task aggregates its own rows before the exchange. */
-record AggregateCutter(FragmentGraph graph) {
+record AggregateCutter(FragmentGraph graph, boolean splitsFloatingSums) {
     /** A guess, for want of statistics. */
     private static final int ROWS_PER_GROUP = 4;
 
     Relation distinct(Relation input) {
         List<Symbol> keys = input.columns().stream().distinct().toList();
         Relation partial = input.distribution().keepsTogether(keys) ? input : group(input, keys, Map.of());
-        return group(graph.bringTogether(partial, keys), keys, Map.of()).withSize(input.size());
+        List<SortKey> kept = input.order().stream()
+                .takeWhile(key -> keys.contains(key.symbol()))
+                .toList();
+        return group(graph.bringTogether(partial, keys), keys, Map.of())
+                .withTies(SortKey.total(kept, keys))
+                .withSize(input.size());
     }
 
     Relation cut(PlanNode aggregate, Relation input) {
@@ -33,7 +38,7 @@ record AggregateCutter(FragmentGraph graph) {
         List<Symbol> keys = groups.stream().distinct().toList();
         Accumulation accumulation = new Accumulation();
         List<Scalar> results = aggregate.list("expressions").stream()
-                .map(call -> accumulation.add(call, before, input.order()))
+                .map(call -> accumulation.add(call, before, input))
                 .toList();
 
         // A row belongs to a group of every set, so only the keys that all sets have can divide the rows.
@@ -62,6 +67,13 @@ record AggregateCutter(FragmentGraph graph) {
             markers.add(marker);
             definitions.put(marker, Sql.of("grouping", tuple(groups, function.numbers())));
         }
+        List<Symbol> identity = new ArrayList<>(keys);
+        if (hasSets && !keys.isEmpty()) {
+            // A total has the same keys as a group of NULLs.
+            Symbol set = graph.newSymbol("BIGINT");
+            identity.add(set);
+            definitions.put(set, Sql.of("grouping(", Sql.list(keys), ")"));
+        }
         rows = graph.bringTogether(rows, common);
         Relation grouped = hasSets
                 ? rows.select(
@@ -79,7 +91,7 @@ record AggregateCutter(FragmentGraph graph) {
         List<Symbol> values = results.stream().map(after::add).toList();
         return after.relation()
                 .withColumns(concat(concat(groups, values), markers))
-                .withOrder(List.of())
+                .identifiedBy(identity)
                 .withSize(sizeAfter(input, keys));
     }
 
@@ -89,7 +101,7 @@ record AggregateCutter(FragmentGraph graph) {
 
     private static Relation group(Relation rows, List<Symbol> keys, Map<Symbol, Sql> aggregates) {
         return rows.select(aggregates, Sql.of(" GROUP BY ", keys.isEmpty() ? "()" : Sql.list(keys)))
-                .withOrder(List.of())
+                .identifiedBy(keys)
                 .withSize(sizeAfter(rows, keys));
     }
 
@@ -108,14 +120,14 @@ record AggregateCutter(FragmentGraph graph) {
         boolean allDistinct = true;
 
         /** Returns the call's value, over its accumulators. */
-        Scalar add(PlanNode node, Projection before, List<SortKey> inputOrder) {
+        Scalar add(PlanNode node, Projection before, Relation input) {
             AggregateCall call = AggregateCall.of(node);
-            boolean distinct = node.text("aggregate_type").equals("DISTINCT");
+            boolean distinct = node.text("aggregate_type").equals("DISTINCT") && !AggregateCall.choosesRow(node);
             List<Symbol> arguments = before.addAll(node.children());
             Optional<Symbol> filter = node.find("filter").map(before::add);
             List<SortKey> asked = before.addOrders(
                     node.find("order_bys").map(by -> by.list("orders")).orElse(List.of()));
-            List<SortKey> order = distinct ? asked : concat(asked, inputOrder);
+            List<SortKey> order = !distinct && AggregateCall.showsOrder(node) ? input.totalOrder(asked) : asked;
             allDistinct &= distinct;
             List<Symbol> values = new ArrayList<>();
             for (AggregateCall.Accumulator accumulator : call.accumulators()) {
@@ -123,7 +135,9 @@ record AggregateCutter(FragmentGraph graph) {
                 Sql sql = Sql.cast(accumulator.call(distinct, arguments, order, filter), value.type());
                 values.add(value);
                 whole.put(value, sql);
-                if (accumulator.merge().isPresent() && !distinct && (asked.isEmpty() || !accumulator.needsOrder())) {
+                if (accumulator.merge().isPresent()
+                        && !distinct
+                        && ((asked.isEmpty() && splitsFloatingSums) || !accumulator.needsOrder())) {
                     Symbol part = graph.newSymbol(value.type());
                     partial.put(part, new Scalar(sql, part.type()).canonical());
                     merged.put(value, Sql.cast(accumulator.merge().get().apply(part), value.type()));
