@@ -11,6 +11,7 @@ import java.util.stream.Stream;
  * @param stored the columns in the files
  * @param folders the columns that folders such as {@code day=2027-01-04} give
  * @param rows an estimate, which only guides the plan
+ * @param unclear the stored columns whose first rows show no type, in which a query may meet only what is plainly text
  */
 public record TableSchema(
         FileFormat format,
@@ -18,7 +19,18 @@ public record TableSchema(
         boolean multiline,
         List<TableColumn> stored,
         List<TableColumn> folders,
-        long rows) {
+        long rows,
+        List<String> unclear) {
+
+    public TableSchema(
+            FileFormat format,
+            String delimiter,
+            boolean multiline,
+            List<TableColumn> stored,
+            List<TableColumn> folders,
+            long rows) {
+        this(format, delimiter, multiline, stored, folders, rows, List.of());
+    }
 
     public enum FileFormat {
         PARQUET,
@@ -38,7 +50,7 @@ public record TableSchema(
     }
 
     public TableSchema withColumns(List<TableColumn> newStored, List<TableColumn> newFolders) {
-        return new TableSchema(format, delimiter, multiline, newStored, newFolders, rows);
+        return new TableSchema(format, delimiter, multiline, newStored, newFolders, rows, unclear);
     }
 
     public String encode() {
@@ -50,7 +62,14 @@ public record TableSchema(
     }
 
     Tree toTree() {
-        return Tree.of(format, delimiter, multiline, TableColumn.toTree(stored), TableColumn.toTree(folders), rows);
+        return Tree.of(
+                format,
+                delimiter,
+                multiline,
+                TableColumn.toTree(stored),
+                TableColumn.toTree(folders),
+                rows,
+                Tree.list(unclear, name -> name));
     }
 
     static TableSchema from(Tree tree) {
@@ -60,6 +79,7 @@ public record TableSchema(
                 Boolean.parseBoolean(tree.text(2)),
                 TableColumn.listFrom(tree.get(3)),
                 TableColumn.listFrom(tree.get(4)),
-                Long.parseLong(tree.text(5)));
+                Long.parseLong(tree.text(5)),
+                tree.get(6).map(name -> name.atom().orElseThrow()));
     }
 }

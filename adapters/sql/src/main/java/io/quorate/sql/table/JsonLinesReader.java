@@ -16,12 +16,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** One JSON object on each line. Its keys are the columns, and a nested value is its JSON text. */
 final class JsonLinesReader implements FormatReader {
+    private static final String STRING_OR_FRACTION = "(\"(?:[^\"\\\\]|\\\\.)*\")|(-?\\d+[.eE][-+\\deE]*)";
+    private static final String QUOTED_FRACTION = "\"?\\x{FDD0}([-+.\\deE]+)\\x{FDD1}\"?";
+
     private final DuckDb db;
     private final RawSplit split;
 
@@ -48,7 +50,7 @@ final class JsonLinesReader implements FormatReader {
         Map<String, String> types = new LinkedHashMap<>();
         for (List<String> row : db.rows("SELECT name, kind, " + TextTypes.typeOf("text") + " FROM (" + members
                 + ") GROUP BY ALL ORDER BY min([line, place])")) {
-            boolean staysText = row.get(1).equals("VARCHAR") && !row.get(2).matches("DATE|TIME.*");
+            boolean staysText = row.get(1).equals("VARCHAR") && !row.get(2).matches("DATE|TIME.*|" + TextTypes.UNCLEAR);
             types.merge(row.get(0), staysText ? TextTypes.TEXT : row.get(2), TextTypes::wider);
         }
         return types.entrySet().stream()
@@ -63,21 +65,13 @@ final class JsonLinesReader implements FormatReader {
             return Optional.empty();
         }
         Stream<String> pointers = columns.stream().map(JsonLinesReader::pointer);
-        String unknownKey = "list_filter(json_keys(json), lambda name: NOT list_contains("
-                + list(TableColumn.names(table.schema().stored()).stream()) + ", name))[1]";
         load(
                 lines,
                 FormatReader.selectList(
-                        columns,
-                        column -> column.type().startsWith("DECIMAL")
-                                ? allDigits(column)
-                                : "members[" + (columns.indexOf(column) + 1) + "]"),
+                        columns, column -> asWritten(column, "members[" + (columns.indexOf(column) + 1) + "]")),
                 columns.isEmpty() ? "NULL" : "json_extract_string(json, " + list(pointers) + ")",
-                table.source().declared().isEmpty()
-                        ? "'the key ' || left(" + unknownKey
-                                + ", 60) || ' is in no file''s first rows; name the keys to read with --columns'"
-                        : "NULL");
-        Optional<TextRows.Misfit> misfit = TextRows.firstMisfit(db, columns, 0);
+                problemOfKeys(table));
+        Optional<TextRows.Misfit> misfit = TextRows.firstMisfit(db, table, columns);
         if (misfit.isPresent()) {
             throw failure(lines, misfit.get().row(), misfit.get().problem());
         }
@@ -88,17 +82,43 @@ final class JsonLinesReader implements FormatReader {
         return "/" + column.name().replace("~", "~0").replace("/", "~1");
     }
 
-    /** DuckDB parses a number with a point as a double, so this puts it in quotes first. No string can hold a key's bare quotes. */
-    private static String allDigits(TableColumn column) {
-        String member = "(\"" + Pattern.quote(column.name()) + "\"\\s*:\\s*)(-?\\d+\\.\\d+)([\\s,}])";
-        return "json_extract_string(regexp_replace(json, " + literal(member) + ", '\\1\"\\2\"\\3', 'g'), "
-                + literal(pointer(column)) + ")";
+    /** SQL that names a key whose value would be lost, or NULL. */
+    private static String problemOfKeys(QueryTable table) {
+        List<String> names = TableColumn.names(table.schema().stored());
+        String unknown = "NOT list_contains(" + list(names.stream()) + ", name)";
+        String advice = " is in no file's first rows; name the keys to read with --columns";
+        if (!table.source().declared().isEmpty()) {
+            unknown += " AND list_contains(" + list(names.stream().map(TableColumn::fold)) + ", lower(name))"
+                    + " AND NOT list_contains(keys, " + list(names.stream()) + "[list_position("
+                    + list(names.stream().map(TableColumn::fold)) + ", lower(name))])";
+            advice = " has another case in --columns; spell the two alike";
+        }
+        return "CASE WHEN list_unique(keys) < len(keys) THEN 'this object has a key twice; remove one' ELSE 'the key '"
+                + " || left(list_filter(keys, lambda name: " + unknown + ")[1], 60) || " + literal(advice) + " END";
+    }
+
+    /**
+     * DuckDB parses a number with a point or an exponent as a double, also inside a nested value. So a member that may hold
+     * one is taken again, from a line in which each is a string between two of Unicode's noncharacters.
+     */
+    private static String asWritten(TableColumn column, String member) {
+        if (column.type().matches("DOUBLE|TIME.*")) {
+            return member;
+        }
+        // Valid JSON has no bare control characters. A string is matched only to pass over it, and leaves an empty
+        // pair.
+        String marked = "replace(regexp_replace(json, " + literal(STRING_OR_FRACTION) + ", " + literal("\\1\1\\2\2")
+                + ", 'g'), chr(1) || chr(2), '')";
+        String quoted = "replace(replace(" + marked + ", chr(1), '\"' || chr(64976)), chr(2), chr(64977) || '\"')";
+        return "CASE WHEN regexp_matches(" + member
+                + ", '^(-?\\d+|[\\[{].*\\d)[.eE]') THEN regexp_replace(json_extract_string(" + quoted + ", "
+                + literal(pointer(column)) + "), " + literal(QUOTED_FRACTION) + ", '\\1', 'g') ELSE " + member + " END";
     }
 
     /**
      * Fills {@link TextRows#TABLE}, and fails at the first line that has a problem.
      *
-     * @param select over the line's {@code json} and its {@code members}
+     * @param select over the line's {@code json}, its {@code keys} and its {@code members}
      * @param problem SQL for what else is wrong with an object, or NULL
      */
     private void load(LineRange lines, String select, String members, String problem) throws IOException, SQLException {
@@ -106,7 +126,8 @@ final class JsonLinesReader implements FormatReader {
         TextRows.load(
                 db,
                 "SELECT " + select + ", CASE WHEN json_type(json) = 'OBJECT' THEN " + problem
-                        + " ELSE 'this is not one JSON object' END AS problem FROM (SELECT json, " + members
+                        + " ELSE 'this is not one JSON object' END AS problem FROM (SELECT json, json_keys(json) AS keys, "
+                        + members
                         + " AS members FROM read_ndjson_objects(" + literal(lines.copyTo(db.file("lines"), ""))
                         + ", ignore_errors = true, hive_partitioning = false))");
         List<List<String>> first = db.rows(

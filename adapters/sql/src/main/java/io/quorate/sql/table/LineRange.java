@@ -71,9 +71,9 @@ record LineRange(RawSplit file, long startBytes, long endBytes) {
     }
 
     /** Whether a line ends inside a quoted value, given that the first starts outside one. */
-    boolean hasQuotedLineBreak() {
+    boolean hasQuotedLineBreak(String delimiter) {
         ByteCursor cursor = cursor();
-        QuoteTracker quotes = new QuoteTracker(QuoteTracker.ANY_DELIMITER);
+        QuoteTracker quotes = new QuoteTracker(delimiter);
         for (int next = cursor.read(); next != END; next = cursor.read()) {
             if (quotes.isInsideAfter(next) && next == '\n') {
                 return true;
@@ -114,9 +114,15 @@ record LineRange(RawSplit file, long startBytes, long endBytes) {
         return new InvalidInputException(file.path() + ", line " + (before + line) + ": " + problem);
     }
 
-    /** Whether only white space comes before it in the file. */
-    boolean isFirst() {
-        return new LineRange(file, lineStart(file, 0), startBytes).firstWords().isEmpty();
+    /** Whether only empty rows come before it in the file. */
+    boolean isFirst(String delimiter) {
+        ByteCursor cursor = new ByteCursor(file, lineStart(file, 0), startBytes);
+        for (int next = cursor.read(); next != END; next = cursor.read()) {
+            if (next > ' ' && next != '"' && delimiter.indexOf(next) < 0) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /**
@@ -152,7 +158,7 @@ record LineRange(RawSplit file, long startBytes, long endBytes) {
         return OptionalLong.empty();
     }
 
-    private ByteCursor cursor() {
+    ByteCursor cursor() {
         return new ByteCursor(file, startBytes, endBytes);
     }
 }

@@ -40,13 +40,20 @@ final class PartitionFolders {
     static List<TableColumn> columnsOf(DuckDb db, String path) throws SQLException {
         List<TableColumn> columns = new ArrayList<>();
         for (Map.Entry<String, String> folder : literals(path).entrySet()) {
-            columns.add(new TableColumn(folder.getKey(), db.value("SELECT " + TextTypes.typeOf(folder.getValue()))));
+            String type = db.value("SELECT " + TextTypes.typeOf(folder.getValue()));
+            // As numbers, the folders 1.1 and 1.10 would be one.
+            columns.add(new TableColumn(folder.getKey(), type.equals("DOUBLE") ? TextTypes.TEXT : type));
         }
         return columns;
     }
 
     /** Hive escapes as a URL does, but a plus is a plus, and so is a percent sign that starts no escape. */
     private static String unescape(String text) {
-        return URLDecoder.decode(text.replaceAll("%(?!\\p{XDigit}{2})", "%25").replace("+", "%2B"), UTF_8);
+        String plain =
+                URLDecoder.decode(text.replaceAll("%(?!\\p{XDigit}{2})", "%25").replace("+", "%2B"), UTF_8);
+        if (plain.contains("\uFFFD")) {
+            throw new InvalidInputException("the escapes of " + text + " in a folder's name are not UTF-8; rename it");
+        }
+        return plain;
     }
 }

@@ -2,9 +2,6 @@ package io.quorate.sql.table;
 
 /** Follows CSV byte by byte, only to tell the line breaks that end a row from those in a quoted value. */
 final class QuoteTracker {
-    /** Those that DuckDB looks for. */
-    static final String ANY_DELIMITER = ",;|\t";
-
     private final boolean[] endsField = new boolean[256];
     private boolean inside;
 

@@ -101,16 +101,22 @@ public final class SchemaMerger {
         if (stored.isEmpty() && source.declared().isEmpty()) {
             throw new InvalidInputException("its files are empty, so they show no columns; name those with --columns");
         }
-        return first.map(any ->
-                        new TableSchema(any.format(), any.delimiter(), multiline, typed(stored), typed(folders), rows))
+        List<String> unclear = stored.values().stream()
+                .filter(SchemaMerger::isUnclear)
+                .map(TableColumn::name)
+                .toList();
+        return first.map(any -> new TableSchema(
+                        any.format(), any.delimiter(), multiline, typed(stored), typed(folders), rows, unclear))
                 .orElse(new TableSchema(FileFormat.CSV, ",", false, source.declared(), List.of(), 0));
+    }
+
+    private static boolean isUnclear(TableColumn column) {
+        return List.of(TextTypes.UNKNOWN, TextTypes.UNCLEAR).contains(column.type());
     }
 
     private static List<TableColumn> typed(Map<String, TableColumn> columns) {
         return columns.values().stream()
-                .map(column -> column.type().equals(TextTypes.UNKNOWN)
-                        ? new TableColumn(column.name(), TextTypes.TEXT)
-                        : column)
+                .map(column -> isUnclear(column) ? new TableColumn(column.name(), TextTypes.TEXT) : column)
                 .toList();
     }
 }

@@ -26,7 +26,8 @@ public final class TableFiles {
     /** A split whose format is known. If it is text, it is decompressed. */
     public record IdentifiedSplit(FileFormat format, RawSplit split) {
         public boolean mayHaveMultilineValue() {
-            return format == FileFormat.CSV && LineRange.of(split).hasQuotedLineBreak();
+            return format == FileFormat.CSV
+                    && CsvDelimiter.candidates(split).stream().anyMatch(LineRange.of(split)::hasQuotedLineBreak);
         }
 
         /** The schema of the whole file. */

@@ -5,6 +5,7 @@ import static io.quorate.sql.SqlText.literal;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /**
  * Which type a text has, and which texts fit a type. DuckDB's casts cannot say that by themselves, since they round 1.5 to
@@ -15,6 +16,9 @@ final class TextTypes {
     static final String UNKNOWN = "\"NULL\"";
 
     static final String TEXT = "VARCHAR";
+
+    /** Of values that only a guess could type. As text they would sort wrongly, so a query may not read them undeclared. */
+    static final String UNCLEAR = "UNCLEAR";
 
     /** Types are found from so many rows of each file, as in DuckDB, or from those in {@link #SAMPLE_BYTES}. */
     static final int SAMPLE_ROWS = 20_480;
@@ -41,6 +45,16 @@ final class TextTypes {
             Map.entry(ZONED, DAY + "[ T]" + TIME + "(Z|[+-]\\d\\d(:?\\d\\d)?)"),
             Map.entry("TIME", TIME));
 
+    /** Numbers, dates, times and missing values as people spell them. */
+    private static final String OTHER_SPELLINGS = String.join(
+            "|",
+            "[-+(\\x{2212}\\p{Sc}\\p{Zs}]*\\d+([.,'\\p{Zs}]\\d{3}|,\\d\\d)*([.,]\\d+)?([eE][+-]?\\d+)?[-)%\\p{Sc}\\p{Zs}]*",
+            "(\\d\\d?[-/.]\\d\\d?[-/.]|(\\d\\d?\\.?[-/ ]\\pL{3,9}|\\pL{3,9}\\.? \\d\\d?)[.,]?[-/ ])\\d\\d(\\d\\d)?(,? "
+                    + TIME + ".*)?",
+            "\\d{4}[-/.]\\d\\d?[-/.]\\d\\d?([ T]" + TIME + ".*)?",
+            TIME + " ?(?i:[ap]m)?",
+            "(?i:null|none|#?n/?a|\\\\N|-|)");
+
     private TextTypes() {}
 
     /** SQL for the name of the narrowest type that holds the text. */
@@ -50,13 +64,42 @@ final class TextTypes {
             sql.append(" WHEN " + matches(text, look.getValue()) + " AND " + casts(text, look.getKey()))
                     .append(" THEN " + literal(look.getKey()));
         }
-        return sql + " ELSE " + literal(TEXT) + " END";
+        return sql + " WHEN " + matches(text, OTHER_SPELLINGS) + " THEN " + literal(UNCLEAR) + " ELSE " + literal(TEXT)
+                + " END";
     }
 
     /** SQL for whether the text is NULL, or a value of the type with nothing rounded or cut off. */
     static String fits(String text, String type) {
         return "(" + text + " IS NULL OR " + casts(text, type)
-                + exactForm(type).map(form -> " AND " + matches(text, form)).orElse("") + ")";
+                + exactForm(type).map(form -> " AND " + matches(text, form)).orElse("") + " AND NOT "
+                + losesDigits(text, type) + ")";
+    }
+
+    /** As {@link #fits}, and the text also looks like the type: 007 is no number, wherever in a file it stands. */
+    static String fitsInferred(String text, String type) {
+        if (type.equals(UNCLEAR)) {
+            return "(" + typeOf(text) + " IN (" + literal(UNKNOWN) + ", " + literal(TEXT) + ") OR trim(" + text
+                    + ") = '')";
+        }
+        String looks = LOOKS.stream()
+                .filter(look -> wider(look.getKey(), type).equals(type))
+                .map(Map.Entry::getValue)
+                .collect(Collectors.joining("|"));
+        return "(" + text + " IS NULL OR " + casts(text, type) + " AND " + matches(text, looks) + " AND NOT "
+                + losesDigits(text, type) + ")";
+    }
+
+    /** SQL for whether a cast rounds an integer to a float, or cuts off a part of a second. */
+    private static String losesDigits(String text, String type) {
+        return switch (type) {
+            case "FLOAT", "DOUBLE" ->
+                "CASE WHEN " + matches(text, "[+-]?\\d{8,}") + " THEN TRY_CAST(" + text
+                        + " AS HUGEINT) IS DISTINCT FROM TRY_CAST(TRY_CAST(" + text + " AS " + type
+                        + ") AS HUGEINT) ELSE false END";
+            case "TIME", "TIMESTAMP", ZONED -> matches(text, ".*\\.\\d{6,}[1-9].*");
+            case "TIMESTAMP_NS" -> matches(text, ".*\\.\\d{9,}[1-9].*");
+            default -> "false";
+        };
     }
 
     private static Optional<String> exactForm(String type) {
@@ -84,7 +127,7 @@ final class TextTypes {
 
     /** The narrowest type that holds the texts of both. */
     static String wider(String one, String other) {
-        return widerAmong(WIDENINGS, one, other).orElse(TEXT);
+        return widerAmong(WIDENINGS, one, other).orElse(one.equals(TEXT) || other.equals(TEXT) ? TEXT : UNCLEAR);
     }
 
     static Optional<String> widerAmong(List<List<String>> widenings, String one, String other) {

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Files as people save them give the same rows however they are split, or a message with the file and the line. */
 class TableFilesTest {
@@ -75,6 +76,7 @@ class TableFilesTest {
                 "\uFEFFid,name\r\n1,ab\r\n2,\"c,;\"\"d\"",
                 "id;name\r\n1;ab\n\n2;\"c,;\"\"d\"\r\n\r\n",
                 "\"id\"\t\"name\"\n\"1\"\t\"ab\"\n\"2\"\t\"c,;\"\"d\"\n",
+                ";\r\n;\r\n;\r\n\"\";\"\"\r\n;\r\nid;name\r\n1;ab\r\n; \r\n2;\"c,;\"\"d\"\r\n;\r\n",
                 "id| name\r1|ab\r2|\"c,;\"\"d\"\r",
                 "\n\n\n\n\n\n\n\n\n\n\n\n\nid,name\n1,ab\n2,\"c,;\"\"d\"\n"
             })
@@ -92,7 +94,10 @@ class TableFilesTest {
     @Test
     void decimalCommasDoNotHideTheSemicolons() throws Exception {
         write("a.csv", "bank;net;fee\nA;1,5;2,5\nB, C;3,5;4,5\n");
-        assertTable("", "bank VARCHAR, net VARCHAR, fee VARCHAR", "A,\"1,5\",\"2,5\"\n\"B, C\",\"3,5\",\"4,5\"\n");
+        assertTable(
+                "bank text, net text, fee text",
+                "bank VARCHAR, net VARCHAR, fee VARCHAR",
+                "A,\"1,5\",\"2,5\"\n\"B, C\",\"3,5\",\"4,5\"\n");
     }
 
     @Test
@@ -105,6 +110,155 @@ class TableFilesTest {
                 "",
                 "n DOUBLE, day TIMESTAMP, code VARCHAR, big DECIMAL(38,0)",
                 "1.0,2027-01-04 00:00:00,12,1\n2.5,2027-01-05 10:00:00,007,99999999999999999999\n");
+    }
+
+    /** A tilde stands for a line break. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "x;1,50~y;10,25 | name text, amt decimal(10,2) | both ',' and ';'",
+                "Smith, J\tParis~Doe, A\tRome | name text, city text | both ',' and a tab",
+                "name;amt, EUR~x;1,50 | `` | both ',' and ';'",
+                "a,b~1,\"x~2,y~3,z | `` | unterminated quote",
+                "a,b~1,\"x \\\"y\\\" z\"~2,w | `` | unterminated quote",
+                "Report~name;amt~x;1 | `` | remove a title",
+                "Report,~name,amt~x,9 | `` | remove a title",
+                "Report,~name,city~x,y | name text, city text | remove a title",
+                "sep=;~name;amt~x;1 | `` | first row is no header",
+                "0123,5~1234,6 | `` | first row is no header",
+                "x,NA~y,2 | `` | first row is no header",
+                "x,~y,2 | `` | first row is no header",
+                "name,2025,2026~x,1,2 | `` | first row is no header",
+                "name,amt~x,9~\uFEFF\"name\",\"amt\"~y,10 | `` | line 3: this row has the columns' names",
+                "{\"Amount\": 1} | amount bigint | the key Amount has another case"
+            },
+            quoteCharacter = '`')
+    void rowsThatCouldBeReadInTwoWaysAreNotEvenCounted(String lines, String declared, String cause) throws Exception {
+        write("a", lines.replace('~', '\n') + "\n");
+        assertFails(declared, "SELECT count(*) FROM t", "t/a", cause);
+    }
+
+    @Test
+    void aHeaderOfNumbersCanBeDeclared() throws Exception {
+        write("a.csv", "name,2025\nx,1\n");
+        assertTable("name text, \"2025\" bigint", "name VARCHAR, 2025 BIGINT", "x,1\n");
+    }
+
+    @Test
+    void blankLinesInAListAreNoRows() throws Exception {
+        write("a.csv", "\n".repeat(12) + "id\n1\n \n2\n\n");
+        assertTable("", "id BIGINT", "1\n2\n");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "+5",
+                "10,25",
+                "1,200.50",
+                "1.200,50 €",
+                "(12)",
+                "5%",
+                "NULL",
+                "#N/A",
+                "31/01/2027",
+                "4.1.27 10:00",
+                "04-Jan-2027",
+                "Jan 4, 2027",
+                "2027/1/4",
+                "9:30 PM",
+                "true"
+            })
+    void aColumnOfUnclearTypeIsReadOnlyIfDeclared(String value) throws Exception {
+        write("a.csv", "n;v\n1;" + value + "\n2;9\n");
+        assertFails("", "SELECT max(v) FROM t", "t/a.csv, line 2:", "column v, whose type is unclear", "--columns");
+        assertThat(warehouse.csv("SELECT sum(n) FROM t", Cutting.USUAL)).isEqualTo("3\n");
+        warehouse.adopt("t", "n int, v text");
+        assertThat(warehouse.cutRows("SELECT v FROM t WHERE n = 1", Cutting.USUAL))
+                .containsExactly(value);
+    }
+
+    @Test
+    void numbersThatBeginAfterTheFirstRowsAreNotTakenForText() throws Exception {
+        write("a.csv", "n,note,fee\n" + "1,,\n".repeat(LATE) + "2,late,9\n3,,10\n");
+        assertFails("", "SELECT max(fee) FROM t", "line " + (LATE + 2) + ":", "column fee, whose type is unclear");
+        assertThat(warehouse.csv("SELECT max(note) FROM t", Cutting.USUAL)).isEqualTo("late\n");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "1.5, 9007199254740993, ''",
+        "1.5, 16777217, v float",
+        "2027-01-04 00:00:00.123456000, 2027-01-04 00:00:00.123456001, ''"
+    })
+    void noDigitOfAnIntegerOrATimeIsLost(String fitting, String tooFine, String declared) throws Exception {
+        write("a.csv", "v\n" + fitting + "\n" + tooFine + "\n");
+        assertFails(declared, "FROM t", "t/a.csv, line 3:", tooFine);
+    }
+
+    @Test
+    void aQuoteAfterAnotherDelimiterHidesNoLineBreak() throws Exception {
+        write("a.csv", "a,b\nx;\"y,\"l1\nl2,l3\nl4,l5\nl6,l7\"\n");
+        assertTable("", "a VARCHAR, b VARCHAR", "\"x;\"\"y\",\"l1\nl2,l3\nl4,l5\nl6,l7\"\n");
+    }
+
+    @Test
+    void foldersWithUnlikeNamesStayUnlike() throws Exception {
+        write("v=1.1/a.csv", "n\n1\n");
+        write("v=1.10/a.csv", "n\n2\n");
+        assertTable("", "n BIGINT, v VARCHAR", "1,1.1\n2,1.10\n");
+        write("v=%E9/a.csv", "n\n3\n");
+        assertFails("", "FROM t", "%E9", "not UTF-8");
+    }
+
+    @Test
+    void numbersInJsonAreReadAsTheyAreWritten() throws Exception {
+        write("a.jsonl", "{\"pay\\u00e9\": 1234567890123456.78, \"s\": 1.10, \"more\": [\"\\\"2.50\", -1.10E+2, 3]}\n");
+        assertTable(
+                "payé decimal(20,2), s text, more text",
+                "payé DECIMAL(20,2), s VARCHAR, more VARCHAR",
+                "1234567890123456.78,1.10,\"[\"\"\\\"\"2.50\"\",-1.10E+2,3]\"\n");
+        write("a.jsonl", "{\"d\": 1.234567890123456789E17}\n");
+        assertFails("d decimal(38,8)", "FROM t", "line 1:", "1.234567890123456789E17");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void soAreThoseThatAQueryTakesOutOfANestedValue() throws Exception {
+        write("a.jsonl", "{\"p\": {\"amt\": 1234567890123456.78}}\n");
+        warehouse.adopt("t", "");
+        assertThat(warehouse.csv("SELECT p ->> 'amt' FROM t", Cutting.USUAL)).isEqualTo("1234567890123456.78\n");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aFirstRowOfWordsIsNotLostAsAHeader() throws Exception {
+        write("a.csv", "DE,Germany\nFR,France\n");
+        warehouse.adopt("t", "");
+        assertThat(warehouse.csv("SELECT count(*) FROM t", Cutting.USUAL)).isEqualTo("2\n");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aHeaderWithNoneOfTheDeclaredNamesIsNoRowOfText() throws Exception {
+        write("a.csv", "Code,Land\nFR,France\n");
+        warehouse.adopt("t", "id text, country text");
+        assertThat(warehouse.csv("SELECT count(*) FROM t", Cutting.USUAL)).isEqualTo("1\n");
+    }
+
+    @Test
+    void aQuerysPartsAreReadAsItWroteThem() throws Exception {
+        write("part-r-00000", "\"\",1\na,2\n,\n");
+        assertTable("s text, n bigint", "s VARCHAR, n BIGINT", "\"\",1\na,2\n,\n");
+        assertTable("", "column0 VARCHAR, column1 BIGINT", "\"\",1\na,2\n,\n");
+    }
+
+    @Test
+    void aPartThatSeemsToHaveAHeaderNeedsItsColumnsDeclared() throws Exception {
+        write("part-00000", "name,amt\nx,9\n");
+        assertFails("", "SELECT count(*) FROM t", "t/part-00000", "--columns");
+        assertTable("name text, amt bigint", "name VARCHAR, amt BIGINT", "x,9\n");
     }
 
     @Test
@@ -136,6 +290,9 @@ class TableFilesTest {
             delimiter = '|',
             value = {
                 "1.5,2027-01-04 | '1.5' does not fit column n",
+                "007,2027-01-04 | '007' does not fit column n",
+                "+7,2027-01-04 | '+7' does not fit column n",
+                "Day,n | has the columns' names",
                 "one,2027-01-04 | does not fit column n, which is BIGINT",
                 "1,2027-01-04 10:00:00 | does not fit column day",
                 "1,2027-02-30 | does not fit column day",
@@ -199,7 +356,16 @@ class TableFilesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"{\"n\": 1.5}", "{\"n\": 1", "[1]", "{\"n\": 1} {\"n\": 1}", "{\"n\": 1, \"late\": 2}"})
+    @ValueSource(
+            strings = {
+                "{\"n\": 1.5}",
+                "{\"n\": \"007\"}",
+                "{\"n\": 1, \"n\": 2}",
+                "{\"n\": 1",
+                "[1]",
+                "{\"n\": 1} {\"n\": 1}",
+                "{\"n\": 1, \"late\": 2}"
+            })
     void aJsonLineThatDoesNotFitFailsWithItsFileAndLine(String line) throws Exception {
         write("a.jsonl", "{\"n\": 1}\n".repeat(LATE) + " \n" + line + "\n{\"n\": 1}\n");
         assertFails("", "SELECT sum(n) FROM t", "t/a.jsonl, line " + (LATE + 2) + ":");

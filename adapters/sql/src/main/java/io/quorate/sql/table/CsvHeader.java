@@ -1,0 +1,108 @@
+package io.quorate.sql.table;
+
+import io.quorate.api.InvalidInputException;
+import io.quorate.sql.DuckDb;
+import io.quorate.sql.TableColumn;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/**
+ * A file's first row, and whether it names the columns. The file's first rows must be in {@link TextRows#TABLE}.
+ *
+ * @param fields null for an empty one
+ */
+record CsvHeader(String path, List<String> fields) {
+    /** Such as a code, an amount or a date. */
+    private static final Pattern DIGITS_WITHOUT_LETTERS = Pattern.compile("[^\\p{L}\\d]*\\d\\P{L}*");
+
+    /** As DuckDB names them: a field without a name by its place, and a repeated name with a number. */
+    List<String> names() {
+        List<String> names = new ArrayList<>();
+        Set<String> taken = new HashSet<>();
+        for (String field : fields) {
+            String plain = field == null || field.isBlank() ? nameOfPlace(names.size()) : field.strip();
+            String name = plain;
+            for (int repeat = 1; !taken.add(TableColumn.fold(name)); repeat++) {
+                name = plain + "_" + repeat;
+            }
+            names.add(name);
+        }
+        return names;
+    }
+
+    private static String nameOfPlace(int place) {
+        return "column" + place;
+    }
+
+    boolean hasNamesOf(List<TableColumn> columns) {
+        return fields.stream().anyMatch(field -> field != null && !field.isBlank())
+                && TableColumn.areNamed(columns, names());
+    }
+
+    /** A header with other names than the declared ones must not be counted as a row. */
+    void requireNamesOrData(DuckDb db, List<TableColumn> declared) throws SQLException {
+        boolean sharesName = IntStream.range(0, fields.size())
+                .anyMatch(place -> declared.get(place).name().equalsIgnoreCase(fields.get(place)));
+        if (!hasNamesOf(declared)
+                && (sharesName
+                        || TextRows.firstMisfit(db, declared, TextTypes::fits)
+                                .filter(misfit -> misfit.row() == 0)
+                                .isPresent())) {
+            throw new InvalidInputException(path + ", line 1: this is neither a header with the names that --columns"
+                    + " gives, nor a row of those types");
+        }
+    }
+
+    /** A job's part has no header, and every other file has one. A first row that looks otherwise is refused. */
+    List<TableColumn> inferColumns(DuckDb db, int width, boolean partOfAJob) throws SQLException {
+        List<String> top = typesOfRows(db, "rowid = 0", width);
+        List<String> below = typesOfRows(db, "rowid BETWEEN 1 AND " + TextTypes.SAMPLE_ROWS, width);
+        // No name stands above pandas's index, or after a delimiter that ends each row.
+        boolean onlyNames = top.contains(TextTypes.TEXT)
+                && IntStream.range(0, width)
+                        .allMatch(place -> fields.get(place) == null
+                                ? place == 0 || below.get(place).equals(TextTypes.UNKNOWN)
+                                : isName(fields.get(place), top.get(place)));
+        if (!partOfAJob && !onlyNames) {
+            throw new InvalidInputException(path + ": its first row is no header, since it has a number, a date or an"
+                    + " empty field; remove a title above the header, or name the columns with --columns");
+        }
+        List<String> untyped = List.of(TextTypes.TEXT, TextTypes.UNKNOWN);
+        if (partOfAJob
+                && onlyNames
+                && IntStream.range(0, width)
+                        .anyMatch(place -> fields.get(place) != null && !untyped.contains(below.get(place)))) {
+            throw new InvalidInputException(path + " is named as a job's part, which has no header, but its first row"
+                    + " looks like one; name the columns with --columns");
+        }
+        List<String> names = names();
+        return IntStream.range(0, width)
+                .mapToObj(place -> partOfAJob
+                        ? new TableColumn(nameOfPlace(place), TextTypes.wider(top.get(place), below.get(place)))
+                        : new TableColumn(names.get(place), below.get(place)))
+                .toList();
+    }
+
+    private static boolean isName(String field, String type) {
+        return type.equals(TextTypes.TEXT)
+                && !DIGITS_WITHOUT_LETTERS.matcher(field).matches();
+    }
+
+    private static List<String> typesOfRows(DuckDb db, String condition, int width) throws SQLException {
+        List<String> types = new ArrayList<>(Collections.nCopies(width, TextTypes.UNKNOWN));
+        for (List<String> row : db.rows("SELECT DISTINCT place, " + TextTypes.typeOf("text")
+                + " FROM (SELECT DISTINCT unnest(range(" + width
+                + ")) AS place, unnest(list_value(*COLUMNS(*))) AS text FROM "
+                + TextRows.TABLE + " WHERE " + condition + ")")) {
+            int place = Integer.parseInt(row.get(0));
+            types.set(place, TextTypes.wider(types.get(place), row.get(1)));
+        }
+        return types;
+    }
+}
