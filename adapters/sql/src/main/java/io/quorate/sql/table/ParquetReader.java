@@ -28,7 +28,8 @@ import java.util.TreeMap;
 
 /**
  * Parquet. A split has the row groups that start in it. DuckDB reads a sparse copy of the file, which holds the footer and
- * the wanted columns of those row groups. A hole is no valid page, so reading one would fail rather than mislead.
+ * the wanted columns of those row groups. A page that ran into a hole would read zeros, so no column's copy ends
+ * before the next column starts, whatever length the footer gives it.
  */
 final class ParquetReader implements FormatReader {
     private static final byte[] MAGIC = "PAR1".getBytes(US_ASCII);
@@ -114,9 +115,13 @@ final class ParquetReader implements FormatReader {
         String filterLength =
                 "coalesce(bloom_filter_length, lead(bloom_filter_offset) OVER (ORDER BY bloom_filter_offset)"
                         + " - bloom_filter_offset, " + split.fileLengthBytes() + " - bloom_filter_offset, 0)";
+        String start = "coalesce(least(nullif(dictionary_page_offset, 0), nullif(data_page_offset, 0)), 0)";
+        String length = "greatest(total_compressed_size, coalesce(first_value(" + start + ") OVER (ORDER BY " + start
+                + " RANGE BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING), " + split.fileLengthBytes() + ") - " + start
+                + ")";
         SortedMap<Long, List<ColumnChunk>> groups = new TreeMap<>();
-        for (List<String> row : db.rows("SELECT path_in_schema, row_group_id, row_group_num_rows,"
-                + " coalesce(least(nullif(dictionary_page_offset, 0), nullif(data_page_offset, 0)), 0), total_compressed_size,"
+        for (List<String> row : db.rows("SELECT path_in_schema, row_group_id, row_group_num_rows, "
+                + start + ", " + length + ","
                 + " coalesce(bloom_filter_offset, 0), " + filterLength + " FROM parquet_metadata(" + literal(copy)
                 + ") ORDER BY row_group_id, column_id")) {
             long[] numbers = row.stream().skip(1).mapToLong(Long::parseLong).toArray();

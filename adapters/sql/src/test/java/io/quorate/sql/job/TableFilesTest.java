@@ -388,6 +388,27 @@ class TableFilesTest {
                 .hasMessageContaining("the column t.list of type BIGINT[]");
     }
 
+    /** Old releases of parquet-mr left a dictionary's header out of that length. */
+    @Test
+    void aColumnThatIsLongerThanTheFooterSaysIsReadToItsEnd() throws Exception {
+        warehouse.execute("COPY (SELECT range AS n, range AS other FROM range(1, 5)) TO '" + file("a.parquet")
+                + "' (COMPRESSION uncompressed)");
+        warehouse.execute("SET enable_external_file_cache = false");
+        String lengths = "SELECT DISTINCT total_compressed_size FROM parquet_metadata('" + file("a.parquet") + "')";
+        int length = Integer.parseInt(warehouse.plainRows(lengths).get(0));
+        // In Thrift's compact form: the plain length, the next field's tag, and the compressed length.
+        String before = Character.toString(2 * length) + "\u0016";
+        String bytes = Files.readString(file("a.parquet"), ISO_8859_1);
+        Files.writeString(
+                file("a.parquet"),
+                bytes.replace(before + (char) (2 * length), before + (char) (2 * (length - 8))),
+                ISO_8859_1);
+        assertThat(warehouse.plainRows(lengths)).containsExactly(String.valueOf(length - 8));
+        warehouse.adopt("t", "");
+        assertThat(warehouse.csv("SELECT n FROM t", Cutting.USUAL)).isEqualTo("1\n2\n3\n4\n");
+        assertThat(warehouse.csv("SELECT other FROM t", Cutting.USUAL)).isEqualTo("1\n2\n3\n4\n");
+    }
+
     @Test
     void parquetFilesMayDifferOnlyWhereNothingIsLost() throws Exception {
         warehouse.execute("COPY (SELECT 1 AS n, 'a' AS s) TO '" + file("a.parquet") + "'");
