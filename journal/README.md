@@ -156,6 +156,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [one-scan](one-scan.md) | How does a takeover do without the input? |
 | [large-blocks](large-blocks.md) | How do shuffle blocks get large without a second pass? |
 | [sql](sql.md) | How is a query cut so that its receipt means something? |
+| [sql-files-without-guessing](sql-files-without-guessing.md) | How much may SQL guess about a file? |
 
 ## Bugs
 

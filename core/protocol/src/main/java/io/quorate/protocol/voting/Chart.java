@@ -73,10 +73,7 @@ final class Chart {
                     && !site.equals(self)
                     && lineup.runningSinceMillis(site).isPresent()) {
                 row.running = true;
-                note(
-                        Incident.Kind.TAKEOVER,
-                        site,
-                        "says that it has taken over" + job.inWords() + ", from its own input");
+                note(Incident.Kind.TAKEOVER, site, "says that it has taken over" + job.inWords());
             }
         });
     }

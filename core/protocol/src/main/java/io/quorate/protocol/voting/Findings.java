@@ -46,7 +46,8 @@ final class Findings {
                         : suspects + " is too far behind";
             case DEADLINE -> "there is only just time left to meet the deadline if another site fails";
         };
-        String sentence = "Site " + self + " takes over" + job.inWords() + " from its own input: " + reason + ".";
+        String sentence = "Site " + self + " takes over"
+                + (job.inWords().isEmpty() ? " from its own input" : job.inWords()) + ": " + reason + ".";
         history.note(job.id(), incident(Incident.Kind.TAKEOVER, sentence).build());
     }
 
