@@ -67,7 +67,14 @@ class SandboxRefusalsTest {
         try {
             List<Attempt> attempts = new ArrayList<>();
             for (int task = 0; task < lines.length; task++) {
-                attempts.add(job.run(task, false));
+                Attempt attempt = job.run(task, false);
+                // Tests beside this one start services. A coordinator then asks again too.
+                for (int left = 3;
+                        left > 0 && attempt.getTrouble().getDescription().contains("has started meanwhile");
+                        left--) {
+                    attempt = job.run(task, true);
+                }
+                attempts.add(attempt);
             }
             return attempts;
         } finally {
