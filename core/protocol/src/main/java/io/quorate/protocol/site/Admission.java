@@ -90,7 +90,7 @@ final class Admission {
                     .or(vacancies::objectionToAnyName)
                     .or(() -> vacancies.objectionTo(new Stripes(job)));
         } catch (ArithmeticException overflow) {
-            return Optional.of("a job has at most " + Limits.MAX_TASKS + " tasks");
+            return Optional.of("a job has at most " + Limits.MAX_TASKS_IN_ALL_STRIPES + " tasks");
         }
     }
 

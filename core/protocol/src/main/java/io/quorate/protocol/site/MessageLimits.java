@@ -63,7 +63,7 @@ public final class MessageLimits {
             .put("Counter.name", Limits.MAX_COUNTER_BYTES)
             .put("Part.sha256", Digests.BYTES)
             // A job has fewer ranges than tasks.
-            .put("Resend.tasks", 2 * Limits.MAX_TASKS / Byte.SIZE)
+            .put("Resend.tasks", 2 * Limits.MAX_TASKS_IN_ALL_STRIPES / Byte.SIZE)
             .put("Standing.name", NAME)
             .put("Standing.candidate_sha256", Digests.BYTES)
             .put("Standing.value", Limits.MAX_PROPOSAL_BYTES)

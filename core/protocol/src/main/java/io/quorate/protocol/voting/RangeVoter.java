@@ -46,7 +46,7 @@ final class RangeVoter {
     private final Announcer announcer;
     /** The tasks that have had a result to vote for. */
     private final BitSet finished = new BitSet();
-    /** The ranges with news, and those with a peer's pledge that has to wait for its answer. */
+    /** The ranges with news, and those whose pledge, or answer to a peer's, has had to wait. */
     private final BitSet changed = new BitSet();
 
     private final BitSet postponed = new BitSet();
@@ -163,7 +163,7 @@ final class RangeVoter {
         List<String> unanswered = peers.stream()
                 .filter(peer -> !pledges.of(peer).isEmpty() && !pledges.hasAnswered(peer))
                 .toList();
-        postponed.set(range, !unanswered.isEmpty());
+        postponed.set(range, pledges.own().isEmpty() || !unanswered.isEmpty());
         if (peers.stream().filter(peer -> pledges.matches(peer, result)).count()
                 >= context.federation().faults()) {
             hasSpoken |= voter.voteForRange(range, result);

@@ -231,25 +231,12 @@ final class Stripe {
     }
 
     /** Called when this site's result for the task, or what is agreed about its input, may have changed. */
-    void takeStance(int subject) {
-        if (job.ranges().isRange(subject)) {
-            rangeVoter.review(subject);
-            return;
-        }
-        boolean hasResult = rangeVoter.offer(subject);
-        if (tally.isSingle(subject)) {
-            vote(subject);
-            judge(subject);
-            disputes.examine(subject);
-        } else {
-            if (hasResult) {
-                keepTrackOfVote(self, subject, false);
-            }
-            judge(subject);
+    void takeStance(int task) { boolean hasResult = rangeVoter.offer(task);
+ if (tally.isSingle(task)) { vote(task); judge(task); disputes.examine(task); } else { if (hasResult) { keepTrackOfVote(self, task, false); } judge(task);
         }
     }
 
-    private void vote(int task) {
+    private void vote(int task) { if (!pledger.hasRoomFor(task)) { return; }
         boolean isStuck = recovery.isStuck(task);
         if ((isStuck || disputes(task))
                 && voter.hasYetAnotherResult(task)
@@ -287,7 +274,7 @@ final class Stripe {
                 onKnown(learned.task(), learned.result());
             } else if (change instanceof Tally.Split split) {
                 pledger.rangeSplit(split.range());
-                job.ranges().tasks(split.range()).forEach(this::takeStance);
+                
             } else if (change instanceof Tally.RoundAgreed agreed) {
                 milestones.agreed(agreed.round());
                 announcer.hurry();
@@ -403,14 +390,11 @@ final class Stripe {
     /** The first of the three parts of a step. Every stripe of the job takes each part before any takes the next. */
     void advance() {
         parts.takeAnswer().ifPresent(this::onPartsChecked);
-        pledger.resume(this::takeStance);
         rangeVoter.resume();
         if (progress.isStuck()) {
             rangeVoter.giveUp(recovery::dispute);
         }
-        do {
-            followTally();
-        } while (rangeVoter.advance());
+        do { followTally(); pledger.resume(this::takeStance); followTally(); } while (rangeVoter.advance());
         chart.watchSites();
         if (!hasTooManyCounters
                 && results.counters().seemTooLarge()

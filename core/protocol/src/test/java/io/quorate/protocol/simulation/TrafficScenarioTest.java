@@ -41,7 +41,18 @@ class TrafficScenarioTest {
         assertUnderOnePercent(scenario, job);
     }
 
-    /** As a settlement of 260 MB that was prepared in splits of 256 KB, which has 80 MB of intermediate data. */
+    /** Settlements of 300 MiB and 1 GiB with the default layout. */
+@ParameterizedTest
+@CsvSource({"2, 7, 38, 92", "3, 10, 128, 310"})
+void sevenAndTenSitesSendUnderOnePercent(int faults, int stripes, int maps, long megabytes) {
+ Scenario scenario = new Scenario(World.Shape.of(faults, 2), maps);
+ FakeJob job = scenario.stripedJob("night", stripes, List.of(16, 1)).writing(megabytes * 1_000_000 / stripes / (maps + 16), 1_000).taking(8_000 / maps);
+ scenario.run(job);
+
+ assertUnderOnePercent(scenario, job);
+}
+
+/** As a settlement of 260 MB that was prepared in splits of 256 KB, which has 80 MB of intermediate data. */
     @Test
     void aJobOfSmallMapsThatAreNotJoinedSendsUnderOnePercent() {
         Scenario scenario = new Scenario(World.Shape.of(1, 2), 1_040);

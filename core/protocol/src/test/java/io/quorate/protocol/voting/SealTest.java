@@ -1,5 +1,6 @@
 package io.quorate.protocol.voting;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -30,7 +31,7 @@ class SealTest {
     private final BoundJob job = Fixtures.job("night", RIGHT.length * Byte.SIZE);
     private final Context context = Fixtures.context("a");
     private final Tally tally = new Tally(job, Fixtures.FEDERATION);
-    private final Pledger pledger = pledgerAtA();
+    private final Pledger pledger = pledgerAtA(job, tally);
 
     @Test
     void aSealServesNoOtherSiteJobTaskOrResult() {
@@ -158,10 +159,24 @@ class SealTest {
         assertThat(pledger.isSupported(0, wrong)).isFalse();
     }
 
-    private Pledger pledgerAtA() {
+    @Test
+void theTasksOfSplitRangesAreTakenUpAFewInATurnAndOnlyAsFarAsMemoryAllows() {
+ BoundJob large = Fixtures.job("large", QueueLimits.MAX_SINGLE_TASKS + 10);
+ Pledger ofLarge = pledgerAtA(large, new Tally(large, Fixtures.FEDERATION));
+ ofLarge.rangeSplit(large.ranges().enclosing(0));
+ List<Integer> takenUp = new ArrayList<>();
+ ofLarge.resume(takenUp::add);
+
+ assertThat(takenUp).hasSize(1_024);
+ assertThat(ofLarge.hasRoomFor(QueueLimits.MAX_SINGLE_TASKS - 1)).isTrue();
+ assertThat(ofLarge.hasRoomFor(QueueLimits.MAX_SINGLE_TASKS)).isFalse();
+}
+
+private Pledger pledgerAtA(BoundJob job, Tally tally) {
+Tallies tallies = new Tallies(job.ranges(), List.of(tally));
         VoteLog log = new VoteLog(context.outbox(), job.id());
         JobClock clock = new JobClock(Timing.DEFAULT, 0, 0);
-        Announcer announcer = new Announcer(context, job, clock, tallies(), log);
+        Announcer announcer = new Announcer(context, job, clock, tallies, log);
         return new Pledger(
                 context,
                 job,
@@ -169,7 +184,7 @@ class SealTest {
                 new Pledger.Quota(),
                 announcer,
                 log,
-                new Guesses(tallies(), new Trust(context, new Recovered(new TreeMap<>())), clock),
+                new Guesses(tallies, new Trust(context, new Recovered(new TreeMap<>())), clock),
                 task -> "a1");
     }
 

@@ -12,8 +12,11 @@ public final class Limits {
     /** Datasets that one job reads. A warehouse's schema has a few dozen tables, and a site remembers each input for ever. */
     public static final int MAX_INPUTS = 64;
 
-    /** Ten times the largest job planned for. A site keeps some hundred bytes for each task. */
-    public static final int MAX_TASKS = 1 << 20;
+    /** In one stripe: ten times the largest job planned for. A site keeps some hundred bytes for each task. */
+public static final int MAX_TASKS = 1 << 20;
+
+/** Room for eight stripes of that size. */
+public static final int MAX_TASKS_IN_ALL_STRIPES = 1 << 23;
 
     /** Enough for one stripe for each set of f+1 sites among seven. Each adds a result, and a statement for each site. */
     public static final int MAX_STRIPES = 64;

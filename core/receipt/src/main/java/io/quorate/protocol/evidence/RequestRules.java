@@ -277,10 +277,8 @@ public final class RequestRules {
                     Limits.MAX_PARTITIONS);
             tasks += stripes * partitions;
         }
-        require(
-                tasks <= Limits.MAX_TASKS,
-                "a job has at most %s tasks, not %s; use larger splits",
-                Limits.MAX_TASKS,
+        long mostTasks = Math.min((long) Limits.MAX_TASKS * stripes, Limits.MAX_TASKS_IN_ALL_STRIPES);
+require(tasks <= mostTasks, "a job has at most %s tasks, not %s; use larger splits", mostTasks,
                 tasks);
         long splitsPerMap = Integer.toUnsignedLong(specification.getSplitsPerMap());
         require(

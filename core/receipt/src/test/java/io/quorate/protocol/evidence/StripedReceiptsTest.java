@@ -138,7 +138,7 @@ class StripedReceiptsTest {
         "-1, 1, 0, 1, at most 64 stripes",
         "2, 1, 0, 16385, partitions",
         "64, 1, 0, 67108864, partitions",
-        "64, 16384, 0, 1, tasks",
+        "64, 131072, 0, 1, tasks",
         "64, 67108864, 0, 1, tasks",
         "2, -1, 0, 1, tasks",
         "2, 1025, 1024, 1, splits",
