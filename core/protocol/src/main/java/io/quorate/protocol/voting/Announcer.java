@@ -1,8 +1,10 @@
 package io.quorate.protocol.voting;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.voting.VoteBatches.Sealed;
 import io.quorate.protocol.wire.JobProgress;
@@ -12,7 +14,6 @@ import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.VotingMessage;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -23,6 +24,9 @@ import java.util.TreeMap;
 final class Announcer {
     /** TLS, HTTP/2 and gRPC add about this much to a message. */
     private static final int FRAMING_BYTES = 48;
+
+    /** Towards a message, a range counts as so many tasks at most. With all of them, messages would grow with the tasks. */
+    private static final int MAX_WEIGHT_OF_A_RANGE = 8;
 
     /** @param informed the sites whose own votes or pledges show that they have the result */
     private record Revelation(Reveal reveal, Set<String> informed) {}
@@ -44,6 +48,10 @@ final class Announcer {
     private final List<Integer> disputes = new ArrayList<>();
     private final NavigableMap<Integer, VotingMessage.Builder> statements = new TreeMap<>();
     private final JobProgress.Builder announced = JobProgress.newBuilder();
+    /** The weights of what waits: of the confirmations for each peer, and of the pledges and votes. */
+    private final Multiset<String> confirmed = HashMultiset.create();
+
+    private int earning;
     private boolean urgent;
     private boolean concernsDispute;
     private long certifiedStripes;
@@ -66,10 +74,12 @@ final class Announcer {
 
     void pledge(Pledge pledge) {
         pledges.add(pledge);
+        earning += weightOf(pledge.task());
     }
 
     void confirm(String peer, Confirmation confirmation) {
         confirmations.put(peer, confirmation);
+        confirmed.add(peer, weightOf(confirmation.task()));
     }
 
     void askForPledges(String peer, int task) {
@@ -82,6 +92,7 @@ final class Announcer {
 
     void vote(Sealed vote) {
         votes.add(vote);
+        earning += weightOf(vote.task());
     }
 
     void reveal(Reveal reveal, Set<String> informed) {
@@ -126,9 +137,10 @@ final class Announcer {
 
     void flush() {
         urgent = urgent || (concernsDispute && waiting() > 0 && pacer.admitDispute());
-        if (waiting() > 0
-                && pacer.isDue(earning(), mostConfirmations(), urgent, tallies.sum(Tally::intermediateBytes))) {
-            pacer.sent(earning());
+        if (waiting() > 0 && pacer.isDue(earning, mostConfirmations(), urgent, tallies.sum(Tally::intermediateBytes))) {
+            pacer.sent(earning);
+            earning = 0;
+            confirmed.clear();
             while (waiting() > 0) {
                 broadcastNext();
             }
@@ -143,14 +155,14 @@ final class Announcer {
         }
     }
 
-    /** A task earns once for its pledge and once for its vote. */
-    private int earning() {
-        return pledges.size() + votes.size();
+    private int weightOf(int jobSubject) {
+        return (int)
+                job.ranges().jobTasks(jobSubject).limit(MAX_WEIGHT_OF_A_RANGE).count();
     }
 
     private int mostConfirmations() {
-        return confirmations.asMap().values().stream()
-                .mapToInt(Collection::size)
+        return confirmed.entrySet().stream()
+                .mapToInt(Multiset.Entry::getCount)
                 .max()
                 .orElse(0);
     }

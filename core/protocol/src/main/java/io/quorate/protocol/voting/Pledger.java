@@ -47,7 +47,7 @@ final class Pledger {
     private final Guesses guesses;
     private final IntFunction<String> machines;
     private final int singleTasks;
-private final BitSet postponed = new BitSet();
+    private final BitSet postponed = new BitSet();
 
     /** The tasks whose results have widened a budget as part of a range, and the ranges at which a peer has had its guess. */
     private final BitSet counted = new BitSet();
@@ -73,7 +73,7 @@ private final BitSet postponed = new BitSet();
         this.quota = quota;
         this.announcer = announcer;
         this.log = log;
-singleTasks = QueueLimits.MAX_SINGLE_TASKS / job.stripes().count();
+        singleTasks = QueueLimits.MAX_SINGLE_TASKS / job.stripes().count();
     }
 
     /** Returns whether the pledge is new, like the next. */
@@ -167,7 +167,8 @@ singleTasks = QueueLimits.MAX_SINGLE_TASKS / job.stripes().count();
     }
 
     /** Its tasks are handed over by {@link #resume}, or one message that splits every range would hold the core for many seconds. */
-void rangeSplit(int range) { postponed.set(job.ranges().firstTask(range), job.ranges().endTask(range));
+    void rangeSplit(int range) {
+        postponed.set(job.ranges().firstTask(range), job.ranges().endTask(range));
         guesses.rangeSplit(job.jobSubject(range));
     }
 
@@ -185,8 +186,8 @@ void rangeSplit(int range) { postponed.set(job.ranges().firstTask(range), job.ra
 
     private boolean takeStep(int task) {
         if (quota.left == 0) {
-// A range is tried again by its own voter.
-postponed.set(task, !job.ranges().isRange(task));
+            // A range is tried again by its own voter.
+            postponed.set(task, !job.ranges().isRange(task));
             return false;
         }
         quota.left--;
@@ -194,25 +195,31 @@ postponed.set(task, !job.ranges().isRange(task));
     }
 
     /** Whether the task is near enough to the first open one to have a ballot. If not, {@link #resume} hands it back later. */
-boolean hasRoomFor(int task) {
- boolean hasRoom = task < singleTasks || task < endOfRoom();
- if (!hasRoom) { postponed.set(task); }
- return hasRoom;
-}
+    boolean hasRoomFor(int task) {
+        boolean hasRoom = task < singleTasks || task < endOfRoom();
+        if (!hasRoom) {
+            postponed.set(task);
+        }
+        return hasRoom;
+    }
 
-private int endOfRoom() {
- int first = tally.firstUnagreed();
- return first < 0 ? Integer.MAX_VALUE : first + singleTasks;
-}
+    private int endOfRoom() {
+        int first = tally.firstUnagreed();
+        return first < 0 ? Integer.MAX_VALUE : first + singleTasks;
+    }
 
-/** Hands over the tasks that have been held up, for as long as the quota lasts. Each takes a step of it at least. */
-void resume(IntConsumer action) {
- int end = postponed.isEmpty() ? 0 : endOfRoom();
- for (int task = postponed.nextSetBit(0); task >= 0 && task < end && quota.left > 0; task = postponed.nextSetBit(task + 1)) {
-  int left = quota.left;
-  postponed.clear(task); action.accept(task);
-  quota.left = Math.min(quota.left, left - 1);
- } }
+    /** Hands over the tasks that have been held up, for as long as the quota lasts. Each takes a step of it at least. */
+    void resume(IntConsumer action) {
+        int end = postponed.isEmpty() ? 0 : endOfRoom();
+        for (int task = postponed.nextSetBit(0);
+                task >= 0 && task < end && quota.left > 0;
+                task = postponed.nextSetBit(task + 1)) {
+            int left = quota.left;
+            postponed.clear(task);
+            action.accept(task);
+            quota.left = Math.min(quota.left, left - 1);
+        }
+    }
 
     /** Whether f peers have the result. None can have learned it here, and a liar has had only a few guesses. */
     boolean isSupported(int task, TaskResult result) {

@@ -22,12 +22,12 @@ public record QueueLimits(int running, int waiting, long heapBytes) {
     private static final int TASK_BYTES = 1 << 10;
 
     /** Of one job, no more open tasks than these are voted on singly at a time. It is all that the default heap holds. */
-static final int MAX_SINGLE_TASKS = 700_000;
+    static final int MAX_SINGLE_TASKS = 700_000;
 
-/** The heap that each of the others may take: this site's attempt. */
-private static final int TASK_IN_A_RANGE_BYTES = 448;
+    /** The heap that each of the others may take: this site's attempt. */
+    private static final int TASK_IN_A_RANGE_BYTES = 448;
 
-/** However small a stripe is, the statements that a peer can make on it take as much memory as this many tasks. */
+    /** However small a stripe is, the statements that a peer can make on it take as much memory as this many tasks. */
     static final int TASKS_PER_STRIPE = 256;
 
     public QueueLimits {
@@ -42,8 +42,8 @@ private static final int TASK_IN_A_RANGE_BYTES = 448;
     /** The memory that a running job takes, counted in tasks. The limit on the number of jobs covers its first stripe. */
     public static int weightOf(Stripes stripes) {
         int single = Math.min(stripes.tasks(), MAX_SINGLE_TASKS);
-long othersBytes = (long) (stripes.tasks() - single) * TASK_IN_A_RANGE_BYTES;
-return single + (int) (othersBytes / TASK_BYTES) + (stripes.count() - 1) * TASKS_PER_STRIPE;
+        long othersBytes = (long) (stripes.tasks() - single) * TASK_IN_A_RANGE_BYTES;
+        return single + (int) (othersBytes / TASK_BYTES) + (stripes.count() - 1) * TASKS_PER_STRIPE;
     }
 
     /** What a job counts towards {@link #tasks}. A very large one leaves room to start small jobs beside it. */

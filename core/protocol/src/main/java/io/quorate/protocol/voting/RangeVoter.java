@@ -51,6 +51,10 @@ final class RangeVoter {
 
     private final BitSet postponed = new BitSet();
     private final BitSet recomputed = new BitSet();
+    /** The ranges with a pledge that is compared with no other, and those with a pledge and no vote. */
+    private final BitSet uncompared = new BitSet();
+
+    private final BitSet unvoted = new BitSet();
     /** By range, until the agreed results of all its tasks are known. */
     private final SortedMap<Integer, Computed> pledged = new TreeMap<>();
 
@@ -156,8 +160,12 @@ final class RangeVoter {
             return;
         }
         pledged.put(range, own);
-        boolean hasSpoken = pledger.pledgeRange(range, result, own.attempts());
-        hasSpoken |= pledger.confirmRange(range, result, own.machines());
+        boolean isAwaited = pledger.pledgeRange(range, result, own.attempts());
+        if (isAwaited) {
+            uncompared.set(range);
+            unvoted.set(range);
+        }
+        isAwaited |= pledger.confirmRange(range, result, own.machines()) && finish(uncompared, range);
         Pledges pledges = tally.ballot(range).pledges();
         List<String> peers = context.peers();
         List<String> unanswered = peers.stream()
@@ -166,15 +174,27 @@ final class RangeVoter {
         postponed.set(range, pledges.own().isEmpty() || !unanswered.isEmpty());
         if (peers.stream().filter(peer -> pledges.matches(peer, result)).count()
                 >= context.federation().faults()) {
-            hasSpoken |= voter.voteForRange(range, result);
+            isAwaited |= voter.voteForRange(range, result) && finish(unvoted, range);
         } else if (peers.stream().anyMatch(peer -> pledges.contradicts(peer, result))
                 || unanswered.stream().anyMatch(peer -> pledger.hasSpentItsGuessesAtRanges(peer, own.machines()))) {
             split(range);
         }
         tally.propose(context.self(), range, result);
-        if (hasSpoken && engine.isRoundAnswered(job.layout().roundOf(ranges.firstTask(range)))) {
+        if (isAwaited && engine.isRoundAnswered(roundOf(range))) {
             announcer.hurry();
         }
+    }
+
+    /** Returns whether no other pledged range of the round waits for the same step, so that a peer may be waiting for this one. */
+    private boolean finish(BitSet waiting, int range) {
+        waiting.clear(range);
+        return waiting.stream()
+                .noneMatch(other ->
+                        roundOf(other) == roundOf(range) && !tally.isSplit(other) && !tally.knowsResultsOf(other));
+    }
+
+    private int roundOf(int range) {
+        return job.layout().roundOf(ranges.firstTask(range));
     }
 
     private void compareWithAgreed(int range) {

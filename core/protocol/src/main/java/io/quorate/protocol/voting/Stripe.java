@@ -231,12 +231,24 @@ final class Stripe {
     }
 
     /** Called when this site's result for the task, or what is agreed about its input, may have changed. */
-    void takeStance(int task) { boolean hasResult = rangeVoter.offer(task);
- if (tally.isSingle(task)) { vote(task); judge(task); disputes.examine(task); } else { if (hasResult) { keepTrackOfVote(self, task, false); } judge(task);
+    void takeStance(int task) {
+        boolean hasResult = rangeVoter.offer(task);
+        if (tally.isSingle(task)) {
+            vote(task);
+            judge(task);
+            disputes.examine(task);
+        } else {
+            if (hasResult) {
+                keepTrackOfVote(self, task, false);
+            }
+            judge(task);
         }
     }
 
-    private void vote(int task) { if (!pledger.hasRoomFor(task)) { return; }
+    private void vote(int task) {
+        if (!pledger.hasRoomFor(task)) {
+            return;
+        }
         boolean isStuck = recovery.isStuck(task);
         if ((isStuck || disputes(task))
                 && voter.hasYetAnotherResult(task)
@@ -274,7 +286,7 @@ final class Stripe {
                 onKnown(learned.task(), learned.result());
             } else if (change instanceof Tally.Split split) {
                 pledger.rangeSplit(split.range());
-                
+
             } else if (change instanceof Tally.RoundAgreed agreed) {
                 milestones.agreed(agreed.round());
                 announcer.hurry();
@@ -394,7 +406,11 @@ final class Stripe {
         if (progress.isStuck()) {
             rangeVoter.giveUp(recovery::dispute);
         }
-        do { followTally(); pledger.resume(this::takeStance); followTally(); } while (rangeVoter.advance());
+        do {
+            followTally();
+            pledger.resume(this::takeStance);
+            followTally();
+        } while (rangeVoter.advance());
         chart.watchSites();
         if (!hasTooManyCounters
                 && results.counters().seemTooLarge()

@@ -1,13 +1,8 @@
 package io.quorate.protocol.simulation;
 
-import com.google.common.base.Splitter;
-import java.util.Base64;
-import java.util.SortedMap;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Hasher;
@@ -18,10 +13,15 @@ import io.quorate.protocol.wire.PeerMessage;
 import io.quorate.protocol.wire.TaskResult;
 import io.quorate.protocol.wire.VoteBatch;
 import io.quorate.protocol.wire.VotingMessage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -165,30 +165,35 @@ class RangesScenarioTest {
     }
 
     /** Commit 21b7c9c4 wrote these entries, when site a had pledged nine maps and eight were agreed. */
-@Test
-void aJobWhoseJournalsHoldVotesFromBeforeThereWereRangesGoesOn() throws IOException {
- List<String> lines = Files.readAllLines(Path.of("src/test/corpus/votes-before-ranges.txt"));
- Scenario upgraded = new Scenario();
- FakeJob open = upgraded.submit(upgraded.job("night"));
- upgraded.awaitAttempts("a", 12);
- upgraded.awaitAttempts("b", 12);
- for (Node node : upgraded.world.nodes()) {
-  node.crash();
-  node.engine().forgetEverything();
-  SortedMap<String, ByteString> journal = node.copyOfJournal();
-  journal.keySet().removeIf(key -> key.startsWith("voting/"));
-  lines.stream().map(Splitter.on(' ')::splitToList).filter(words -> words.get(0).equals(node.site())).forEach(words -> journal.put(words.get(1), ByteString.copyFrom(Base64.getDecoder().decode(words.get(2)))));
-  node.replaceJournal(journal);
- }
- upgraded.world.start();
- upgraded.pass(900);
+    @Test
+    void aJobWhoseJournalsHoldVotesFromBeforeThereWereRangesGoesOn() throws IOException {
+        List<String> lines = Files.readAllLines(Path.of("src/test/corpus/votes-before-ranges.txt"));
+        Scenario upgraded = new Scenario();
+        FakeJob open = upgraded.submit(upgraded.job("night"));
+        upgraded.awaitAttempts("a", 12);
+        upgraded.awaitAttempts("b", 12);
+        for (Node node : upgraded.world.nodes()) {
+            node.crash();
+            node.engine().forgetEverything();
+            SortedMap<String, ByteString> journal = node.copyOfJournal();
+            journal.keySet().removeIf(key -> key.startsWith("voting/"));
+            lines.stream()
+                    .map(Splitter.on(' ')::splitToList)
+                    .filter(words -> words.get(0).equals(node.site()))
+                    .forEach(words -> journal.put(
+                            words.get(1),
+                            ByteString.copyFrom(Base64.getDecoder().decode(words.get(2)))));
+            node.replaceJournal(journal);
+        }
+        upgraded.world.start();
+        upgraded.pass(900);
 
- assertThat(upgraded.view("d", open).getMapsAgreed()).isEqualTo(8);
- upgraded.awaitCommit(open);
- assertThat(upgraded.tasksRunAt("c")).isEmpty();
-}
+        assertThat(upgraded.view("d", open).getMapsAgreed()).isEqualTo(8);
+        upgraded.awaitCommit(open);
+        assertThat(upgraded.tasksRunAt("c")).isEmpty();
+    }
 
-private void runAtAAlone() {
+    private void runAtAAlone() {
         scenario.site("b").turnByzantine().withheld.add(Liar.Withheld.VOTES);
         List.of("c", "d").forEach(site -> scenario.engine(site).pacePercent = 100_000);
         scenario.submit(job);

@@ -1,11 +1,11 @@
 package io.quorate.protocol.simulation;
 
-import io.quorate.protocol.wire.Specification;
-import io.quorate.protocol.model.Stripes;
-import io.quorate.protocol.voting.QueueLimits;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.protocol.core.Timing;
+import io.quorate.protocol.model.Stripes;
+import io.quorate.protocol.voting.QueueLimits;
+import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.VoteBatch;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -42,29 +42,33 @@ class TargetShapeScenarioTest {
         assertThat(votes).isBetween(1L, 2_000L);
         assertThat(sentBytes).isLessThan(2_000_000);
         assertThat(heapBytes).isLessThan(110_000_000);
-        assertThat(journalBytes).isLessThan(1_000_000); }
+        assertThat(journalBytes).isLessThan(1_000_000);
+    }
 
-/** A task takes the most memory while no peer answers, so the cost of a few shows that of all. */
-@Test
-void tenTimesTheTargetFitsAHeapOfFourGigabytes() {
- int splits = 5_000;
- Scenario scenario = new Scenario(new World.Shape(4, 1, 50, Timing.DEFAULT, 250), splits);
- List.of("b", "c", "d").forEach(site -> scenario.afflictAll(site, Machine.Defect.NEVER_FINISHES));
- scenario.engine("a").splitsPerSlot = 20;
- long before = scenario.site("a").bytesInMemory();
- scenario.submit(scenario.stripedJob("night", STRIPES, List.of(1)).sharedBy(2));
- scenario.awaitAttempts("a", splits * STRIPES);
- scenario.pass(500);
- long bytesPerTask = (scenario.site("a").bytesInMemory() - before) / (splits * STRIPES);
+    /** A task takes the most memory while no peer answers, so the cost of a few shows that of all. */
+    @Test
+    void tenTimesTheTargetFitsAHeapOfFourGigabytes() {
+        int splits = 5_000;
+        Scenario scenario = new Scenario(new World.Shape(4, 1, 50, Timing.DEFAULT, 250), splits);
+        List.of("b", "c", "d").forEach(site -> scenario.afflictAll(site, Machine.Defect.NEVER_FINISHES));
+        scenario.engine("a").splitsPerSlot = 20;
+        long before = scenario.site("a").bytesInMemory();
+        scenario.submit(scenario.stripedJob("night", STRIPES, List.of(1)).sharedBy(2));
+        scenario.awaitAttempts("a", splits * STRIPES);
+        scenario.pass(500);
+        long bytesPerTask = (scenario.site("a").bytesInMemory() - before) / (splits * STRIPES);
 
- long tenTimes = weightOf(10 * SPLITS);
- long bytesAllowedPerTask = (tenTimes - weightOf(9 * SPLITS)) * 1_024 / (SPLITS * STRIPES);
- System.out.println(bytesPerTask + " bytes for each open task");
- assertThat(bytesPerTask).isBetween(1L, bytesAllowedPerTask);
- assertThat(tenTimes).isLessThan(new QueueLimits(1, 0, 4L << 30).tasksOfOneJob());
-}
+        long tenTimes = weightOf(10 * SPLITS);
+        long bytesAllowedPerTask = (tenTimes - weightOf(9 * SPLITS)) * 1_024 / (SPLITS * STRIPES);
+        assertThat(bytesPerTask).isBetween(1L, bytesAllowedPerTask);
+        assertThat(tenTimes).isLessThan(new QueueLimits(1, 0, 4L << 30).tasksOfOneJob());
+    }
 
-private static long weightOf(int splits) {
- return QueueLimits.weightOf(new Stripes(Specification.newBuilder().setMaps(splits).setStripes(STRIPES).addPartitions(4 * PARTITIONS / STRIPES).build()));
-}
+    private static long weightOf(int splits) {
+        return QueueLimits.weightOf(new Stripes(Specification.newBuilder()
+                .setMaps(splits)
+                .setStripes(STRIPES)
+                .addPartitions(4 * PARTITIONS / STRIPES)
+                .build()));
+    }
 }

@@ -28,12 +28,20 @@ class TrafficScenarioTest {
 
     /** The smallest jobs that docs/internals/protocol.md says keep to 1%. */
     @ParameterizedTest
-    @CsvSource({"1,1,1,20", "63,1,1,20000", "500,1,1,100", "16,1,400,1000", "1,6,1,20", "43,6,16,20000", "1,64,1,1000"})
+    @CsvSource({
+        "1,1,1,20",
+        "63,1,1,20000",
+        "500,1,1,100",
+        "1000,1,1,3000",
+        "16,1,400,1000",
+        "1,6,1,20",
+        "43,6,16,20000",
+        "1,64,1,1000"
+    })
     void aJobOfTheStatedSizeSendsUnderOnePercent(int maps, int stripes, int parts, int taskMillis) {
         Scenario scenario = new Scenario(World.Shape.of(1, 2), maps);
         FakeJob job = scenario.stripedJob("night", stripes, List.of(parts)).taking(taskMillis);
-        long statedBytes =
-                6_000_000 + 1_000_000L * stripes + 100_000L * job.stripes().tasks();
+        long statedBytes = 6_000_000 + 1_000_000L * stripes + stripes * (100_000L * parts + 35_000L * maps);
 
         scenario.run(job.writing(statedBytes / ((long) stripes * maps), 1_000));
         scenario.pass(60_000);
@@ -42,17 +50,19 @@ class TrafficScenarioTest {
     }
 
     /** Settlements of 300 MiB and 1 GiB with the default layout. */
-@ParameterizedTest
-@CsvSource({"2, 7, 38, 92", "3, 10, 128, 310"})
-void sevenAndTenSitesSendUnderOnePercent(int faults, int stripes, int maps, long megabytes) {
- Scenario scenario = new Scenario(World.Shape.of(faults, 2), maps);
- FakeJob job = scenario.stripedJob("night", stripes, List.of(16, 1)).writing(megabytes * 1_000_000 / stripes / (maps + 16), 1_000).taking(8_000 / maps);
- scenario.run(job);
+    @ParameterizedTest
+    @CsvSource({"2, 7, 38, 92", "3, 10, 128, 310"})
+    void sevenAndTenSitesSendUnderOnePercent(int faults, int stripes, int maps, long megabytes) {
+        Scenario scenario = new Scenario(World.Shape.of(faults, 2), maps);
+        FakeJob job = scenario.stripedJob("night", stripes, List.of(16, 1))
+                .writing(megabytes * 1_000_000 / stripes / (maps + 16), 1_000)
+                .taking(8_000 / maps);
+        scenario.run(job);
 
- assertUnderOnePercent(scenario, job);
-}
+        assertUnderOnePercent(scenario, job);
+    }
 
-/** As a settlement of 260 MB that was prepared in splits of 256 KB, which has 80 MB of intermediate data. */
+    /** As a settlement of 260 MB that was prepared in splits of 256 KB, which has 80 MB of intermediate data. */
     @Test
     void aJobOfSmallMapsThatAreNotJoinedSendsUnderOnePercent() {
         Scenario scenario = new Scenario(World.Shape.of(1, 2), 1_040);

@@ -1,6 +1,5 @@
 package io.quorate.protocol.voting;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -15,6 +14,7 @@ import io.quorate.protocol.wire.Resend;
 import io.quorate.protocol.wire.TaskResult;
 import io.quorate.protocol.wire.VotingMessage;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -160,20 +160,20 @@ class SealTest {
     }
 
     @Test
-void theTasksOfSplitRangesAreTakenUpAFewInATurnAndOnlyAsFarAsMemoryAllows() {
- BoundJob large = Fixtures.job("large", QueueLimits.MAX_SINGLE_TASKS + 10);
- Pledger ofLarge = pledgerAtA(large, new Tally(large, Fixtures.FEDERATION));
- ofLarge.rangeSplit(large.ranges().enclosing(0));
- List<Integer> takenUp = new ArrayList<>();
- ofLarge.resume(takenUp::add);
+    void theTasksOfSplitRangesAreTakenUpAFewInATurnAndOnlyAsFarAsMemoryAllows() {
+        BoundJob large = Fixtures.job("large", QueueLimits.MAX_SINGLE_TASKS + 10);
+        Pledger ofLarge = pledgerAtA(large, new Tally(large, Fixtures.FEDERATION));
+        ofLarge.rangeSplit(large.ranges().enclosing(0));
+        List<Integer> takenUp = new ArrayList<>();
+        ofLarge.resume(takenUp::add);
 
- assertThat(takenUp).hasSize(1_024);
- assertThat(ofLarge.hasRoomFor(QueueLimits.MAX_SINGLE_TASKS - 1)).isTrue();
- assertThat(ofLarge.hasRoomFor(QueueLimits.MAX_SINGLE_TASKS)).isFalse();
-}
+        assertThat(takenUp).hasSize(1_024);
+        assertThat(ofLarge.hasRoomFor(QueueLimits.MAX_SINGLE_TASKS - 1)).isTrue();
+        assertThat(ofLarge.hasRoomFor(QueueLimits.MAX_SINGLE_TASKS)).isFalse();
+    }
 
-private Pledger pledgerAtA(BoundJob job, Tally tally) {
-Tallies tallies = new Tallies(job.ranges(), List.of(tally));
+    private Pledger pledgerAtA(BoundJob job, Tally tally) {
+        Tallies tallies = new Tallies(job.ranges(), List.of(tally));
         VoteLog log = new VoteLog(context.outbox(), job.id());
         JobClock clock = new JobClock(Timing.DEFAULT, 0, 0);
         Announcer announcer = new Announcer(context, job, clock, tallies, log);

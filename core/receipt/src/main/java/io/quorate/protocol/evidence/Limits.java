@@ -13,10 +13,10 @@ public final class Limits {
     public static final int MAX_INPUTS = 64;
 
     /** In one stripe: ten times the largest job planned for. A site keeps some hundred bytes for each task. */
-public static final int MAX_TASKS = 1 << 20;
+    public static final int MAX_TASKS = 1 << 20;
 
-/** Room for eight stripes of that size. */
-public static final int MAX_TASKS_IN_ALL_STRIPES = 1 << 23;
+    /** Room for eight stripes of that size. */
+    public static final int MAX_TASKS_IN_ALL_STRIPES = 1 << 23;
 
     /** Enough for one stripe for each set of f+1 sites among seven. Each adds a result, and a statement for each site. */
     public static final int MAX_STRIPES = 64;

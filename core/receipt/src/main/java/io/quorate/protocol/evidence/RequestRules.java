@@ -278,8 +278,7 @@ public final class RequestRules {
             tasks += stripes * partitions;
         }
         long mostTasks = Math.min((long) Limits.MAX_TASKS * stripes, Limits.MAX_TASKS_IN_ALL_STRIPES);
-require(tasks <= mostTasks, "a job has at most %s tasks, not %s; use larger splits", mostTasks,
-                tasks);
+        require(tasks <= mostTasks, "a job has at most %s tasks, not %s; use larger splits", mostTasks, tasks);
         long splitsPerMap = Integer.toUnsignedLong(specification.getSplitsPerMap());
         require(
                 splitsPerMap <= Limits.MAX_TASKS && (specification.getMaps() - 1) * splitsPerMap < Limits.MAX_TASKS,
