@@ -56,7 +56,7 @@ class TargetShapeScenarioTest {
         scenario.submit(scenario.stripedJob("night", STRIPES, List.of(1)).sharedBy(2));
         scenario.awaitAttempts("a", splits * STRIPES);
         scenario.pass(500);
-        long bytesPerTask = (scenario.site("a").bytesInMemory() - before) / (splits * STRIPES);
+        long bytesPerTask = (scenario.site("a").bytesInMemory() - before) / splits / STRIPES;
 
         long tenTimes = weightOf(10 * SPLITS);
         long bytesAllowedPerTask = (tenTimes - weightOf(9 * SPLITS)) * 1_024 / (SPLITS * STRIPES);
