@@ -157,6 +157,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [large-blocks](large-blocks.md) | How do shuffle blocks get large without a second pass? |
 | [sql](sql.md) | How is a query cut so that its receipt means something? |
 | [sql-files-without-guessing](sql-files-without-guessing.md) | How much may SQL guess about a file? |
+| [voting-on-ranges](voting-on-ranges.md) | How can voting stop growing with maps times stripes, without giving a liar more guesses? |
 
 ## Bugs
 

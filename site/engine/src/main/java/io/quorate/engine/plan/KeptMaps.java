@@ -216,13 +216,25 @@ public final class KeptMaps {
             }
         });
         groups.put(key, group);
+        long forOutputsBytes = limitBytes() - bytesForRecords(key);
         // The latest may pass the limit in bytes by the maps that were running when it was reached.
         while (groups.size() > Limits.MAX_KEPT_LAYOUTS
                 || countOf(outputs(any -> true)) > MOST_OUTPUTS
-                || (groups.size() > 1 && bytesOf(outputs(any -> true)) > limitBytes())) {
+                || (groups.size() > 1 && bytesOf(outputs(any -> true)) > forOutputsBytes)) {
             groups.remove(groups.keySet().iterator().next());
         }
         changed = true;
+    }
+
+    /** A prepared job is yet to run, so its records outrank earlier nights' outputs, if that makes them fit. */
+    private long bytesForRecords(Key key) {
+        long bytes = outputs(key::equals)
+                .flatMap(output -> recordsOf(output).stream())
+                .map(SetAsideRecords::job)
+                .distinct()
+                .mapToLong(setAsideBytes::get)
+                .sum();
+        return (key.root().isEmpty() || bytes > roomBytes(key)) ? 0 : bytes;
     }
 
     /** The map's result is in doubt for these stripes, so no job gets a kept output of it again, or any of its records. */

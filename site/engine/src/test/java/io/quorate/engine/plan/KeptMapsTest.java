@@ -84,6 +84,24 @@ class KeptMapsTest {
     }
 
     @Test
+    void anEarlierNightGivesWayToTheRecordsOfTheOneThatIsPrepared() {
+        Planner planner = planner(false);
+        for (int night = 1; night <= 2; night++) {
+            var records = new SetAsideRecords(A1, List.of(new SetAsideRange(night, 0, 1, 0, 0, 800)));
+            var place = new RoundState.Place(new ShuffleId(night, 0), 0, 0, A1);
+            ListMultimap<ByteString, KeptMaps.Output> outputs = ArrayListMultimap.create();
+            outputs.put(
+                    ByteString.EMPTY,
+                    new KeptMaps.Output(List.of(0), List.of(), place, 800, Optional.of(records), 800));
+            var key = new KeptMaps.Key(ByteString.EMPTY, "night-" + night, ByteString.EMPTY);
+            planner.kept().keep(key, KeptOutputs.getDefaultInstance(), outputs, map -> true);
+        }
+
+        assertThat(shuffles(planner)).containsExactly(2);
+        assertThat(planner.kept().jobsWithRecords()).containsExactly(2);
+    }
+
+    @Test
     void outputsGoWhenTheyAreTooOld() {
         Planner planner = planner(false);
         keep(planner, 1, A1);
