@@ -158,6 +158,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [sql](sql.md) | How is a query cut so that its receipt means something? |
 | [sql-files-without-guessing](sql-files-without-guessing.md) | How much may SQL guess about a file? |
 | [voting-on-ranges](voting-on-ranges.md) | How can voting stop growing with maps times stripes, without giving a liar more guesses? |
+| [the-night-after-one-scan](the-night-after-one-scan.md) | What do the one scan, the new kernel and ranges give together? |
 
 ## Bugs
 
