@@ -6,7 +6,9 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import io.quorate.engine.model.Assignment;
 import io.quorate.engine.model.AttemptOutcome;
+import io.quorate.engine.model.HeldOutput;
 import io.quorate.engine.model.OutputSnapshot;
+import io.quorate.engine.model.ShuffleId;
 import io.quorate.engine.model.TaskBatch;
 import io.quorate.engine.plan.JobStages.Next;
 import io.quorate.engine.plan.SegmentSums;
@@ -17,10 +19,12 @@ import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.Attempt;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.spark.TaskContext;
@@ -42,10 +46,16 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
     /** Spark gives a stage up when a task has failed four times. */
     private static final int RETRIES_BY_SPARK = 2;
 
+    /** A message to the driver costs as much as a tiny map, so maps that end within this time share one. */
+    private static final long REPORT_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private static final WaitingOutputs WAITING = new WaitingOutputs();
+
     private final ExecutorAgent.Services services = ExecutorAgent.services();
     private final PiecePipe input = new PiecePipe();
     private final PiecePipe output = new PiecePipe();
     private final int job;
+    private final ShuffleId stage;
     private final long run;
     private final int slices;
     private final ShuffleBlock block;
@@ -54,8 +64,13 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
     private int round;
     private ShuffleOutput pieces;
 
-    /** Spark's that are left to write: one for each slice of each partition of the run's stripes. */
-    private Iterator<Integer> partitions = Collections.emptyIterator();
+    /** Those of the next round that belong to the run's stripes. */
+    private List<Integer> partitions = List.of();
+
+    /** Spark's partitions that are left to write. Null until the run can be written. */
+    private Iterator<Integer> places;
+
+    private boolean sharesWriting;
 
     private boolean succeeded;
     private volatile boolean fetchFailed;
@@ -68,7 +83,13 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
 
     private final Object reporting = new Object();
 
-    private BatchRun(int job, long run, int slices) {
+    /** Guarded by {@link #reporting}, as is the time of the last message. */
+    private final List<TaskReport> unsent = new ArrayList<>();
+
+    private long sentNanos = System.nanoTime() - REPORT_EVERY_NANOS;
+
+    private BatchRun(int job, int stage, long run, int slices) {
+        this.stage = new ShuffleId(job, stage);
         this.job = job;
         this.run = run;
         this.slices = slices;
@@ -86,7 +107,8 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
             TaskContext context,
             Supplier<Iterator<SlicedShuffle.Slices>> shuffled)
             throws IOException {
-        BatchRun self = new BatchRun(job, run, slices);
+        BatchRun self = new BatchRun(job, stage, run, slices);
+        WAITING.runStarts(self.stage);
         context.addTaskCompletionListener((TaskCompletionListener) self::end);
         context.addTaskFailureListener(
                 (TaskFailureListener) (failed, error) -> self.reportDiskError(Throwables.getStackTraceAsString(error)));
@@ -116,14 +138,18 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
         layout = taskBatch.job().layout();
         round = taskBatch.round();
         if (round < layout.lastRound()) {
-            int size = taskBatch.job().stripes().layout().size(round + 1) * slices;
+            int size = taskBatch.job().stripes().layout().size(round + 1);
             partitions = taskBatch.stripes().stream()
                     .flatMap(stripe ->
                             IntStream.range(stripe * size, (stripe + 1) * size).boxed())
-                    .iterator();
+                    .toList();
         }
         long limitBytes = services.taskRunner().heldOutputBytes(assignment.machine());
         pieces = ShuffleOutput.open(run, Iterables.getLast(taskBatch.tasks()), slices, limitBytes, output);
+        sharesWriting = assignment.sharesWriting();
+        if (sharesWriting) {
+            pieces.shareWriting(partitions.size());
+        }
         services.threads().execute(() -> {
             try {
                 // Only a task that hung or broke down is reported here. The others have reported themselves.
@@ -146,12 +172,15 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
 
     /** A run that the driver stops still ends well, so that Spark keeps the outputs of its earlier tasks. */
     private boolean isStopped() {
-        if (services.stoppedRuns().get().contains(run)) {
-            synchronized (reporting) {
-                stopped = true;
+        synchronized (reporting) {
+            try {
+                // This is asked ten times a second, so no report waits for a long task.
+                stopped = !sendReports() || services.stoppedRuns().get().contains(run);
+            } catch (IOException e) {
+                LOG.warn("Run {} cannot report to the driver", run, e);
             }
+            return stopped;
         }
-        return stopped;
     }
 
     /**
@@ -215,14 +244,44 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
     protected Tuple2<Integer, ShuffleBlock> computeNext() {
         try {
             output.peek();
+            if (places == null) {
+                places = sharesWriting && leavesOutput() ? Collections.emptyIterator() : startWriting();
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        if (partitions.hasNext()) {
-            return new Tuple2<>(partitions.next(), block);
+        if (places.hasNext()) {
+            return new Tuple2<>(places.next(), block);
         }
         succeeded = true;
         return endOfData();
+    }
+
+    private boolean leavesOutput() throws IOException {
+        if (pieces.isStreaming() || lastReport.isEmpty()) {
+            return false;
+        }
+        long limitBytes = services.taskRunner().waitingOutputBytes(services.machine());
+        HeldOutput held = new HeldOutput(pieces.heldBytes(), pieces.heldBlocks(), WAITING.roomBytes(limitBytes));
+        WAITING.offer(stage, run, pieces);
+        boolean leaves =
+                Boolean.TRUE.equals(services.ask(new Messages.OutputHeld(job, run, held, lastReport.orElseThrow())));
+        if (leaves) {
+            lastReport = Optional.empty();
+        }
+        return leaves;
+    }
+
+    private Iterator<Integer> startWriting() throws IOException {
+        pieces.seal();
+        if (sharesWriting) {
+            WAITING.take(
+                    run, pieces, ((Messages.LeftOutputs) services.ask(new Messages.WritingStarts(job, run))).runs());
+        }
+        return partitions.stream()
+                .flatMapToInt(partition -> IntStream.range(partition * slices, (partition + 1) * slices))
+                .filter(place -> place % slices == 0 || !pieces.staysEmpty(place))
+                .iterator();
     }
 
     /** Spark calls this however its task ends. */
@@ -233,6 +292,7 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
         input.breakOff();
         output.breakOff();
         ShuffleOutput.close(run);
+        WAITING.runEnded(stage, run);
         boolean stored = succeeded && !context.isFailed();
         if (!stored || lastReport.isEmpty()) {
             services.tell(new Messages.RunEnded(job, run, stored, fetchFailed, List.of()));
@@ -270,7 +330,7 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
         }
         output.flush();
         synchronized (reporting) {
-            lastReport = stopped ? Optional.empty() : Optional.of(report);
+            lastReport = sendReports() ? Optional.of(report) : Optional.empty();
             stopped = true;
             return false;
         }
@@ -307,14 +367,26 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
     /** Returns whether to run the next task. */
     private boolean report(TaskReport report) throws IOException {
         synchronized (reporting) {
-            if (stopped) {
-                return false;
+            unsent.add(report);
+            boolean mayWait =
+                    report instanceof TaskReport.Computed && System.nanoTime() - sentNanos < REPORT_EVERY_NANOS;
+            return mayWait ? !stopped : sendReports();
+        }
+    }
+
+    /** Returns whether the run goes on. */
+    private boolean sendReports() throws IOException {
+        synchronized (reporting) {
+            if (stopped || unsent.isEmpty()) {
+                return !stopped;
             }
             Next next = Next.FAIL;
             try {
-                next = (Next) services.ask(new Messages.TaskEnded(job, run, report));
+                next = (Next) services.ask(new Messages.TasksEnded(job, run, List.copyOf(unsent)));
                 return next == Next.RUN_NEXT_TASK;
             } finally {
+                unsent.clear();
+                sentNanos = System.nanoTime();
                 stopped = next != Next.RUN_NEXT_TASK;
                 if (next == Next.FAIL) {
                     output.breakOff();
