@@ -2,6 +2,7 @@ package io.quorate.sql.table;
 
 import static io.quorate.sql.SqlText.literal;
 
+import io.quorate.api.InvalidInputException;
 import io.quorate.api.RawSplit;
 import io.quorate.sql.DuckDb;
 import io.quorate.sql.QueryTable;
@@ -22,6 +23,9 @@ import java.util.stream.IntStream;
 final class CsvReader implements FormatReader {
     /** A job's parts are read as a query writes them: an empty row is one of NULLs, and a pair of quotes is a text. */
     private static final Pattern PART_OF_A_JOB = Pattern.compile("(.*/)?part-([rm]-)?\\d+");
+
+    /** A query writes commas between fields, and other jobs tabs. Neither quotes a value that holds another delimiter. */
+    private static final List<String> DELIMITERS_OF_JOBS = List.of(",", "\t");
 
     /** Room for a header whose names hold line breaks. */
     private static final int HEADER_BYTES = 64 << 10;
@@ -44,6 +48,10 @@ final class CsvReader implements FormatReader {
         CsvDelimiter.RowShape shape = CsvDelimiter.find(head, declared.size());
         String delimiter = shape.delimiter();
         int width = declared.isEmpty() ? Math.max(1, shape.width()) : declared.size();
+        if (partOfAJob && declared.isEmpty() && width > 1 && !DELIMITERS_OF_JOBS.contains(delimiter)) {
+            throw new InvalidInputException(split.path() + " is named as a job's part, where '" + delimiter
+                    + "' could separate fields or belong to a value; name the columns with --columns");
+        }
         Path file = head.copyTo(db.file("head"), delimiter);
         // The sample may end inside a quoted value, which makes its last row short, but never long.
         requireWellFormed(head, file, delimiter, width, "line = 1 OR " + TOO_MANY_FIELDS);

@@ -262,6 +262,14 @@ class TableFilesTest {
     }
 
     @Test
+    void aQuerysOnlyColumnIsNotCutAtADelimiterInItsValues() throws Exception {
+        write("part-r-00000", "a|b\nc|d\n");
+        assertFails("", "SELECT column0 FROM t", "t/part-r-00000", "--columns");
+        assertTable("s text", "s VARCHAR", "a|b\nc|d\n");
+        assertTable("x text, y text", "x VARCHAR, y VARCHAR", "a,b\nc,d\n");
+    }
+
+    @Test
     void aJobsPartsHaveNoHeader() throws Exception {
         write("part-r-00000", "EUR,euro\n");
         write("part-r-00001", "USD,dollar\n");
