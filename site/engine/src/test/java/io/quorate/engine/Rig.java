@@ -19,6 +19,7 @@ import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -152,8 +153,24 @@ final class Rig implements Closeable {
             }
             events.add(event);
             return event;
+        } catch (SocketTimeoutException e) {
+            throw new UncheckedIOException("the engine is silent:\n" + logWithThreads(), e);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    private String logWithThreads() {
+        try {
+            String jstack =
+                    Path.of(System.getProperty("java.home"), "bin", "jstack").toString();
+            Process dump = new ProcessBuilder(
+                            "timeout", "30", jstack, Long.toString(process().pid()))
+                    .start();
+            return Files.readString(folder.resolve("engine.log"))
+                    + String.join("\n", dump.inputReader().lines().toList());
+        } catch (IOException e) {
+            return e.toString();
         }
     }
 

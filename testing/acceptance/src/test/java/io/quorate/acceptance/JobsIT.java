@@ -271,7 +271,7 @@ class JobsIT {
         assertRefused("has no class", submit + "--jar %s --class no.Such", JobJar.PATH);
         assertRefused("-D currency", submit + "--jar %s --class %s", JobJar.PATH, Tariff.class.getName());
         assertRefused("no parameter 'max.rejects'", submit + "--job settlement -D max.rejects=5");
-        assertRefused("takes none", submit + "--job sort -D max.rejected=5");
+        assertRefused("takes only byte.lines", submit + "--job sort -D max.rejected=5");
         assertRefused("no dataset", "submit mistake --input absent --job sort");
         assertRefused("job's ID", "submit mis/take --input words --job sort");
         assertRefused("replicas", submit + "--job sort --replicas 1");
