@@ -248,6 +248,15 @@ class TableFilesTest {
     }
 
     @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void codesThatLookLikeNumbersStayApart() throws Exception {
+        write("a.csv", "code,n\n1E5,1\n10E4,2\n");
+        warehouse.adopt("t", "");
+        assertThat(warehouse.csv("SELECT count(DISTINCT code) FROM t", Cutting.USUAL))
+                .isEqualTo("2\n");
+    }
+
+    @Test
     void aQuerysPartsAreReadAsItWroteThem() throws Exception {
         write("part-r-00000", "\"\",1\na,2\n,\n");
         assertTable("s text, n bigint", "s VARCHAR, n BIGINT", "\"\",1\na,2\n,\n");
