@@ -21,5 +21,7 @@ gigabytes of its own output are dirty on the same disk. That is a guess; no trac
 
 **A prepared takeover cost as much CPU as a scan.** Set-aside records got only the room that all kept outputs left, and the night before had filled that. The default limit would do the same at the target:
 40 GB from last night, 40 from tonight and 40 set aside, in 100. No test had run two nights in a row. A preparation's records now outrank earlier nights' outputs.
+In turn with the commit above, and with a few other changes between them, a prepared night with a site dark fell from 7.71 s to 4.56. **But from files it rose from 16.9 s to 25.6**, at the same CPU time. The records now live long enough to be written
+to the one disk that all four sites share, which fits the guess above. In the second warm-up the job itself took 8 to 10 s in place of 3 to 4, and once twice as many tasks ran, without a fault.
 
 **The expert's Spark got slower with the batch parser**, 9.31 s against 8.81. Its reader hands over one line at a time, so our port copies lines into a batch, and emits pair by pair. We compare with the faster one.
