@@ -80,7 +80,8 @@ public final class SparkPages implements AutoCloseable {
         Lab.awaitUntil(url + " answers", () -> {
             try (InputStream in = URI.create(url).toURL().openStream()) {
                 body[0] = new String(in.readAllBytes(), StandardCharsets.UTF_8);
-                return true;
+                // A server that is still starting answers with a page for people.
+                return body[0].startsWith("[") || body[0].startsWith("{");
             } catch (IOException notYet) {
                 return false;
             }
