@@ -12,6 +12,7 @@ import java.util.stream.Stream;
  * @param folders the columns that folders such as {@code day=2027-01-04} give
  * @param rows an estimate, which only guides the plan
  * @param unclear the stored columns whose first rows show no type, in which a query may meet only what is plainly text
+ * @param headerInDoubt whether the names were taken from a first row that looks like the rows below it
  */
 public record TableSchema(
         FileFormat format,
@@ -20,7 +21,8 @@ public record TableSchema(
         List<TableColumn> stored,
         List<TableColumn> folders,
         long rows,
-        List<String> unclear) {
+        List<String> unclear,
+        boolean headerInDoubt) {
 
     public TableSchema(
             FileFormat format,
@@ -29,7 +31,7 @@ public record TableSchema(
             List<TableColumn> stored,
             List<TableColumn> folders,
             long rows) {
-        this(format, delimiter, multiline, stored, folders, rows, List.of());
+        this(format, delimiter, multiline, stored, folders, rows, List.of(), false);
     }
 
     public enum FileFormat {
@@ -50,7 +52,7 @@ public record TableSchema(
     }
 
     public TableSchema withColumns(List<TableColumn> newStored, List<TableColumn> newFolders) {
-        return new TableSchema(format, delimiter, multiline, newStored, newFolders, rows, unclear);
+        return new TableSchema(format, delimiter, multiline, newStored, newFolders, rows, unclear, headerInDoubt);
     }
 
     public String encode() {
@@ -69,7 +71,8 @@ public record TableSchema(
                 TableColumn.toTree(stored),
                 TableColumn.toTree(folders),
                 rows,
-                Tree.list(unclear, name -> name));
+                Tree.list(unclear, name -> name),
+                headerInDoubt);
     }
 
     static TableSchema from(Tree tree) {
@@ -80,6 +83,7 @@ public record TableSchema(
                 TableColumn.listFrom(tree.get(3)),
                 TableColumn.listFrom(tree.get(4)),
                 Long.parseLong(tree.text(5)),
-                tree.get(6).map(name -> name.atom().orElseThrow()));
+                tree.get(6).map(name -> name.atom().orElseThrow()),
+                Boolean.parseBoolean(tree.text(7)));
     }
 }

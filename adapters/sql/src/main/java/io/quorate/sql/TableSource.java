@@ -12,8 +12,17 @@ import java.util.stream.Stream;
  *
  * @param path a file or folder in the dataset, in whose names {@code *} stands for any characters. Empty for all files
  * @param declared the columns of CSV or JSON lines. Empty if they are to be found from the files
+ * @param headerless whether the first row of CSV is said to be data
  */
-public record TableSource(String dataset, String path, List<TableColumn> declared) {
+public record TableSource(String dataset, String path, List<TableColumn> declared, boolean headerless) {
+    public TableSource(String dataset, String path) {
+        this(dataset, path, List.of(), false);
+    }
+
+    public TableSource withColumns(List<TableColumn> columns, boolean noHeader) {
+        return new TableSource(dataset, path, columns, noHeader);
+    }
+
     public boolean holds(String file) {
         String pattern = Stream.of(path.split("\\*+", -1)).map(Pattern::quote).collect(Collectors.joining("[^/]*"));
         return !HiddenFiles.isHidden(file) && (path.isEmpty() || file.matches("(?s)" + pattern + "(/.*)?"));
@@ -33,10 +42,11 @@ public record TableSource(String dataset, String path, List<TableColumn> declare
     }
 
     Tree toTree() {
-        return Tree.of(dataset, path, TableColumn.toTree(declared));
+        return Tree.of(dataset, path, TableColumn.toTree(declared), headerless);
     }
 
     static TableSource from(Tree tree) {
-        return new TableSource(tree.text(0), tree.text(1), TableColumn.listFrom(tree.get(2)));
+        return new TableSource(
+                tree.text(0), tree.text(1), TableColumn.listFrom(tree.get(2)), Boolean.parseBoolean(tree.text(3)));
     }
 }

@@ -4,7 +4,6 @@ import io.quorate.api.InvalidJobException;
 import io.quorate.client.JobCode;
 import io.quorate.client.QuorateException;
 import io.quorate.client.Untrusted;
-import io.quorate.sql.TableColumn;
 import io.quorate.sql.TableSchema;
 import io.quorate.sql.TableSource;
 import io.quorate.sql.job.SchemaJob;
@@ -12,7 +11,6 @@ import io.quorate.trial.Trial;
 import io.quorate.trial.Verdict;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -27,11 +25,11 @@ final class LocalCatalog implements QueryOptions.Catalog {
     private final Map<String, Path> roots = new TreeMap<>();
 
     @Override
-    public TableSource locate(String table, String location, List<TableColumn> declared) {
+    public TableSource locate(String table, String location) {
         Matcher starred = WITH_STAR.matcher(location);
         Path root = Path.of(starred.matches() ? Objects.toString(starred.group(1), ".") : location);
         roots.put(table, TryCommand.existing(root));
-        return new TableSource(table, starred.matches() ? starred.group(2) : "", declared);
+        return new TableSource(table, starred.matches() ? starred.group(2) : "");
     }
 
     @Override

@@ -17,6 +17,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +53,12 @@ final class QueryOptions {
             description = "The columns of CSV or JSON lines, as in 'rates=currency VARCHAR, rate DECIMAL(18,6)'.")
     List<String> columns = new ArrayList<>();
 
+    @Option(
+            names = "--no-header",
+            paramLabel = "NAME",
+            description = "The first row of this table's CSV files is data.")
+    List<String> headerless = new ArrayList<>();
+
     @Option(names = "--query", paramLabel = "TEXT", description = "One SELECT in DuckDB's SQL, or EXPLAIN and one.")
     Optional<String> query = Optional.empty();
 
@@ -67,7 +74,7 @@ final class QueryOptions {
     /** Where the tables are: at the sites, or on this machine. */
     interface Catalog {
         /** Reads what follows {@code --table NAME=}. */
-        TableSource locate(String table, String location, List<TableColumn> declared) throws IOException;
+        TableSource locate(String table, String location) throws IOException;
 
         /** Is called for all tables at once, on other threads. */
         TableSchema schemaOf(String table, TableSource source) throws IOException;
@@ -78,7 +85,8 @@ final class QueryOptions {
                 || queryFile.isPresent()
                 || format.isPresent()
                 || !tables.isEmpty()
-                || !columns.isEmpty();
+                || !columns.isEmpty()
+                || !headerless.isEmpty();
     }
 
     /** No dataset's name starts as these do. */
@@ -90,9 +98,8 @@ final class QueryOptions {
     PlannedQuery plan(Catalog catalog) {
         Map<String, String> locations = byName("--table", tables);
         Map<String, String> declared = byName("--columns", columns);
-        declared.keySet().stream().filter(name -> !locations.containsKey(name)).forEach(name -> {
-            throw QuorateException.refused("--columns names " + Untrusted.line(name) + ", which no --table does");
-        });
+        requireTables("--columns", declared.keySet(), locations);
+        requireTables("--no-header", headerless, locations);
         ResultFormat resultFormat = resultFormat();
         Matcher explain = EXPLAIN.matcher(text());
         String select = explain.replaceFirst("");
@@ -101,7 +108,10 @@ final class QueryOptions {
             for (String name : planner.tablesOf(select, locations.keySet())) {
                 List<TableColumn> given =
                         declared.containsKey(name) ? planner.parseColumns(declared.get(name)) : List.of();
-                sources.put(name, catalog.locate(name, locations.get(name), given));
+                sources.put(
+                        name,
+                        catalog.locate(name, locations.get(name))
+                                .withColumns(given, headerless.stream().anyMatch(name::equalsIgnoreCase)));
             }
             if (sources.isEmpty()) {
                 throw QuorateException.refused(
@@ -113,6 +123,14 @@ final class QueryOptions {
             throw QuorateException.refused(Untrusted.block(e.getMessage()));
         } catch (IOException e) {
             throw QuorateException.refused("plan the query", e);
+        }
+    }
+
+    private static void requireTables(String option, Collection<String> names, Map<String, String> locations) {
+        for (String name : names) {
+            if (!locations.containsKey(name)) {
+                throw QuorateException.refused(option + " names " + Untrusted.line(name) + ", which no --table does");
+            }
         }
     }
 

@@ -10,14 +10,12 @@ import io.quorate.client.JobState;
 import io.quorate.client.Outcome;
 import io.quorate.client.QuorateException;
 import io.quorate.client.Untrusted;
-import io.quorate.sql.TableColumn;
 import io.quorate.sql.TableSchema;
 import io.quorate.sql.TableSource;
 import io.quorate.sql.job.SchemaJob;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Supplier;
@@ -34,9 +32,9 @@ record SiteCatalog(Client client, SiteOptions sites, Terminal terminal, Supplier
     private static final int ID_DIGITS = 16;
 
     @Override
-    public TableSource locate(String table, String location, List<TableColumn> declared) {
+    public TableSource locate(String table, String location) {
         String[] parts = location.replaceFirst("/+$", "").split("/", 2);
-        TableSource source = new TableSource(parts[0], parts.length > 1 ? parts[1] : "", declared);
+        TableSource source = new TableSource(parts[0], parts.length > 1 ? parts[1] : "");
         if (parts.length > 1 && matchesNoFile(source)) {
             throw QuorateException.refused("dataset " + source.dataset() + " has no file at "
                     + Untrusted.line(source.path()) + "; see `quorate dataset files " + source.dataset() + "`");

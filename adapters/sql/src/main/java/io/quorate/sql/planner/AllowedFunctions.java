@@ -25,6 +25,8 @@ public final class AllowedFunctions {
             strftime strptime try_strptime to_years to_months to_weeks to_days to_hours to_minutes to_seconds
             error constant_or_null create_sort_key""");
 
+    static final Set<String> OF_JSON = words("json_extract_string ->>");
+
     /** DuckDB replaces these by the functions above, and a row before IN by its values. */
     static final Set<String> MACROS = words("nullif split_part date_add row");
 

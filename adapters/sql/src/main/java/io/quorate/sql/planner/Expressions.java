@@ -1,5 +1,6 @@
 package io.quorate.sql.planner;
 
+import io.quorate.sql.JsonText;
 import io.quorate.sql.RefusedQueryException;
 import io.quorate.sql.SqlText;
 import java.util.List;
@@ -111,8 +112,22 @@ record Expressions(List<Symbol> input) {
         List<Sql> arguments = scalars(call.children()).stream()
                 .map(typeOf(call).equals("VARCHAR") ? Scalar::canonical : Scalar::sql)
                 .toList();
+        Sql plain = Sql.of(SqlText.identifier(name), "(", Sql.list(arguments), ")");
+        if (AllowedFunctions.OF_JSON.contains(name)) {
+            return jsonAsWritten(call, plain, arguments);
+        }
         // Bound again, decimal arithmetic widens its type again.
-        return Sql.cast(Sql.of(SqlText.identifier(name), "(", Sql.list(arguments), ")"), typeOf(call));
+        return Sql.cast(plain, typeOf(call));
+    }
+
+    private static Sql jsonAsWritten(PlanNode call, Sql plain, List<Sql> arguments) {
+        if (!typeOf(call).equals("VARCHAR")) {
+            throw RefusedQueryException.unsupported("a JSON path to several values", "take each by its own path");
+        }
+        return new Sql(
+                JsonText.asWritten(
+                        plain.text(), arguments.get(0).text(), arguments.get(1).text()),
+                plain.reads());
     }
 
     /** DuckDB moves some constant arguments out of the plan's expressions. */

@@ -64,9 +64,11 @@ public final class QueryPlanner implements AutoCloseable {
         if (query.indexOf(0) >= 0) {
             throw new RefusedQueryException("the query holds a NUL character; save it as UTF-8");
         }
-        return StatementCheck.tablesOf(
-                PlanNode.parseStatements(ask(() -> db.value("SELECT json_serialize_sql(" + literal(query) + ")"))),
-                given);
+        return StatementCheck.tablesOf(syntaxOf(query), given);
+    }
+
+    private PlanNode syntaxOf(String query) {
+        return PlanNode.parseStatements(ask(() -> db.value("SELECT json_serialize_sql(" + literal(query) + ")")));
     }
 
     /** Reads a list such as {@code currency VARCHAR, rate DECIMAL(18,6)}. */
@@ -91,6 +93,9 @@ public final class QueryPlanner implements AutoCloseable {
             }
         }
         requireAllowedFunctions(query, tablesByFile.values());
+        tablesByFile.values().stream()
+                .filter(table -> table.schema().headerInDoubt())
+                .forEach(table -> StatementCheck.requireKnownHeader(syntaxOf(query), table));
         PlanNode root = logicalPlan(query, true);
         List<String> names = TableColumn.names(ask(() -> db.describe(query)));
         boolean splitsSums = FloatingSums.maySplit(root);

@@ -1,5 +1,6 @@
 package io.quorate.sql.planner;
 
+import io.quorate.sql.QueryTable;
 import io.quorate.sql.RefusedQueryException;
 import io.quorate.sql.TableColumn;
 import java.util.Collection;
@@ -8,6 +9,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Judges a query by its syntax alone, before any schema is fetched and before DuckDB can evaluate any part of it. */
 final class StatementCheck {
@@ -39,6 +41,22 @@ final class StatementCheck {
         return given.stream()
                 .filter(table -> named.contains(TableColumn.fold(table)))
                 .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** Where a header looks like the rows below it, only a query that uses one of its names shows that it is one. */
+    static void requireKnownHeader(PlanNode parsed, QueryTable table) {
+        Set<String> used = new TreeSet<>();
+        // Of a qualified name, only the last part is a column's.
+        parsed.walk(node -> Stream.concat(
+                        node.list("column_names").stream().reduce((qualifier, name) -> name).stream(),
+                        node.list("using_columns").stream())
+                .forEach(name -> used.add(TableColumn.fold(name.json().getAsString()))));
+        List<String> names = TableColumn.names(table.schema().stored());
+        if (names.stream().map(TableColumn::fold).noneMatch(used::contains)) {
+            throw new RefusedQueryException("table " + table.name() + " has only text, so its first row " + names
+                    + " could be a header or data; use one of those names in the query, or add --no-header "
+                    + table.name());
+        }
     }
 
     private static void check(PlanNode node) {

@@ -46,21 +46,66 @@ record CsvHeader(String path, List<String> fields) {
     }
 
     /** A header with other names than the declared ones must not be counted as a row. */
-    void requireNamesOrData(DuckDb db, List<TableColumn> declared) throws SQLException {
+    void requireNamesOrData(DuckDb db, List<TableColumn> declared, boolean partOfAJob) throws SQLException {
+        if (hasNamesOf(declared)) {
+            return;
+        }
         boolean sharesName = IntStream.range(0, fields.size())
                 .anyMatch(place -> declared.get(place).name().equalsIgnoreCase(fields.get(place)));
-        if (!hasNamesOf(declared)
-                && (sharesName
-                        || TextRows.firstMisfit(db, declared, TextTypes::fits)
-                                .filter(misfit -> misfit.row() == 0)
-                                .isPresent())) {
+        if (sharesName
+                || TextRows.firstMisfit(db, declared, TextTypes::fits)
+                        .filter(misfit -> misfit.row() == 0)
+                        .isPresent()) {
             throw new InvalidInputException(path + ", line 1: this is neither a header with the names that --columns"
                     + " gives, nor a row of those types");
         }
+        if (!partOfAJob && looks(db, declared.size()).onlyNames) {
+            throw new InvalidInputException(path + ", line 1: this row of words could be data or a header; add"
+                    + " --no-header with the table's name if it is data, or else give --columns the header's names");
+        }
     }
 
+    /** @param headerInDoubt as in {@link io.quorate.sql.TableSchema} */
+    record Columns(List<TableColumn> list, boolean headerInDoubt) {}
+
     /** A job's part has no header, and every other file has one. A first row that looks otherwise is refused. */
-    List<TableColumn> inferColumns(DuckDb db, int width, boolean partOfAJob) throws SQLException {
+    Columns inferColumns(DuckDb db, int width, boolean partOfAJob) throws SQLException {
+        Looks looks = looks(db, width);
+        if (!partOfAJob && !looks.onlyNames) {
+            throw new InvalidInputException(path + ": its first row is no header, since it has a number, a date or an"
+                    + " empty field; remove a title above the header, or name the columns with --columns");
+        }
+        List<String> untyped = List.of(TextTypes.TEXT, TextTypes.UNKNOWN);
+        boolean standsOut = looks.onlyNames
+                && IntStream.range(0, width)
+                        .anyMatch(place -> fields.get(place) != null && !untyped.contains(looks.below.get(place)));
+        if (partOfAJob && standsOut) {
+            throw new InvalidInputException(path + " is named as a job's part, which has no header, but its first row"
+                    + " looks like one; name the columns with --columns");
+        }
+        if (partOfAJob) {
+            return new Columns(unnamedColumns(db, width), false);
+        }
+        List<String> names = names();
+        return new Columns(
+                IntStream.range(0, width)
+                        .mapToObj(place -> new TableColumn(names.get(place), looks.below.get(place)))
+                        .toList(),
+                !standsOut);
+    }
+
+    /** Those of a file whose first row is data. */
+    static List<TableColumn> unnamedColumns(DuckDb db, int width) throws SQLException {
+        List<String> types = typesOfRows(db, "rowid <= " + TextTypes.SAMPLE_ROWS, width);
+        return IntStream.range(0, width)
+                .mapToObj(place -> new TableColumn(nameOfPlace(place), types.get(place)))
+                .toList();
+    }
+
+    /** Whether the row could be a header, and the types of the rows below it. */
+    private record Looks(boolean onlyNames, List<String> below) {}
+
+    private Looks looks(DuckDb db, int width) throws SQLException {
         List<String> top = typesOfRows(db, "rowid = 0", width);
         List<String> below = typesOfRows(db, "rowid BETWEEN 1 AND " + TextTypes.SAMPLE_ROWS, width);
         // No name stands above pandas's index, or after a delimiter that ends each row.
@@ -69,24 +114,7 @@ record CsvHeader(String path, List<String> fields) {
                         .allMatch(place -> fields.get(place) == null
                                 ? place == 0 || below.get(place).equals(TextTypes.UNKNOWN)
                                 : isName(fields.get(place), top.get(place)));
-        if (!partOfAJob && !onlyNames) {
-            throw new InvalidInputException(path + ": its first row is no header, since it has a number, a date or an"
-                    + " empty field; remove a title above the header, or name the columns with --columns");
-        }
-        List<String> untyped = List.of(TextTypes.TEXT, TextTypes.UNKNOWN);
-        if (partOfAJob
-                && onlyNames
-                && IntStream.range(0, width)
-                        .anyMatch(place -> fields.get(place) != null && !untyped.contains(below.get(place)))) {
-            throw new InvalidInputException(path + " is named as a job's part, which has no header, but its first row"
-                    + " looks like one; name the columns with --columns");
-        }
-        List<String> names = names();
-        return IntStream.range(0, width)
-                .mapToObj(place -> partOfAJob
-                        ? new TableColumn(nameOfPlace(place), TextTypes.wider(top.get(place), below.get(place)))
-                        : new TableColumn(names.get(place), below.get(place)))
-                .toList();
+        return new Looks(onlyNames, below);
     }
 
     private static boolean isName(String field, String type) {
@@ -96,7 +124,7 @@ record CsvHeader(String path, List<String> fields) {
 
     private static List<String> typesOfRows(DuckDb db, String condition, int width) throws SQLException {
         List<String> types = new ArrayList<>(Collections.nCopies(width, TextTypes.UNKNOWN));
-        for (List<String> row : db.rows("SELECT DISTINCT place, " + TextTypes.typeOf("text")
+        for (List<String> row : db.rows("SELECT DISTINCT place, " + TextTypes.typeOfCell("text")
                 + " FROM (SELECT DISTINCT unnest(range(" + width
                 + ")) AS place, unnest(list_value(*COLUMNS(*))) AS text FROM "
                 + TextRows.TABLE + " WHERE " + condition + ")")) {

@@ -9,6 +9,7 @@ import io.quorate.sql.QueryTable;
 import io.quorate.sql.TableColumn;
 import io.quorate.sql.TableSchema;
 import io.quorate.sql.TableSchema.FileFormat;
+import io.quorate.sql.TableSource;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -43,7 +44,8 @@ final class CsvReader implements FormatReader {
     }
 
     @Override
-    public TableSchema describe(List<TableColumn> declared) throws IOException, SQLException {
+    public TableSchema describe(TableSource source) throws IOException, SQLException {
+        List<TableColumn> declared = source.declared();
         LineRange head = LineRange.between(split, 0, TextTypes.SAMPLE_BYTES);
         CsvDelimiter.RowShape shape = CsvDelimiter.find(head, declared.size());
         String delimiter = shape.delimiter();
@@ -57,12 +59,22 @@ final class CsvReader implements FormatReader {
         requireWellFormed(head, file, delimiter, width, "line = 1 OR " + TOO_MANY_FIELDS);
         TextRows.load(db, filledRows(file, delimiter, width));
         long rows = head.extrapolate(TextRows.count(db));
-        CsvHeader first = firstRow("FROM " + TextRows.TABLE);
-        if (!declared.isEmpty()) {
-            first.requireNamesOrData(db, declared);
+        CsvHeader.Columns columns = columns(source, width);
+        return new TableSchema(
+                FileFormat.CSV, delimiter, false, columns.list(), List.of(), rows, List.of(), columns.headerInDoubt());
+    }
+
+    private CsvHeader.Columns columns(TableSource source, int width) throws SQLException {
+        List<TableColumn> declared = source.declared();
+        if (source.headerless()) {
+            return new CsvHeader.Columns(declared.isEmpty() ? CsvHeader.unnamedColumns(db, width) : declared, false);
         }
-        List<TableColumn> columns = declared.isEmpty() ? first.inferColumns(db, width, partOfAJob) : declared;
-        return new TableSchema(FileFormat.CSV, delimiter, false, columns, List.of(), rows);
+        CsvHeader first = firstRow("FROM " + TextRows.TABLE);
+        if (declared.isEmpty()) {
+            return first.inferColumns(db, width, partOfAJob);
+        }
+        first.requireNamesOrData(db, declared, partOfAJob);
+        return new CsvHeader.Columns(declared, false);
     }
 
     @Override
@@ -76,7 +88,7 @@ final class CsvReader implements FormatReader {
         int width = schema.stored().size();
         Path head = LineRange.between(split, 0, HEADER_BYTES).copyTo(db.file("head"), delimiter);
         CsvHeader first = firstRow(filledRows(head, delimiter, width));
-        boolean hasHeader = first.hasNamesOf(schema.stored());
+        boolean hasHeader = !table.source().headerless() && first.hasNamesOf(schema.stored());
         List<String> order = (hasHeader ? first.names() : TableColumn.names(schema.stored()))
                 .stream().map(TableColumn::fold).toList();
         String select = FormatReader.selectList(

@@ -4,6 +4,7 @@ import io.quorate.api.InvalidInputException;
 import io.quorate.sql.QueryTable;
 import io.quorate.sql.TableColumn;
 import io.quorate.sql.TableSchema;
+import io.quorate.sql.TableSource;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
@@ -14,7 +15,7 @@ import java.util.function.Function;
 /** Reads one split of a file in one format. What is wrong with the file is thrown as {@link InvalidInputException}. */
 interface FormatReader {
     /** The schema of the whole file, without its folders' columns. Text is judged by its first rows. */
-    TableSchema describe(List<TableColumn> declared) throws IOException, SQLException;
+    TableSchema describe(TableSource source) throws IOException, SQLException;
 
     /** A query for the split's rows, if it has any. Its {@link #valueColumn}s can be cast to the columns' types without loss. */
     Optional<String> read(QueryTable table, List<TableColumn> columns) throws IOException, SQLException;

@@ -5,11 +5,13 @@ import static io.quorate.sql.SqlText.literal;
 import io.quorate.api.InvalidInputException;
 import io.quorate.api.RawSplit;
 import io.quorate.sql.DuckDb;
+import io.quorate.sql.JsonText;
 import io.quorate.sql.QueryTable;
 import io.quorate.sql.SqlText;
 import io.quorate.sql.TableColumn;
 import io.quorate.sql.TableSchema;
 import io.quorate.sql.TableSchema.FileFormat;
+import io.quorate.sql.TableSource;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.LinkedHashMap;
@@ -21,8 +23,6 @@ import java.util.stream.Stream;
 
 /** One JSON object on each line. Its keys are the columns, and a nested value is its JSON text. */
 final class JsonLinesReader implements FormatReader {
-    private static final String STRING_OR_FRACTION = "(\"(?:[^\"\\\\]|\\\\.)*\")|(-?\\d+[.eE][-+\\deE]*)";
-    private static final String QUOTED_FRACTION = "\"?\\x{FDD0}([-+.\\deE]+)\\x{FDD1}\"?";
 
     private final DuckDb db;
     private final RawSplit split;
@@ -33,7 +33,8 @@ final class JsonLinesReader implements FormatReader {
     }
 
     @Override
-    public TableSchema describe(List<TableColumn> declared) throws IOException, SQLException {
+    public TableSchema describe(TableSource source) throws IOException, SQLException {
+        List<TableColumn> declared = source.declared();
         LineRange head = LineRange.between(split, 0, TextTypes.SAMPLE_BYTES);
         load(head, "json", "NULL", "NULL");
         long rows = head.extrapolate(TextRows.count(db));
@@ -97,22 +98,10 @@ final class JsonLinesReader implements FormatReader {
                 + " || left(list_filter(keys, lambda name: " + unknown + ")[1], 60) || " + literal(advice) + " END";
     }
 
-    /**
-     * DuckDB parses a number with a point or an exponent as a double, also inside a nested value. So a member that may hold
-     * one is taken again, from a line in which each is a string between two of Unicode's noncharacters.
-     */
     private static String asWritten(TableColumn column, String member) {
-        if (column.type().matches("DOUBLE|TIME.*")) {
-            return member;
-        }
-        // Valid JSON has no bare control characters. A string is matched only to pass over it, and leaves an empty
-        // pair.
-        String marked = "replace(regexp_replace(json, " + literal(STRING_OR_FRACTION) + ", " + literal("\\1\1\\2\2")
-                + ", 'g'), chr(1) || chr(2), '')";
-        String quoted = "replace(replace(" + marked + ", chr(1), '\"' || chr(64976)), chr(2), chr(64977) || '\"')";
-        return "CASE WHEN regexp_matches(" + member
-                + ", '^(-?\\d+|[\\[{].*\\d)[.eE]') THEN regexp_replace(json_extract_string(" + quoted + ", "
-                + literal(pointer(column)) + "), " + literal(QUOTED_FRACTION) + ", '\\1', 'g') ELSE " + member + " END";
+        return column.type().matches("DOUBLE|TIME.*")
+                ? member
+                : JsonText.asWritten(member, "json", literal(pointer(column)));
     }
 
     /**

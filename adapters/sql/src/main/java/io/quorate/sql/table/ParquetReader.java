@@ -11,6 +11,7 @@ import io.quorate.sql.QueryTable;
 import io.quorate.sql.TableColumn;
 import io.quorate.sql.TableSchema;
 import io.quorate.sql.TableSchema.FileFormat;
+import io.quorate.sql.TableSource;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -64,8 +65,8 @@ final class ParquetReader implements FormatReader {
     }
 
     @Override
-    public TableSchema describe(List<TableColumn> declared) throws IOException, SQLException {
-        if (!declared.isEmpty()) {
+    public TableSchema describe(TableSource source) throws IOException, SQLException {
+        if (!source.declared().isEmpty()) {
             throw new InvalidInputException(split.path() + " is Parquet, which has its own types; leave out --columns");
         }
         copyFooter();

@@ -24,6 +24,7 @@ public final class SchemaMerger {
     private Optional<TableSchema> first = Optional.empty();
     private String firstPath = "";
     private boolean multiline;
+    private boolean headerInDoubt = true;
     private long rows;
 
     public SchemaMerger(TableSource source) {
@@ -51,6 +52,7 @@ public final class SchemaMerger {
         if (stored.size() > MAX_COLUMNS) {
             throw new InvalidInputException("with " + path + " the table has more than " + MAX_COLUMNS + " columns");
         }
+        headerInDoubt &= file.headerInDoubt();
         rows += file.rows();
     }
 
@@ -106,12 +108,20 @@ public final class SchemaMerger {
                 .map(TableColumn::name)
                 .toList();
         return first.map(any -> new TableSchema(
-                        any.format(), any.delimiter(), multiline, typed(stored), typed(folders), rows, unclear))
+                        any.format(),
+                        any.delimiter(),
+                        multiline,
+                        typed(stored),
+                        typed(folders),
+                        rows,
+                        unclear,
+                        headerInDoubt))
                 .orElse(new TableSchema(FileFormat.CSV, ",", false, source.declared(), List.of(), 0));
     }
 
     private static boolean isUnclear(TableColumn column) {
-        return List.of(TextTypes.UNKNOWN, TextTypes.UNCLEAR).contains(column.type());
+        return List.of(TextTypes.UNKNOWN, TextTypes.UNCLEAR, TextTypes.MAYBE_THOUSANDS)
+                .contains(column.type());
     }
 
     private static List<TableColumn> typed(Map<String, TableColumn> columns) {

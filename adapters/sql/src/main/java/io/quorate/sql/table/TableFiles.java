@@ -32,7 +32,7 @@ public final class TableFiles {
 
         /** The schema of the whole file. */
         public TableSchema describe(DuckDb db, TableSource source) throws IOException, SQLException {
-            TableSchema schema = reader(db).describe(source.declared());
+            TableSchema schema = reader(db).describe(source);
             return schema.withColumns(schema.stored(), PartitionFolders.columnsOf(db, split.path()));
         }
 

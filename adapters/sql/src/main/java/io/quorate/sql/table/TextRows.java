@@ -61,7 +61,8 @@ final class TextRows {
     private static String problem(TableColumn column) {
         if (column.type().equals(TextTypes.UNCLEAR)) {
             return "is in column " + column.name() + ", whose type is unclear: its first rows are empty, of several"
-                    + " types, or spelt like 1,50 or +5 or 31/01/2027 or N/A; declare it with --columns, if need be as"
+                    + " types, or spelt like 1,50 or 1.200 or 1E5 or +5 or 31/01/2027 or N/A;"
+                    + " declare it with --columns, if need be as"
                     + " VARCHAR, which the query can convert with replace, nullif or strptime";
         }
         return "does not fit column " + column.name() + ", which is " + column.type()

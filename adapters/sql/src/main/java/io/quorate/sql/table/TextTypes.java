@@ -20,6 +20,9 @@ final class TextTypes {
     /** Of values that only a guess could type. As text they would sort wrongly, so a query may not read them undeclared. */
     static final String UNCLEAR = "UNCLEAR";
 
+    /** Of numbers such as 1.200, whose point may mark thousands. It is unclear unless another value shows a decimal point. */
+    static final String MAYBE_THOUSANDS = "MAYBE_THOUSANDS";
+
     /** Types are found from so many rows of each file, as in DuckDB, or from those in {@link #SAMPLE_BYTES}. */
     static final int SAMPLE_ROWS = 20_480;
 
@@ -31,14 +34,16 @@ final class TextTypes {
 
     /** In each, a type holds the values of those before it. */
     private static final List<List<String>> WIDENINGS =
-            List.of(List.of("BIGINT", "DECIMAL(38,0)", "DOUBLE"), List.of("DATE", "TIMESTAMP", ZONED));
+            List.of(List.of("BIGINT", "DECIMAL(38,0)", MAYBE_THOUSANDS, "DOUBLE"), List.of("DATE", "TIMESTAMP", ZONED));
 
-    /** The first that matches wins. A number with a leading zero is a code, and stays text. */
+    /** The first that matches wins. A number with a leading zero is a code, and stays text. 1E5 may be a code too. */
     private static final List<Map.Entry<String, String>> LOOKS = List.of(
             Map.entry("BIGINT", "-?(0|[1-9]\\d*)"),
             Map.entry("DECIMAL(38,0)", "-?[1-9]\\d*"),
             Map.entry(TEXT, "-?\\d+"),
-            Map.entry("DOUBLE", "-?((0|[1-9]\\d*)(\\.\\d*)?|\\.\\d+)([eE][+-]?\\d+)?|(?i:nan|-?inf|-?infinity)"),
+            Map.entry(
+                    "DOUBLE",
+                    "-?(0|[1-9]\\d*)([eE][+-]\\d+)?|-?((0|[1-9]\\d*)\\.\\d*|\\.\\d+)([eE][+-]?\\d+)?|(?i:nan|-?inf|-?infinity)"),
             Map.entry("BOOLEAN", "(?i:true|false)"),
             Map.entry("DATE", DAY),
             Map.entry("TIMESTAMP", DAY + "[ T]" + TIME),
@@ -66,6 +71,12 @@ final class TextTypes {
         }
         return sql + " WHEN " + matches(text, OTHER_SPELLINGS) + " THEN " + literal(UNCLEAR) + " ELSE " + literal(TEXT)
                 + " END";
+    }
+
+    /** As {@link #typeOf}, for text that a spreadsheet of any language may have saved. */
+    static String typeOfCell(String text) {
+        return "CASE WHEN " + matches(text, "-?[1-9]\\d{0,2}\\.\\d{3}") + " THEN " + literal(MAYBE_THOUSANDS) + " ELSE "
+                + typeOf(text) + " END";
     }
 
     /** SQL for whether the text is NULL, or a value of the type with nothing rounded or cut off. */

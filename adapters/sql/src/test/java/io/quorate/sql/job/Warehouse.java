@@ -78,10 +78,15 @@ final class Warehouse implements AutoCloseable {
 
     /** Makes a table of the files in the folder with this name. */
     void adopt(String name, String columns) throws Exception {
+        adopt(name, columns, false);
+    }
+
+    void adopt(String name, String columns, boolean headerless) throws Exception {
         TableSource source = new TableSource(
                 DATASET,
                 name,
-                columns.isEmpty() ? List.of() : planner(QueryPlanner.FEW_ROWS).parseColumns(columns));
+                columns.isEmpty() ? List.of() : planner(QueryPlanner.FEW_ROWS).parseColumns(columns),
+                headerless);
         Plan plan = new SchemaJob().plan(new Parameters(SchemaJob.parameters(source)));
         byte[] schema =
                 new InMemoryRun(folder, "").run(plan, files, 50_000, 1).parts.get(0);
