@@ -19,6 +19,7 @@ public final class LineScanner {
     private final Bytes text = new Bytes();
     private int[] cursors = {};
     private int[] ends = {};
+    private byte[] windows = {};
     private int count;
 
     public LineScanner() {}
@@ -48,6 +49,7 @@ public final class LineScanner {
         if (cursors.length < lineCount) {
             cursors = new int[lineCount];
             ends = new int[lineCount];
+            windows = new byte[Math.multiplyExact(TextLoops.WINDOW_BYTES, lineCount + 1)];
         }
         for (int line = 0; line < lineCount; line++) {
             int end = starts[line + 1] - 1;
@@ -64,7 +66,7 @@ public final class LineScanner {
      */
     public void read(Picture picture, long[] numbers) {
         checkFromIndexSize(0, count, numbers.length / NUMBERS);
-        LoopChoice.forParsing().read(picture.tables, text.array, cursors, ends, count, numbers);
+        LoopChoice.forParsing().read(picture.tables, text.array, cursors, ends, count, windows, numbers);
     }
 
     /** Keeps the lines that have this byte exactly so many times from their cursor on. */

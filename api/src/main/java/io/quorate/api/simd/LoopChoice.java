@@ -14,7 +14,7 @@ public final class LoopChoice {
     private static final VectorCode<TextLoops> LINE_FEEDS = new VectorCode<>(
             "line ends", () -> textLoops(AVX2_BYTES).filter(loops -> new LoopDrill(loops).mastersLineFeeds()));
     private static final VectorCode<TextLoops> PARSING = new VectorCode<>(
-            "parsing", () -> textLoops(AVX512_BYTES).filter(loops -> new LoopDrill(loops).mastersParsing()));
+            "parsing", () -> textLoops(AVX2_BYTES).filter(loops -> new LoopDrill(loops).mastersParsing()));
     private static final VectorCode<Sha256Lanes> SHA_256 = new VectorCode<>(
             "SHA-256",
             () -> textLoops(AVX512_BYTES).map(wideEnough -> loadVectorSha256()).filter(Sha256Drill::masters));

@@ -12,8 +12,14 @@ import java.util.function.Consumer;
 /** Has the vector loops over text compiled, and compares them with the plain ones. */
 final class LoopDrill {
     /** They take every branch of the loops, since the first use of any other would discard the compiled code. */
-    private static final List<String> LINES =
-            List.of("a,1,B,,", "0,234,7,," + "-".repeat(70), "f,56,Z," + "-".repeat(260), "?", "9,78,0,,", "b,9,C,,");
+    private static final List<String> LINES = List.of(
+            "a,1,B,,",
+            "0,234,7,," + "-".repeat(70),
+            "f,56,Z," + "-".repeat(260),
+            "?",
+            "c," + "5".repeat(40),
+            "9,78,0,,",
+            "b,9,C,,");
 
     private final TextLoops loops;
     private final PictureTables fixed = new PictureTables("x");
@@ -22,6 +28,7 @@ final class LoopDrill {
     private final int[] starts = new int[LINES.size()];
     private final int[] ends = new int[LINES.size()];
     private final int[] cursors = new int[LINES.size()];
+    private final byte[] windows = new byte[WINDOW_BYTES * (LINES.size() + 1)];
     private final long[] numbers = new long[NUMBERS * LINES.size()];
 
     LoopDrill(TextLoops loops) {
@@ -42,8 +49,8 @@ final class LoopDrill {
     boolean mastersParsing() {
         return masters(each -> {
             cursors[cursors.length - 1] = TextLoops.DROPPED;
-            each.read(fixed, text, cursors, ends, cursors.length, numbers);
-            each.read(withRun, text, cursors, ends, cursors.length, numbers);
+            each.read(fixed, text, cursors, ends, cursors.length, windows, numbers);
+            each.read(withRun, text, cursors, ends, cursors.length, windows, numbers);
             each.requireInRest((byte) ',', 1, text, cursors, ends, cursors.length);
         });
     }

@@ -21,7 +21,8 @@ final class PlainLoops implements TextLoops {
     }
 
     @Override
-    public void read(PictureTables picture, byte[] text, int[] cursors, int[] ends, int count, long[] numbers) {
+    public void read(
+            PictureTables picture, byte[] text, int[] cursors, int[] ends, int count, byte[] windows, long[] numbers) {
         int[] digits = new int[WINDOW_BYTES];
         for (int line = 0; line < count; line++) {
             if (cursors[line] != DROPPED) {

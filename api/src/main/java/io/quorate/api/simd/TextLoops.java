@@ -2,7 +2,7 @@ package io.quorate.api.simd;
 
 /** {@link PlainLoops} defines the results. Cursors and ends are indexes into the text, which the caller has checked. */
 public interface TextLoops {
-    /** One vector of AVX-512, and the bits of a long. */
+    /** One vector of AVX-512 or two of AVX2, and the bits of a long. */
     int WINDOW_BYTES = 64;
 
     int NUMBERS = WINDOW_BYTES / Long.BYTES;
@@ -22,7 +22,8 @@ public interface TextLoops {
      */
     int findLineFeeds(byte[] text, int from, int windows, int[] positions);
 
-    void read(PictureTables picture, byte[] text, int[] cursors, int[] ends, int count, long[] numbers);
+    /** The windows are scratch: one for each line, and one more. */
+    void read(PictureTables picture, byte[] text, int[] cursors, int[] ends, int count, byte[] windows, long[] numbers);
 
     void requireInRest(byte wanted, int times, byte[] text, int[] cursors, int[] ends, int count);
 }

@@ -1,8 +1,9 @@
 package io.quorate.api.simd;
 
-import static jdk.incubator.vector.VectorOperators.GE;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 
+import java.util.Arrays;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
@@ -15,9 +16,19 @@ import jdk.incubator.vector.VectorSpecies;
  * to a method of ours: if the compiler did not inline that method, the vector would become an object.
  */
 final class VectorLoops implements TextLoops {
-    private static final VectorSpecies<Byte> WINDOW = ByteVector.SPECIES_512;
-    private static final VectorSpecies<Byte> HALF = ByteVector.SPECIES_256;
     private static final int WIDEST_BYTES = ByteVector.SPECIES_PREFERRED.length();
+
+    /** A window is one vector of AVX-512, or two of AVX2. */
+    private static final VectorSpecies<Byte> BYTES =
+            WIDEST_BYTES >= WINDOW_BYTES ? ByteVector.SPECIES_512 : ByteVector.SPECIES_256;
+
+    private static final VectorSpecies<Short> SHORTS = BYTES.withLanes(short.class);
+    private static final VectorSpecies<Integer> INTS = BYTES.withLanes(int.class);
+    private static final VectorSpecies<Long> LONGS = BYTES.withLanes(long.class);
+    private static final int VECTOR_BYTES = BYTES.length();
+    private static final boolean HAS_HALVES = VECTOR_BYTES < WINDOW_BYTES;
+
+    private static final byte[] ZEROS = "0".repeat(WINDOW_BYTES).getBytes(US_ASCII);
 
     @Override
     public int widthBytes() {
@@ -43,111 +54,131 @@ final class VectorLoops implements TextLoops {
 
     /** A bit for each such byte in a window. */
     private static long mark(byte wanted, byte[] text, int start) {
-        if (WIDEST_BYTES >= WINDOW_BYTES) {
-            return ByteVector.fromArray(WINDOW, text, start).eq(wanted).toLong();
-        }
-        long first = ByteVector.fromArray(HALF, text, start).eq(wanted).toLong();
-        long second = ByteVector.fromArray(HALF, text, start + 32).eq(wanted).toLong();
-        return first | second << 32;
+        long bits = ByteVector.fromArray(BYTES, text, start).eq(wanted).toLong();
+        return HAS_HALVES
+                ? bits
+                        | ByteVector.fromArray(BYTES, text, start + VECTOR_BYTES)
+                                        .eq(wanted)
+                                        .toLong()
+                                << VECTOR_BYTES
+                : bits;
     }
 
     @Override
-    public void read(PictureTables picture, byte[] text, int[] cursors, int[] ends, int count, long[] numbers) {
-        // A line's numbers first hold its text, then its digits. So the later loops are the same for every line.
+    public void read(
+            PictureTables picture, byte[] text, int[] cursors, int[] ends, int count, byte[] windows, long[] numbers) {
+        // A line's window first holds its text, then its digits. So the later loops are the same for every line.
         if (picture.runLength > 0) {
-            copyPadded(picture, text, cursors, ends, count, numbers);
+            copyPadded(picture, text, cursors, ends, count, windows);
         } else {
-            copy(picture.form.length(), text, cursors, ends, count, numbers);
+            copy(picture.form.length(), text, cursors, ends, count, windows);
         }
-        match(picture.lookup(), cursors, count, numbers);
-        joinDigits(picture.lookup(), count, numbers);
+        for (int place = 0; place < WINDOW_BYTES; place += VECTOR_BYTES) {
+            match(picture.lookup(), place, cursors, count, windows);
+        }
+        for (int number = 0; number < NUMBERS; number += LONGS.length()) {
+            joinDigits(picture.lookup(), number, count, windows, numbers);
+        }
+        for (int line = 0; line < count; line++) {
+            if (cursors[line] == DROPPED) {
+                Arrays.fill(numbers, NUMBERS * line, NUMBERS * (line + 1), 0);
+            }
+        }
     }
 
-    private static void copy(int length, byte[] text, int[] cursors, int[] ends, int count, long[] numbers) {
+    private static void copy(int length, byte[] text, int[] cursors, int[] ends, int count, byte[] windows) {
         for (int line = 0; line < count; line++) {
             int cursor = cursors[line];
-            ByteVector.fromArray(WINDOW, text, Math.max(0, cursor))
-                    .reinterpretAsLongs()
-                    .intoArray(numbers, NUMBERS * line);
+            copyAtLeast(WINDOW_BYTES, text, Math.max(0, cursor), windows, WINDOW_BYTES * line);
             cursors[line] = droppedIfNegative(cursor + length, cursor | (ends[line] - cursor - length));
         }
     }
 
     /** Fills the run up with zeros on the left, which moves all that follows to its place in the form. */
     private static void copyPadded(
-            PictureTables picture, byte[] text, int[] cursors, int[] ends, int count, long[] numbers) {
+            PictureTables picture, byte[] text, int[] cursors, int[] ends, int count, byte[] windows) {
         int runStart = picture.runStart;
         int runLength = picture.runLength;
-        int length = picture.form.length();
-        ByteVector places = ByteVector.zero(WINDOW).addIndex(1);
-        VectorMask<Byte> beforeRun = places.lt((byte) runStart);
+        int afterRun = picture.form.length() - runStart - runLength;
         for (int line = 0; line < count; line++) {
-            int cursor = cursors[line];
-            int start = Math.max(0, cursor);
-            int room = ends[line] - start;
-            ByteVector bytes = ByteVector.fromArray(WINDOW, text, start);
-            // The sum makes the digits the ten lowest of the signed bytes.
-            long others = bytes.add((byte) (Byte.MIN_VALUE - '0'))
-                    .compare(GE, (byte) (Byte.MIN_VALUE + 10))
-                    .toLong();
-            int width = Math.min(Long.numberOfTrailingZeros(others >>> runStart), Math.min(runLength, room - runStart));
-            int zeros = runLength - width;
-            ByteVector sources = places.sub((byte) zeros);
-            sources.and((byte) 63)
-                    .selectFrom(bytes)
-                    .blend((byte) '0', sources.lt((byte) runStart))
-                    .blend(bytes, beforeRun)
-                    .reinterpretAsLongs()
-                    .intoArray(numbers, NUMBERS * line);
-            int faults = cursor | (room - length + zeros) | (width - 1) | (text[start + runStart] - '1');
-            cursors[line] = droppedIfNegative(start + length - zeros, faults);
+            copyAtLeast(runStart, text, Math.max(0, cursors[line]), windows, WINDOW_BYTES * line);
+            copyAtLeast(runLength, ZEROS, 0, windows, WINDOW_BYTES * line + runStart);
+            int run = Math.max(0, cursors[line]) + runStart;
+            int width = countDigits(text, run);
+            if (HAS_HALVES && width == VECTOR_BYTES) {
+                width += countDigits(text, run + VECTOR_BYTES);
+            }
+            width = Math.max(0, Math.min(width, Math.min(runLength, ends[line] - run)));
+            copyAtLeast(WINDOW_BYTES, text, run, windows, WINDOW_BYTES * line + runStart + runLength - width);
+            int next = run + width + afterRun;
+            cursors[line] =
+                    droppedIfNegative(next, cursors[line] | (ends[line] - next) | (width - 1) | (text[run] - '1'));
         }
+    }
+
+    /** Up to a window. What it writes beyond the length lies beyond the form, or is overwritten next. */
+    private static void copyAtLeast(int length, byte[] source, int from, byte[] target, int to) {
+        ByteVector.fromArray(BYTES, source, from).intoArray(target, to);
+        if (HAS_HALVES && length > VECTOR_BYTES) {
+            ByteVector.fromArray(BYTES, source, from + VECTOR_BYTES).intoArray(target, to + VECTOR_BYTES);
+        }
+    }
+
+    /** Those at the start of one vector. The sum makes the digits the ten lowest of the signed bytes. */
+    private static int countDigits(byte[] text, int start) {
+        return Long.numberOfTrailingZeros(~ByteVector.fromArray(BYTES, text, start)
+                .add((byte) (Byte.MIN_VALUE - '0'))
+                .lt((byte) (Byte.MIN_VALUE + 10))
+                .toLong());
     }
 
     private static int droppedIfNegative(int cursor, int test) {
         return cursor | test >> 31;
     }
 
-    private static void match(PictureTables.Lookup lookup, int[] cursors, int count, long[] numbers) {
-        ByteVector lowest = ByteVector.fromArray(WINDOW, lookup.lowest, 0);
-        ByteVector highest = ByteVector.fromArray(WINDOW, lookup.highest, 0);
-        ByteVector firstLetters = ByteVector.fromArray(WINDOW, lookup.firstLetters, 0);
+    /** Checks one vector of each window, from this place on, and leaves each character's value there. */
+    private static void match(PictureTables.Lookup lookup, int place, int[] cursors, int count, byte[] windows) {
+        ByteVector lowest = ByteVector.fromArray(BYTES, lookup.lowest, place);
+        ByteVector highest = ByteVector.fromArray(BYTES, lookup.highest, place);
+        ByteVector firstLetters = ByteVector.fromArray(BYTES, lookup.firstLetters, place);
         ByteVector letterCounts =
-                ByteVector.fromArray(WINDOW, lookup.letterCounts, 0).add(Byte.MIN_VALUE);
+                ByteVector.fromArray(BYTES, lookup.letterCounts, place).add(Byte.MIN_VALUE);
         ByteVector toLowest = firstLetters.add(Byte.MIN_VALUE);
         ByteVector letterZeros = firstLetters.sub((byte) 10);
-        ByteVector digitZeros = ByteVector.broadcast(WINDOW, (byte) '0');
-        ByteVector sources = ByteVector.fromArray(WINDOW, lookup.sources, 0);
-        ByteVector used = ByteVector.fromArray(WINDOW, lookup.used, 0);
+        ByteVector digitZeros = ByteVector.broadcast(BYTES, (byte) '0');
         for (int line = 0; line < count; line++) {
-            ByteVector bytes = LongVector.fromArray(LongVector.SPECIES_512, numbers, NUMBERS * line)
-                    .reinterpretAsBytes();
+            ByteVector bytes = ByteVector.fromArray(BYTES, windows, WINDOW_BYTES * line + place);
             VectorMask<Byte> letters = bytes.sub(toLowest).lt(letterCounts);
-            long matching = bytes.max(lowest)
-                    .min(highest)
-                    .blend(bytes, letters)
-                    .eq(bytes)
-                    .toLong();
-            if ((~matching | cursors[line] >> 31) == 0) {
-                sources.selectFrom(bytes.sub(digitZeros.blend(letterZeros, letters)))
-                        .and(used)
-                        .reinterpretAsLongs()
-                        .intoArray(numbers, NUMBERS * line);
-            } else {
+            bytes.sub(digitZeros.blend(letterZeros, letters)).intoArray(windows, WINDOW_BYTES * line + place);
+            if (!bytes.max(lowest).min(highest).eq(bytes).or(letters).allTrue()) {
                 cursors[line] = DROPPED;
-                LongVector.zero(LongVector.SPECIES_512).intoArray(numbers, NUMBERS * line);
             }
         }
     }
 
-    /** Into pairs, fours and eights. Lanes are little-endian, so the low half of each holds the higher digits. */
-    private static void joinDigits(PictureTables.Lookup lookup, int count, long[] numbers) {
-        ShortVector radixes = ShortVector.fromArray(ShortVector.SPECIES_512, lookup.radixes, 0);
-        IntVector squares = IntVector.fromArray(IntVector.SPECIES_512, lookup.squares, 0);
-        LongVector fourthPowers = LongVector.fromArray(LongVector.SPECIES_512, lookup.fourthPowers, 0);
-        for (int at = 0; at < NUMBERS * count; at += NUMBERS) {
-            ShortVector digits =
-                    LongVector.fromArray(LongVector.SPECIES_512, numbers, at).reinterpretAsShorts();
+    /**
+     * Gathers the digits of one vector of numbers, from this number on, and joins them into pairs, fours and eights. Lanes
+     * are little-endian, so the low half of each holds the higher digits.
+     */
+    private static void joinDigits(PictureTables.Lookup lookup, int number, int count, byte[] windows, long[] numbers) {
+        ByteVector places = ByteVector.fromArray(BYTES, lookup.sources, Long.BYTES * number);
+        ByteVector sources = places.and((byte) (VECTOR_BYTES - 1));
+        ByteVector used = ByteVector.fromArray(BYTES, lookup.used, Long.BYTES * number);
+        ByteVector inSecondHalf = used.blend((byte) 0, places.lt((byte) VECTOR_BYTES));
+        ByteVector inFirstHalf = used.sub(inSecondHalf);
+        ShortVector radixes = ShortVector.fromArray(SHORTS, lookup.radixes, 4 * number);
+        IntVector squares = IntVector.fromArray(INTS, lookup.squares, 2 * number);
+        // The mask lets the compiler use the quick multiplication of 32 bits.
+        LongVector fourthPowers =
+                LongVector.fromArray(LONGS, lookup.fourthPowers, number).and(0xFFFFFFFFL);
+        for (int line = 0; line < count; line++) {
+            ByteVector gathered = sources.selectFrom(ByteVector.fromArray(BYTES, windows, WINDOW_BYTES * line))
+                    .and(inFirstHalf);
+            if (HAS_HALVES) {
+                ByteVector second = ByteVector.fromArray(BYTES, windows, WINDOW_BYTES * line + VECTOR_BYTES);
+                gathered = gathered.or(sources.selectFrom(second).and(inSecondHalf));
+            }
+            ShortVector digits = gathered.reinterpretAsShorts();
             IntVector pairs = digits.and((short) 0xFF)
                     .mul(radixes)
                     .add(digits.lanewise(LSHR, 8))
@@ -157,7 +188,7 @@ final class VectorLoops implements TextLoops {
             fours.and(0xFFFFFFFFL)
                     .mul(fourthPowers)
                     .add(fours.lanewise(LSHR, 32))
-                    .intoArray(numbers, at);
+                    .intoArray(numbers, NUMBERS * line + number);
         }
     }
 
@@ -170,14 +201,11 @@ final class VectorLoops implements TextLoops {
             }
             int found = 0;
             for (; ends[line] - start >= 2 * WINDOW_BYTES; start += WINDOW_BYTES) {
-                found += Long.bitCount(
-                        ByteVector.fromArray(WINDOW, text, start).eq(wanted).toLong());
+                found += Long.bitCount(mark(wanted, text, start));
             }
             // Always two windows, since whether one would do cannot be predicted.
-            long first = ByteVector.fromArray(WINDOW, text, start).eq(wanted).toLong();
-            long second = ByteVector.fromArray(WINDOW, text, start + WINDOW_BYTES)
-                    .eq(wanted)
-                    .toLong();
+            long first = mark(wanted, text, start);
+            long second = mark(wanted, text, start + WINDOW_BYTES);
             int left = ends[line] - start;
             long part = (1L << (left & 63)) - 1;
             long needsBoth = -(left >> 6);

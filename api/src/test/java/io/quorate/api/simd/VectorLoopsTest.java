@@ -32,7 +32,7 @@ class VectorLoopsTest {
                         && System.getProperty("os.arch").equals("amd64")
                 ? vectors.widthBytes()
                 : 0;
-        assertThat(LoopChoice.parsesWithVectors()).isEqualTo(widthBytes >= 64);
+        assertThat(LoopChoice.parsesWithVectors()).isEqualTo(widthBytes >= 32);
         assertThat(LoopChoice.forLineFeeds(0).isPresent()).isEqualTo(widthBytes >= 32);
         assertThat(LoopChoice.forSha256(0).isPresent()).isEqualTo(widthBytes >= 64);
     }
@@ -150,9 +150,11 @@ class VectorLoopsTest {
         int[] expectedCursors = cursors.clone();
         long[] expected = new long[NUMBERS * cursors.length];
         long[] numbers = new Random(count).longs(expected.length).toArray();
+        byte[] windows = new byte[WINDOW_BYTES * (cursors.length + 1)];
+        new Random(count).nextBytes(windows);
 
-        plain.read(picture, text, expectedCursors, ends, cursors.length, expected);
-        vectors.read(picture, text, cursors, ends, cursors.length, numbers);
+        plain.read(picture, text, expectedCursors, ends, cursors.length, windows, expected);
+        vectors.read(picture, text, cursors, ends, cursors.length, windows, numbers);
         assertThat(cursors).as(picture.form).isEqualTo(expectedCursors);
         assertThat(numbers).as(picture.form).isEqualTo(expected);
 
