@@ -7,7 +7,7 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import java.nio.ByteBuffer;
 
-/** Costs a third of SHA-256 on any processor. It is proven that two chunks collide for one key in 2^44 at most. */
+/** The tag in the indexes that release 0.1.0 wrote. Two chunks collide for one key in 2^44 at most. */
 final class PolymurTag implements ChunkTag {
     private final StoreKey key;
     private final Hasher64 polymur;

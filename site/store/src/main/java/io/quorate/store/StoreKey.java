@@ -9,7 +9,6 @@ import com.google.common.hash.Hashing;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.function.Supplier;
 
 /**
  * The secret with which a site recognises what it wrote into its own store. Others write there too, such as the banks
@@ -21,21 +20,13 @@ public final class StoreKey {
 
     private final byte[] secret;
     private final HashFunction hmac;
-    private final ChunkTag ghash;
-    private final ChunkTag polymur;
-    private final Supplier<GhashSpeed> ghashSpeed;
+    private final List<ChunkTag> chunkTags;
 
     private StoreKey(byte[] secret) {
-        this(secret, GhashSpeed::now);
-    }
-
-    StoreKey(byte[] secret, Supplier<GhashSpeed> ghashSpeed) {
         checkArgument(secret.length == BYTES, "a store's key has %s bytes, not %s", BYTES, secret.length);
         this.secret = secret;
         this.hmac = Hashing.hmacSha256(secret);
-        this.ghash = new GhashTag(this);
-        this.polymur = new PolymurTag(this);
-        this.ghashSpeed = ghashSpeed;
+        this.chunkTags = List.of(new NhTag(this), new PolymurTag(this));
     }
 
     public static StoreKey of(byte[] secret) {
@@ -58,18 +49,14 @@ public final class StoreKey {
         return HexFormat.of().formatHex(secret);
     }
 
-    /** The kind to write, since it is the cheapest here and now. */
+    /** The kind to write. */
     ChunkTag chunkTag() {
-        return chunkTags().get(0);
+        return chunkTags.get(0);
     }
 
-    /** The kinds that are cheaper to check than SHA-256, the cheapest first. */
+    /** The kinds that an index may hold. */
     List<ChunkTag> chunkTags() {
-        return switch (ghashSpeed.get()) {
-            case FAST -> List.of(ghash, polymur);
-            case SLOW -> List.of(polymur, ghash);
-            case COLD -> List.of(polymur);
-        };
+        return chunkTags;
     }
 
     /** Starts an HMAC. The purpose comes first, so that a tag made for one purpose is worthless for another. */
