@@ -109,8 +109,9 @@ final class Collector extends TaskContext {
                 if (repeated == null
                         || repeated.skipsOne()
                         || !repeated.offer(partition, keyOfRecord(), valueOfRecord())) {
-                    buffer.add(partition, record);
-                    keepWithinMemory();
+                    if (buffer.add(partition, records, position, record.end() - position) || record.end() == end) {
+                        keepWithinMemory();
+                    }
                 }
             } catch (Throwable thrown) {
                 throw task.blame().onMachine(thrown);

@@ -59,6 +59,34 @@ final class EntrySorter {
         return (bytes << LEFT_BITS | Math.min(bytesLeft, MORE_FOLLOWS)) << ADDRESS_BITS | address;
     }
 
+    /**
+     * Writes the entries of the records from {@code from} on, for as long as they are simple, have the lengths of the first, end by {@code to},
+     * and have keys that start below the bound, and there is room. The processor then need not wait for each length before it reads the next.
+     *
+     * @param bound the first eight bytes of a key, with the sign bit flipped
+     * @param base what makes an address of a position
+     * @return the index after the last entry
+     */
+    static int addEntriesOfOneSize(
+            byte[] array, int from, int to, long bound, long base, long[] entries, int firstIndex) {
+        int header = Records.headerAt(array, from);
+        int size = Records.sizeOfSimple(header);
+        int index = firstIndex;
+        if (Records.isSimple(header) && array[from] >= Long.BYTES) {
+            long rest = ((long) MORE_FOLLOWS << ADDRESS_BITS) + base;
+            for (int position = from;
+                    position <= to - size && index < entries.length && Records.headerAt(array, position) == header;
+                    position += size) {
+                long word = Records.wordAt(array, position + 2);
+                if (word + Long.MIN_VALUE >= bound) {
+                    break;
+                }
+                entries[index++] = (word >>> Integer.SIZE << (LEFT_BITS + ADDRESS_BITS)) + rest + position;
+            }
+        }
+        return index;
+    }
+
     static long addressOf(long entry) {
         return entry & ((1L << ADDRESS_BITS) - 1);
     }
@@ -281,11 +309,25 @@ final class EntrySorter {
     private void orderPair(int index) {
         long first = entries[index];
         long second = entries[index + 1];
-        show(left, addressOf(first));
-        show(right, addressOf(second));
-        long change = (first ^ second) & (right.compareWith(left) >> 31);
+        long change = (first ^ second) & maskIfLess(addressOf(second), addressOf(first));
         entries[index] = first ^ change;
         entries[index + 1] = second ^ change;
+    }
+
+    private long maskIfLess(long first, long second) {
+        byte[] firstPage = pages.pageOf(first);
+        byte[] secondPage = pages.pageOf(second);
+        int header = Records.headerAt(firstPage, Pages.offsetOf(first));
+        int length = Records.sizeOfSimple(header) - 2;
+        if (header == Records.headerAt(secondPage, Pages.offsetOf(second))
+                && Records.isSimple(header)
+                && length >= Long.BYTES) {
+            return Records.maskIfLess(
+                    firstPage, Pages.offsetOf(first) + 2, secondPage, Pages.offsetOf(second) + 2, length);
+        }
+        show(left, first);
+        show(right, second);
+        return left.compareWith(right) >> 31;
     }
 
     private void insertByRecord(int from, int to) {

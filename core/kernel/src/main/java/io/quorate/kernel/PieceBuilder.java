@@ -30,6 +30,10 @@ final class PieceBuilder {
         return length >= FULL_BYTES;
     }
 
+    boolean wouldBeFullWith(int bytes) {
+        return length + bytes >= FULL_BYTES;
+    }
+
     void add(Cursor record) {
         add(record.array, record.start, record.end());
     }

@@ -21,6 +21,8 @@ final class Records {
             MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
+    private static final VarHandle CHARS = MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
+
     /** The longest record whose lengths take a byte each. */
     static final int MAX_SIMPLE_BYTES = 2 + 2 * Byte.MAX_VALUE;
 
@@ -154,6 +156,38 @@ final class Records {
         int missing = (Long.BYTES - positive) & ((positive - Long.BYTES) >> 31);
         // In two steps, since Java takes a shift by 64 for a shift by 0.
         return (long) LONGS.get(array, offset) & (-1L << (4 * missing) << (4 * missing));
+    }
+
+    /** Eight bytes, big-endian. */
+    static long wordAt(byte[] array, int offset) {
+        return (long) LONGS.get(array, offset);
+    }
+
+    /** A record's first two bytes. They are its lengths, if it is {@linkplain #isSimple simple}. */
+    static int headerAt(byte[] array, int start) {
+        return (char) CHARS.get(array, start);
+    }
+
+    static int headerOf(PairWidth width) {
+        return Long.BYTES * (width.keyWords() | width.valueWords() << Byte.SIZE);
+    }
+
+    /** Whether each length takes one byte. */
+    static boolean isSimple(int header) {
+        return (header & 0x8080) == 0;
+    }
+
+    static int sizeOfSimple(int header) {
+        return 2 + (header & 0xFF) + (header >> Byte.SIZE);
+    }
+
+    /** All ones if the left bytes are less than the right, and otherwise zero. There are eight of each at least. */
+    static long maskIfLess(byte[] left, int leftOffset, byte[] right, int rightOffset, int length) {
+        int word = commonBytes(left, leftOffset, right, rightOffset, length - Long.BYTES);
+        long first = wordAt(left, leftOffset + word);
+        long second = wordAt(right, rightOffset + word);
+        // The borrow of their difference. See Hacker's Delight, section 2-12.
+        return ((~first & second) | (~(first ^ second) & (first - second))) >> 63;
     }
 
     /** Quicker than the JDK for a few bytes, which that compares one by one. */

@@ -80,6 +80,7 @@ final class SegmentWriter {
                 current = combineGroup();
                 continue;
             }
+            current = run.moveLoneRecords(current, builder);
             int start = builder.length();
             builder.add(current);
             if (combiner == null) {

@@ -1,5 +1,6 @@
 package io.quorate.kernel;
 
+import io.quorate.api.PairWidth;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -74,6 +75,25 @@ final class SlicedSort extends Cursor implements Run {
             return show(entries[index++]);
         }
         return nextAtEdge();
+    }
+
+    @Override
+    public int readWords(PairWidth width, long[] words, int fromPair, int toPair) {
+        int header = Records.headerOf(width);
+        int length = width.words();
+        // A slice's last record is left to nextAtEdge.
+        int end = Math.min(count - 1, index + toPair - fromPair);
+        int pair = fromPair;
+        for (int entry = index; entry < end; entry++) {
+            long address = EntrySorter.addressOf(entries[entry]);
+            byte[] page = pages.pageOf(address);
+            if (Records.headerAt(page, Pages.offsetOf(address)) != header) {
+                break;
+            }
+            Records.readWords(page, Pages.offsetOf(address) + 2, words, pair++ * length, length);
+        }
+        index += pair - fromPair;
+        return pair;
     }
 
     private Cursor nextAtEdge() throws IOException {
@@ -204,7 +224,13 @@ final class SlicedSort extends Cursor implements Run {
 
     /** Returns where they end. */
     private int addFollowers(Cursor head, int limit, long boundPrefix) {
-        int end = head.end();
+        int size = head.end() - head.start;
+        // The head's entry is written once more.
+        int alike = EntrySorter.addEntriesOfOneSize(
+                        head.array, head.start, limit, boundPrefix, -head.start, entries, count - 1)
+                - count;
+        int end = head.end() + Math.max(0, alike) * size;
+        count += Math.max(0, alike);
         for (; end < limit; end = walker.end()) {
             walker.moveTo(head.array, end);
             if (prefixOf(walker) >= boundPrefix || walker.end() > limit) {

@@ -83,15 +83,23 @@ final class SortBuffer {
         return chain.block - Pages.offsetOf(chain.block) + start;
     }
 
-    /** The same for a record that is encoded already, in a buffer that does not count. */
-    void add(int partition, Cursor record) {
-        int size = record.end() - record.start;
-        Chain chain = chainWithRoom(partition, size);
-        System.arraycopy(record.array, record.start, chain.page, chain.position, size);
-        chain.position += size;
+    /**
+     * The same for a record that is encoded already, in a buffer that does not count. Returns false if it is sure to
+     * have taken no memory but its place in the index, which is so for all but one record of each stretch.
+     */
+    boolean add(int partition, byte[] records, int start, int size) {
+        Chain chain = chains[partition];
+        boolean needsRoom = chain == null || size > chain.fetchedEnd - chain.position;
+        if (needsRoom) {
+            chain = makeRoom(partition, size);
+        }
+        int position = chain.position;
+        chain.position = position + size;
         chain.records++;
         chain.bytes += size;
         count++;
+        System.arraycopy(records, start, chain.page, position, size);
+        return needsRoom;
     }
 
     private Chain chainWithRoom(int partition, int size) {
@@ -192,6 +200,39 @@ final class SortBuffer {
             return this;
         }
 
+        @Override
+        public Cursor moveLoneRecords(Cursor current, PieceBuilder builder) {
+            if (counterBytes > 0) {
+                return this;
+            }
+            byte[] page = array;
+            int offset = start;
+            int next = index;
+            long prefix = Records.prefix(page, keyOffset, keyLength);
+            for (int header = Records.headerAt(page, offset); next < readyEnd; next++) {
+                long address = EntrySorter.addressOf(entries[next]);
+                byte[] nextPage = pages.pageOf(address);
+                int nextOffset = Pages.offsetOf(address);
+                int nextHeader = Records.headerAt(nextPage, nextOffset);
+                int size = Records.sizeOfSimple(header);
+                if (!Records.isSimple(header | nextHeader) || builder.wouldBeFullWith(size)) {
+                    break;
+                }
+                long nextPrefix = Records.prefix(nextPage, nextOffset + 2, nextHeader & 0xFF);
+                if (nextPrefix == prefix) {
+                    break;
+                }
+                builder.add(page, offset, offset + size);
+                page = nextPage;
+                offset = nextOffset;
+                header = nextHeader;
+                prefix = nextPrefix;
+            }
+            index = next;
+            moveTo(page, offset);
+            return this;
+        }
+
         private boolean prepareNextRecords() {
             if (index == partitionEnd && !sortNextPartition()) {
                 return false;
@@ -237,8 +278,12 @@ final class SortBuffer {
 
         private void addEntries(byte[] page, int pageAddress, int from, int to) {
             prefetched = Pages.touch(page, from, Math.min(to, from + MAX_BLOCK_BYTES));
-            int added = partitionEnd;
-            for (int position = from; position < to; position = end()) {
+            int added = counterBytes > 0
+                    ? partitionEnd
+                    : EntrySorter.addEntriesOfOneSize(
+                            page, from, to, Long.MAX_VALUE, pageAddress, entries, partitionEnd);
+            int addedBytes = (added - partitionEnd) * Records.sizeOfSimple(Records.headerAt(page, from));
+            for (int position = from + addedBytes; position < to; position = end()) {
                 moveTo(page, position + counterBytes);
                 entries[added++] = EntrySorter.entry(page, keyOffset, keyLength, pageAddress + start);
             }
