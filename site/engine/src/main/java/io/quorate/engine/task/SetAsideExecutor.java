@@ -29,6 +29,9 @@ final class SetAsideExecutor implements TaskExecutor, Closeable {
     /** Follows a map's pieces if the kernel could not set all of them aside. */
     static final Piece INCOMPLETE = new Piece(0, -1, SLICE, new byte[0], 0, 0);
 
+    /** Linux caches larger writes in larger pages. One for each piece costs 40% more. */
+    private static final int WRITE_BYTES = 256 * 1024;
+
     private final TaskExecutor executor;
     private final SetAsideFolder folder;
     private final SetAsideOrders orders;
@@ -68,7 +71,9 @@ final class SetAsideExecutor implements TaskExecutor, Closeable {
         if (files.isEmpty() && !orders.stripes().isEmpty() && folder.hasRoom()) {
             for (int stripe : orders.stripes()) {
                 attempt(() -> files.put(
-                        stripe, new CountingOutputStream(new BufferedOutputStream(folder.create(job, run, stripe)))));
+                        stripe,
+                        new CountingOutputStream(
+                                new BufferedOutputStream(folder.create(job, run, stripe), WRITE_BYTES))));
             }
         }
         return !files.isEmpty();
