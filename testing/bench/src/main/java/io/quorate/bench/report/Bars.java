@@ -31,22 +31,31 @@ final class Bars {
 
     static List<Bar> judge(Results results) {
         Bars bars = new Bars(results);
+        bars.sinceTheRelease();
         bars.withoutFaults();
         bars.overheads();
         bars.withFaults();
         return bars.bars;
     }
 
+    /** The release's figures are those of results/since-the-release.txt, so these hold only in the standard setting. */
+    private void sinceTheRelease() {
+        String nights = "(ordinary|quarter-end|storm)/four-sites/";
+        String siteLost = "(dark|garbage)/.*";
+        time("A site lost, worst moment: 0.55 x the release", nights + siteLost, 0.55 * 13.3);
+        time("The same: 0.85 x the release's expert Spark", nights + siteLost, 0.85 * 8.81);
+        time("The same, prepared: 0.4 x that", "prepared/" + siteLost, 0.4 * 8.81);
+        time(
+                "A site lost: 0.5 x today's fastest peer",
+                "ordinary/four-sites/" + siteLost,
+                0.5 * least("ordinary" + PEERS, SECONDS));
+        time("Any one liar: the release with a site dark", nights + "liar/.*", 13.3);
+        time("No fault: 0.7 x the release", "ordinary/(quorate|four-sites/none)", 0.7 * 8.42);
+        time("From files by prepare: 0.55 x the release by adopt", "prepared/from-files", 0.55 * 12.1);
+        add("The same: 0.6 x its CPU (core-s/GB)", "prepared/from-files", CPU, 0.6 * 17.7);
+    }
+
     private void withoutFaults() {
-        for (String night : List.of("ordinary", "quarter-end")) {
-            double fastest = least(night + PEERS, SECONDS);
-            time("Night, " + night + ": 0.5 x the fastest peer", night + "/quorate", 0.5 * fastest);
-            time("The same from files on disk, hashing included", night + "/quorate-from-files", 0.5 * fastest);
-        }
-        double hadoop = least("ordinary/hadoop-by-\\w+", CPU);
-        add("CPU of all sites: 0.75 x Hadoop's (core-s/GB)", "ordinary/quorate", CPU, 0.75 * hadoop);
-        add("The same, hashing included (core-s/GB)", "ordinary/quorate-from-files", CPU, 0.75 * hadoop);
-        add("CPU of all sites, hashing included: 20 core-s/GB", "ordinary/quorate-from-files", CPU, 20);
         double ordinary = seconds("nights/ordinary/quorate");
         time("Quarter-end: 1.2 x ordinary", "nights/quarter-end/quorate", 1.2 * ordinary);
         time("Storm: 1.2 x ordinary", "nights/storm/quorate", 1.2 * ordinary);

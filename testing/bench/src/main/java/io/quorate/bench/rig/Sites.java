@@ -151,7 +151,8 @@ public final class Sites implements AutoCloseable {
         Map<String, Cpu> cpuBefore = Map.copyOf(Maps.transformValues(pidsBySite(before), Cpu::of));
         Trace trace = new Trace();
         if (traces) {
-            trace.watch(pidsBySite(before), client, "job-" + jobs.get());
+            trace.watch(pidsBySite(before));
+            trace.watch(client, "job-" + jobs.get());
         }
         bound = new CountDownLatch(1);
         FutureTask<Void> happening = new FutureTask<>(() -> {
@@ -290,11 +291,24 @@ public final class Sites implements AutoCloseable {
 
     private Cost adopt(Workload workload, String name, Runnable first) throws IOException, InterruptedException {
         link(workload, name);
+        // What the night before has kept would have reached the disks long ago.
+        checkState(new ProcessBuilder("sync", "-f", home.toString()).start().waitFor() == 0, "sync failed");
         Cpu before = cpu(status());
+        Trace trace = new Trace();
+        if (traces) {
+            trace.watch(pidsBySite(status()));
+        }
         long startNanos = System.nanoTime();
-        first.run();
-        client.adopt(name, name, PATIENCE);
+        try (trace) {
+            first.run();
+            trace.mark("adopt");
+            client.adopt(name, name, PATIENCE);
+            trace.mark("end");
+        }
         double seconds = (System.nanoTime() - startNanos) / 1e9;
+        if (traces) {
+            System.err.println(name + ": " + trace);
+        }
         // The client does not wait for the slowest site.
         awaitQuiet();
         double cpuSeconds = cpu(status()).secondsSince(before);

@@ -29,8 +29,7 @@ final class Trace implements AutoCloseable {
         events.merge(event, seconds(), Math::min);
     }
 
-    /** Asking for the status costs the coordinators a little, so runs are watched only on request. */
-    void watch(Map<String, List<Long>> pidsBySite, Client client, String job) {
+    void watch(Map<String, List<Long>> pidsBySite) {
         pidsBySite.forEach((site, pids) -> {
             Cpu[] last = {Cpu.of(pids)};
             repeat(() -> {
@@ -40,6 +39,10 @@ final class Trace implements AutoCloseable {
                 last[0] = now;
             });
         });
+    }
+
+    /** Asking for the status costs the coordinators a little, so runs are watched only on request. */
+    void watch(Client client, String job) {
         repeat(() -> timer.execute(() -> {
             double asked = seconds();
             JobStatus status = client.status(job);
