@@ -175,7 +175,7 @@ final class Datasets {
             BindDataset.Builder request, LocalDataset local, Optional<String> jobId, boolean bound, Deadline deadline) {
         Surveys surveys =
                 new Surveys(sites, local.root(), Manifests.baseRoots(local.manifest()), Surveys.Reading.EVERY_FILE);
-        Delivery delivery = new Delivery(local, jobId, surveys);
+        Delivery delivery = new Delivery(local, jobId, surveys, sites.threads());
         // The only point of putting a bound dataset is to refill the others, so that is waited for.
         LongSupplier refilled = bound ? delivery::sentBytes : () -> 0;
         Function<Site, Surveys.Survey> send =

@@ -1,6 +1,12 @@
 package io.quorate.client;
 
+import com.google.common.primitives.Longs;
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
+import io.grpc.Channel;
+import io.grpc.Context;
 import io.grpc.Deadline;
+import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.quorate.protocol.evidence.RequestRules;
@@ -10,20 +16,32 @@ import io.quorate.transport.wire.UploadPiece;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 
 /**
  * Brings a local dataset to the sites. Each is sent only the files that it lacks, so a {@code put} that was
  * interrupted goes on where it stopped. Thread-safe.
  */
 final class Delivery {
+    /** One carries at most 4 MiB in a round trip, which is 52 MB/s at 80 ms. Linux's default TCP buffers allow little more. */
+    private static final int MOST_CONNECTIONS = 8;
+
+    /** A new connection costs three round trips. */
+    static final long LEAST_BYTES_PER_CONNECTION = 32 << 20;
+
+    private final Executor threads;
     private final LocalDataset local;
     private final Optional<String> jobId;
     private final Surveys surveys;
     private final AtomicLong sentBytes = new AtomicLong();
 
     /** @param jobId the job whose parts these files are; a site copies those that it holds from its own store */
-    Delivery(LocalDataset local, Optional<String> jobId, Surveys surveys) {
+    Delivery(LocalDataset local, Optional<String> jobId, Surveys surveys, Executor threads) {
+        this.threads = threads;
         this.local = local;
         this.jobId = jobId;
         this.surveys = surveys;
@@ -66,7 +84,7 @@ final class Delivery {
     Surveys.Survey to(Site site) {
         BitSet missing = missingAt(site);
         missing.and(allFiles());
-        send(site, missing);
+        send(site, sendSideBySide(site, missing));
         BitSet kept = allFiles();
         kept.andNot(missing);
         if (kept.isEmpty()) {
@@ -138,12 +156,49 @@ final class Delivery {
         return all;
     }
 
-    private void send(Site site, BitSet files) {
-        if (files.isEmpty()) {
-            return;
+    /** Sends a large delivery on connections of its own. Returns the files that are left, as when the site has refused one. */
+    private BitSet sendSideBySide(Site site, BitSet files) {
+        long bytes = files.stream()
+                .mapToLong(index -> local.manifest().getFiles(index).getLengthBytes())
+                .sum();
+        long connections = Longs.min(MOST_CONNECTIONS, files.cardinality(), bytes / LEAST_BYTES_PER_CONNECTION);
+        if (connections < 2 || !local.source().lendsMany()) {
+            return files;
         }
-        try (Upload upload = new Upload(site, sentBytes::addAndGet)) {
-            for (int index : files.stream().toArray()) {
+        Queue<Integer> unsent = queueOf(files);
+        List<ListenableFuture<Boolean>> streams = LongStream.range(0, connections)
+                .mapToObj(each -> Futures.submit(Context.current().wrap(() -> trySendingApart(site, unsent)), threads))
+                .toList();
+        BitSet left = Sites.join(Futures.allAsList(streams)).contains(false) ? missingAt(site) : new BitSet();
+        left.and(files);
+        return left;
+    }
+
+    private boolean trySendingApart(Site site, Queue<Integer> unsent) {
+        ManagedChannel channel = site.dial().get();
+        try {
+            send(channel, unsent);
+            return true;
+        } catch (StatusRuntimeException leftToTheUsualConnection) {
+            return false;
+        } finally {
+            channel.shutdownNow();
+        }
+    }
+
+    private void send(Site site, BitSet files) {
+        if (!files.isEmpty()) {
+            send(site.channel(), queueOf(files));
+        }
+    }
+
+    private static Queue<Integer> queueOf(BitSet files) {
+        return new ConcurrentLinkedQueue<>(files.stream().boxed().toList());
+    }
+
+    private void send(Channel channel, Queue<Integer> unsent) {
+        try (Upload upload = new Upload(channel, sentBytes::addAndGet)) {
+            for (Integer index = unsent.poll(); index != null; index = unsent.poll()) {
                 DatasetFile.Builder target = DatasetFile.newBuilder()
                         .setManifestDigest(local.manifestDigest())
                         .setFile(index);

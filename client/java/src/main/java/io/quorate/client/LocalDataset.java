@@ -33,6 +33,11 @@ record LocalDataset(Path folder, Manifest manifest, ByteString manifestDigest, F
     interface FileSource {
         /** The file with this path in the manifest is on the disk until {@code use} returns. */
         void lend(String path, Consumer<Path> use);
+
+        /** Whether the disk has room for many to be lent at once. */
+        default boolean lendsMany() {
+            return true;
+        }
     }
 
     LocalDataset(Path folder, Manifest manifest, ByteString manifestDigest) {

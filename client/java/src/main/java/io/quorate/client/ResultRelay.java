@@ -44,6 +44,11 @@ final class ResultRelay implements LocalDataset.FileSource {
     }
 
     @Override
+    public boolean lendsMany() {
+        return false;
+    }
+
+    @Override
     public void lend(String path, Consumer<Path> use) {
         try {
             Path own = Files.createTempDirectory(folder, "part");

@@ -8,9 +8,14 @@ import io.quorate.transport.wire.BlobDigests;
 import io.quorate.transport.wire.ClientServiceGrpc;
 import io.quorate.transport.wire.FileServiceGrpc;
 import java.time.Duration;
+import java.util.function.Supplier;
 
-/** The connection to one site. */
-record Site(String name, ManagedChannel channel, Patience patience) {
+/**
+ * The connection to one site.
+ *
+ * @param dial makes a further connection, which the caller must shut down
+ */
+record Site(String name, ManagedChannel channel, Supplier<ManagedChannel> dial, Patience patience) {
     /** Room for any decision. A liar's reply of tiny entries takes tens of times its size in memory. */
     private static final int MAX_REPLY_BYTES = 2 * Limits.MAX_PROPOSAL_BYTES;
 

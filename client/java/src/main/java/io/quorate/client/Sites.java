@@ -36,7 +36,10 @@ final class Sites implements AutoCloseable {
     Sites(Notary notary, Patience patience, Function<String, ManagedChannel> connect) {
         this.notary = notary;
         this.patience = patience;
-        notary.federation().sites().forEach(name -> sites.put(name, new Site(name, connect.apply(name), patience)));
+        notary.federation()
+                .sites()
+                .forEach(name ->
+                        sites.put(name, new Site(name, connect.apply(name), () -> connect.apply(name), patience)));
     }
 
     Notary notary() {

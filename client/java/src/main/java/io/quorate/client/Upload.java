@@ -2,6 +2,7 @@ package io.quorate.client;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.grpc.Channel;
 import io.grpc.StatusException;
 import io.grpc.stub.BlockingClientCall;
 import io.quorate.transport.wire.FileServiceGrpc;
@@ -27,10 +28,14 @@ final class Upload implements AutoCloseable {
         this(site, bytes -> {});
     }
 
-    /** @param onSent is told the size of each piece that has left */
     Upload(Site site, LongConsumer onSent) {
+        this(site.channel(), onSent);
+    }
+
+    /** @param onSent is told the size of each piece that has left */
+    Upload(Channel channel, LongConsumer onSent) {
         this.onSent = onSent;
-        call = FileServiceGrpc.newBlockingV2Stub(site.channel()).upload();
+        call = FileServiceGrpc.newBlockingV2Stub(channel).upload();
     }
 
     /** Sends a file under the target that the piece names. */

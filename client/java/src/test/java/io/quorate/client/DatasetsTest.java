@@ -11,7 +11,9 @@ import io.quorate.protocol.model.Unpadded;
 import io.quorate.protocol.wire.HoldingStatement;
 import io.quorate.protocol.wire.ManifestFile;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -30,6 +32,29 @@ class DatasetsTest extends WithFakeSites {
                 NO_ANSWER,
                 "sites a, b",
                 () -> federation.client(FakeFederation.HASTY).put("third", input, Client.FOREVER));
+    }
+
+    @Test
+    void aLargePutTakesSeveralConnectionsAndOutlivesTheRefusalOfOne() throws IOException {
+        Path large = Files.createDirectory(input.resolve("large"));
+        for (String name : List.of("one", "two", "three")) {
+            try (RandomAccessFile file =
+                    new RandomAccessFile(large.resolve(name).toFile(), "rw")) {
+                file.setLength(Delivery.LEAST_BYTES_PER_CONNECTION);
+            }
+        }
+        liar.dark = true;
+        federation.sites.values().forEach(site -> site.uploads.set(0));
+        federation.sites.values().forEach(site -> site.received.clear());
+        // The first brings the manifest.
+        federation.site("c").refusedUpload = 2;
+
+        assertThat(federation.client().put("second", large, Client.FOREVER).holders())
+                .containsExactly("b", "c", "d");
+
+        assertThat(federation.site("b").uploads).hasValue(4);
+        assertThat(federation.site("b").received).containsExactlyInAnyOrder("one", "two", "three");
+        assertThat(federation.site("c").received).containsExactlyInAnyOrder("one", "two", "three");
     }
 
     @Test

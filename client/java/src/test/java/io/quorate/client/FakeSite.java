@@ -66,6 +66,10 @@ final class FakeSite {
     final Map<ByteString, ByteString> contents = new ConcurrentHashMap<>();
     final List<String> received = new CopyOnWriteArrayList<>();
     final AtomicInteger uploads = new AtomicInteger();
+
+    /** Counted from 1. */
+    volatile int refusedUpload;
+
     final AtomicInteger hashings = new AtomicInteger();
     final AtomicInteger blobQuestions = new AtomicInteger();
     final AtomicInteger offers = new AtomicInteger();
@@ -268,10 +272,16 @@ final class FakeSite {
 
         @Override
         public StreamObserver<UploadPiece> upload(StreamObserver<Nothing> out) {
-            uploads.incrementAndGet();
+            boolean refused = uploads.incrementAndGet() == refusedUpload;
+            if (refused) {
+                out.onError(Status.UNAVAILABLE.asException());
+            }
             return new StreamObserver<>() {
                 @Override
                 public void onNext(UploadPiece piece) {
+                    if (refused) {
+                        return;
+                    }
                     if (piece.hasBlob()) {
                         blobs.put(piece.getBlob(), piece.getData());
                     } else if (piece.hasDatasetFile()) {
@@ -280,12 +290,12 @@ final class FakeSite {
                                 .orElseThrow()
                                 .getFiles(piece.getDatasetFile().getFile());
                         String root = RequestRules.uploadRoot(digest);
-                        List<ManifestFile> files =
-                                new ArrayList<>(roots.getOrDefault(root, Manifest.getDefaultInstance())
-                                        .getFilesList());
-                        files.removeIf(old -> old.getPath().equals(file.getPath()));
-                        files.add(file);
-                        roots.put(root, Manifests.of(files));
+                        roots.merge(root, Manifests.of(List.of(file)), (earlier, unused) -> {
+                            List<ManifestFile> files = new ArrayList<>(earlier.getFilesList());
+                            files.removeIf(old -> old.getPath().equals(file.getPath()));
+                            files.add(file);
+                            return Manifests.of(files);
+                        });
                         received.add(file.getPath());
                         contents.put(file.getDigest(), piece.getData());
                     }
@@ -296,7 +306,9 @@ final class FakeSite {
 
                 @Override
                 public void onCompleted() {
-                    stream(List.of(Nothing.getDefaultInstance()), out);
+                    if (!refused) {
+                        stream(List.of(Nothing.getDefaultInstance()), out);
+                    }
                 }
             };
         }

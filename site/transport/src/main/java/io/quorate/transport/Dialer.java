@@ -65,6 +65,7 @@ public final class Dialer implements AutoCloseable {
                 .eventLoopGroup(threads)
                 .channelType(NioSocketChannel.class)
                 .build();
+        channels.removeIf(ManagedChannel::isTerminated);
         channels.add(channel);
         return channel;
     }
