@@ -41,12 +41,20 @@ final class PrepareCommand extends Subcommand {
             description = "Of the whole input. Default: four times what the first call finds, and 4G at least.")
     Optional<Long> expectedBytes = Optional.empty();
 
+    // Takes a whole read of the input out of the close. Off since it costs each site 0.7 core-seconds a GB; turn it on
+    // if
+    // adopt will be given lines of sha256sum. See journal/one-pass-from-files.md.
+    @Option(
+            names = "--checksums",
+            description = "Computes now what `dataset adopt --expect` compares with sha256sum's.")
+    boolean checksums;
+
     @Option(names = "--timeout", paramLabel = "TIME", converter = Converters.Time.class, description = "Default: 24h.")
     Duration timeout = Duration.ofDays(1);
 
     @Override
     int run(Client client, Terminal terminal) {
-        JobRequest request = JobRequest.of(job.code());
+        JobRequest request = JobRequest.of(job.code()).checksums(checksums);
         job.applyTo(request);
         sites.applyTo(request);
         expectedBytes.ifPresent(request::expectedBytes);

@@ -33,6 +33,7 @@ public final class JobRequest {
     OptionalLong splitBytes = OptionalLong.empty();
     long leastDefaultSplitBytes = 1;
     boolean separateSplits;
+    boolean checksums;
     OptionalLong expectedBytes = OptionalLong.empty();
     Optional<String> via = Optional.empty();
 
@@ -63,6 +64,13 @@ public final class JobRequest {
     @CanIgnoreReturnValue
     public JobRequest expectedBytes(long bytes) {
         expectedBytes = OptionalLong.of(bytes);
+        return this;
+    }
+
+    /** For {@link Client#prepare}: the sites also compute each new file's plain SHA-256, so that no adoption waits for it. */
+    @CanIgnoreReturnValue
+    public JobRequest checksums(boolean wanted) {
+        checksums = wanted;
         return this;
     }
 

@@ -107,6 +107,7 @@ final class Preparation {
                 .setRoot(root)
                 .setSpecification(program.forMaps(layout.orElseGet(() -> program.layoutFor(LEAST_ASSUMED_BYTES, 1))))
                 .setMaxRejected(program.rejectLimit())
+                .setChecksums(request.checksums)
                 .setKeepNothing(layout.isEmpty())
                 .build();
         List<String> ready = views.answers().keySet().stream()

@@ -38,9 +38,6 @@ import java.util.function.Supplier;
 
 /** One attempt to bind a job's ID. All that can be wrong with the job is found before anything is sent. */
 final class Submission {
-    /** With more, a job might have too many tasks. */
-    private static final int MOST_REUSED_MAPS = Limits.MAX_TASKS - Limits.MAX_ROUNDS * Limits.MAX_PARTITIONS;
-
     private final Sites sites;
     private final Register register;
     private final Datasets datasets;
@@ -202,7 +199,7 @@ final class Submission {
         Specification layout = program.with(found.get().brief());
         if (program.hasOutgrown(layout, input.totalBytes())
                 || input.totalBytes() / layout.getSplitBytes() > Limits.MAX_TASKS
-                || MapPacking.countMaps(input.files(), layout) * Math.max(1, layout.getStripes()) > MOST_REUSED_MAPS) {
+                || MapPacking.countMaps(input.files(), layout) > RequestRules.mostMaps(layout)) {
             warnings.add("the kept maps are not used, because they were laid out for far less input; next time, give"
                     + " `quorate prepare` the option --expect-size");
             return Optional.empty();

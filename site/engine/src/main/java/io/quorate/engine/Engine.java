@@ -4,6 +4,7 @@ import io.quorate.engine.ControlServer.Connection;
 import io.quorate.engine.model.Assignment;
 import io.quorate.engine.model.DriverStatus;
 import io.quorate.engine.model.HashingResult;
+import io.quorate.engine.model.HashingStep;
 import io.quorate.engine.model.JobHandle;
 import io.quorate.engine.plan.JobStages;
 import io.quorate.engine.plan.Planner;
@@ -14,6 +15,7 @@ import io.quorate.engine.spark.DynamicAllocation;
 import io.quorate.engine.spark.SparkDriver;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.wire.ChecksumFiles;
+import io.quorate.protocol.wire.Checksummed;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.EngineEvent;
 import io.quorate.protocol.wire.RunTasks;
@@ -267,11 +269,19 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
     }
 
     private void checksum(ChecksumFiles request) {
-        planner.workArrived();
-        spark.checksum(
+        checksum(
                 request,
                 answer -> act(() ->
                         send(EngineEvent.newBuilder().setChecksummed(answer).build())));
+    }
+
+    void checksum(ChecksumFiles request, Consumer<Checksummed> answer) {
+        planner.workArrived();
+        spark.checksum(request, this::hostsOf, answer);
+    }
+
+    private Map<Integer, List<String>> hostsOf(List<HashingStep> steps) {
+        return storeHasHosts() ? locator.hostsOf(steps) : Map.of();
     }
 
     private void survey(SurveyFiles request) {
@@ -284,6 +294,6 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
 
     void survey(SurveyFiles request, UnaryOperator<HashingResult.Listed> afterListing, Consumer<Surveyed> answer) {
         planner.workArrived();
-        spark.survey(request, steps -> storeHasHosts() ? locator.hostsOf(steps) : Map.of(), afterListing, answer);
+        spark.survey(request, this::hostsOf, afterListing, answer);
     }
 }

@@ -16,8 +16,10 @@ import io.quorate.engine.model.HashingResult;
 import io.quorate.engine.plan.Planner;
 import io.quorate.engine.plan.Preparation;
 import io.quorate.engine.plan.PreparedFiles;
-import io.quorate.protocol.evidence.Limits;
+import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.wire.ChecksumFiles;
+import io.quorate.protocol.wire.Checksummed;
 import io.quorate.protocol.wire.CutStripes;
 import io.quorate.protocol.wire.EngineEvent;
 import io.quorate.protocol.wire.Manifest;
@@ -52,8 +54,8 @@ import java.util.function.UnaryOperator;
 final class Preparer {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(7);
 
-    /** Storing an index is mostly waiting for the disk, which commits syncs that wait side by side together. */
-    private static final int INDEXES_AT_ONCE = 8;
+    /** The largest night completes 300 files a second, and storing an index in HDFS or a bucket is mostly waiting. */
+    private static final int INDEXES_AT_ONCE = 64;
 
     private static final String NO_CALLER = "its caller has gone";
 
@@ -103,9 +105,30 @@ final class Preparer {
                     .build();
             engine.act(() -> engine.survey(survey, mapping, surveyed::complete));
             Surveyed.Builder files = surveyed.join().toBuilder();
+            if (request.getChecksums() && files.getError().isEmpty()) {
+                files.setError(rememberChecksums(files.build()));
+            }
             return EngineEvent.newBuilder()
                     .setPrepared(answer.setSurveyed(files.setRememberedBytes(rememberedBytes[0])));
         });
+    }
+
+    /** Returns why that failed, or the empty string. */
+    private String rememberChecksums(Surveyed files) {
+        try {
+            ChecksumFiles all = ChecksumFiles.newBuilder()
+                    .setRoot(files.getRoot())
+                    .addAllFiles(locator.store()
+                            .blobs()
+                            .readManifest(files.getManifestDigest())
+                            .getFilesList())
+                    .build();
+            CompletableFuture<Checksummed> answer = new CompletableFuture<>();
+            engine.act(() -> engine.checksum(all, answer::complete));
+            return answer.join().getError();
+        } catch (IOException | RuntimeException e) {
+            return describe(e);
+        }
     }
 
     private HashingResult.Listed map(
@@ -208,10 +231,8 @@ final class Preparer {
         Specification.Builder job = request.getSpecification().toBuilder();
         checkArgument(job.getSplitBytes() > 0 && job.getPartitionsCount() > 0, "the layout is malformed");
         long maps = Manifests.countSplits(files, job.getSplitBytes()) / splitsPerMap;
-        checkArgument(
-                maps <= Limits.MAX_TASKS / Math.max(1, job.getStripes()),
-                "a job has at most %s tasks; use larger splits",
-                Limits.MAX_TASKS);
+        long mostMaps = RequestRules.mostMaps(request.getSpecification());
+        checkArgument(maps <= mostMaps, "this job has at most %s maps; use larger splits", mostMaps);
         job.setDataset(request.getRoot())
                 .setManifestDigest(locator.store().blobs().put(files.toByteString()))
                 .setMaps((int) maps)
@@ -262,7 +283,7 @@ final class Preparer {
         Inputs inputs = locator.store().inputs();
         List<ListenableFuture<ManifestFile>> writes = files.stream()
                 .map(file -> Futures.submit(
-                        () -> inputs.index(file.path(), file.lengthBytes(), List.of(file.sums())), threads))
+                        () -> inputs.indexWithoutSync(file.path(), file.lengthBytes(), file.sums()), threads))
                 .toList();
         return Futures.getChecked(Futures.allAsList(writes), IOException.class);
     }

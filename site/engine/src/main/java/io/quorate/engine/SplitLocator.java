@@ -128,6 +128,10 @@ final class SplitLocator {
                             step,
                             store().inputs()
                                     .hosts(hash.root(), range.path(), range.offsetBytes(), range.lengthBytes()));
+                } else if (steps.get(step) instanceof HashingStep.Checksum checksum) {
+                    ManifestFile file = checksum.file();
+                    String root = Manifests.rootOf(file, checksum.root());
+                    hosts.put(step, store().inputs().hosts(root, file.getPath(), 0, file.getLengthBytes()));
                 }
             }
         } catch (IOException | RuntimeException e) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * Reads and writes {@code indexes/<file digest>}, which holds one entry for each chunk:
@@ -41,15 +42,44 @@ final class ChunkIndex {
         if (sums.size() <= 1) {
             return;
         }
-        byte[] entry = new byte[ENTRY_BYTES];
         try (Draft draft = new Draft(volume, StorePaths.index(fileDigest))) {
-            for (int chunk = 0; chunk < sums.size(); chunk++) {
-                sums.copySum(chunk, entry);
-                ByteBuffer.wrap(entry).putLong(ChunkSums.BYTES, guard(key, fileDigest, chunk, entry, 0));
-                draft.write(entry, 0, entry.length);
-            }
+            writeEntries(draft, key, fileDigest, sums);
             draft.name(StorePaths.index(fileDigest));
         }
+    }
+
+    /** The same, but a power cut may lose it. So an equal index is left alone. */
+    static void writeWithoutSync(Volume volume, StoreKey key, ByteString fileDigest, ChunkSums sums)
+            throws IOException {
+        if (sums.size() <= 1 || new ChunkIndex(volume, key, fileDigest).has(sums)) {
+            return;
+        }
+        try (Draft draft = new Draft(volume, StorePaths.index(fileDigest))) {
+            writeEntries(draft, key, fileDigest, sums);
+            draft.nameWithoutSync(StorePaths.index(fileDigest));
+        }
+    }
+
+    private static void writeEntries(Draft draft, StoreKey key, ByteString fileDigest, ChunkSums sums)
+            throws IOException {
+        byte[] entry = new byte[ENTRY_BYTES];
+        for (int chunk = 0; chunk < sums.size(); chunk++) {
+            sums.copySum(chunk, entry);
+            ByteBuffer.wrap(entry).putLong(ChunkSums.BYTES, guard(key, fileDigest, chunk, entry, 0));
+            draft.write(entry, 0, entry.length);
+        }
+    }
+
+    private boolean has(ChunkSums sums) throws IOException {
+        byte[] wanted = new byte[ChunkSums.BYTES];
+        byte[] found = new byte[ChunkSums.BYTES];
+        for (int chunk = 0; chunk < sums.size(); chunk++) {
+            sums.copySum(chunk, wanted);
+            if (!read(chunk, found) || !Arrays.equals(wanted, found)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Copies the chunk's sums. False if its entry is missing, damaged or forged. */

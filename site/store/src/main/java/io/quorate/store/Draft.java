@@ -46,14 +46,30 @@ final class Draft implements AutoCloseable {
     }
 
     void name(String path) throws IOException {
-        checkState(open, "the draft of %s is closed", path);
-        beforeWrite(destination);
-        buffered.flush();
+        flush();
         sink.sync();
-        open = false;
-        sink.close();
+        closeSink();
         volume.move(path(), path);
         named = true;
+    }
+
+    /** For a file that can be made again. After a power cut it may be missing, or have any bytes. */
+    void nameWithoutSync(String path) throws IOException {
+        flush();
+        closeSink();
+        volume.moveWithoutSync(path(), path);
+        named = true;
+    }
+
+    private void flush() throws IOException {
+        checkState(open, "the draft of %s is closed", destination);
+        beforeWrite(destination);
+        buffered.flush();
+    }
+
+    private void closeSink() throws IOException {
+        open = false;
+        sink.close();
     }
 
     /** Discards the draft unless it was named. */
@@ -61,8 +77,7 @@ final class Draft implements AutoCloseable {
     public void close() throws IOException {
         try {
             if (open) {
-                open = false;
-                sink.close();
+                closeSink();
             }
         } catch (IOException e) {
             // HDFS throws the very exception that failed the write again. A try-with-resources cannot add that

@@ -3,6 +3,9 @@ package io.quorate.store;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.quorate.protocol.model.Manifests.CHUNK_BYTES;
 
+import com.google.common.collect.FluentIterable;
+import com.google.common.primitives.Longs;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Hasher;
@@ -21,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.Future;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -118,7 +122,7 @@ public final class Inputs {
         return new InputFileStream(open(root, file));
     }
 
-    /** What sha256sum prints for exactly the bytes that the manifest means. */
+    /** What sha256sum prints for exactly the bytes that the manifest means. It reads them, and remembers the answer. */
     public ByteString sha256(String root, ManifestFile file) throws IOException {
         MessageDigest sha256 = Hasher.newSha256();
         byte[] chunk = new byte[CHUNK_BYTES];
@@ -127,17 +131,48 @@ public final class Inputs {
                 sha256.update(chunk, 0, read);
             }
         }
-        return ByteString.copyFrom(sha256.digest());
+        ByteString checksum = ByteString.copyFrom(sha256.digest());
+        try {
+            Memo.write(
+                    volume,
+                    key,
+                    StorePaths.checksum(file.getDigest()),
+                    lengthOf(file).concat(checksum));
+        } catch (IOException cannotWrite) {
+            // A full disk must not stop a read.
+        }
+        return checksum;
+    }
+
+    /** What {@link #sha256} has returned for any file with this digest and length. */
+    public Optional<ByteString> recallSha256(ManifestFile file) throws IOException {
+        return Optional.of(Memo.read(volume, key, StorePaths.checksum(file.getDigest())))
+                .filter(found -> found.startsWith(lengthOf(file)))
+                .map(found -> found.substring(Long.BYTES));
+    }
+
+    /** A request may claim too short a length, and the chunks before it would pass their check. */
+    private static ByteString lengthOf(ManifestFile file) {
+        return ByteString.copyFrom(Longs.toByteArray(file.getLengthBytes()));
     }
 
     /** Only the file's path and length count. */
-    public UnhashedFile openUnhashed(String root, ManifestFile file) throws IOException {
-        return new UnhashedFile(volume.openToHash(StorePaths.input(root, file.getPath())), key, root, file);
+    public UnhashedFile openUnhashed(String root, ManifestFile file, ReadAheads speed) throws IOException {
+        return new UnhashedFile(volume.openToHash(StorePaths.input(root, file.getPath())), speed, key, root, file);
     }
 
-    /** The same without a sync or a wait for writers, so no digest of what it reads is remembered. */
+    /** Returns at once. It spares the readers of those files that have no digest their waiting for the disk. */
+    @CanIgnoreReturnValue
+    public Future<?> settle(String root, List<ManifestFile> files) {
+        return volume.settle(FluentIterable.from(files)
+                .filter(file -> file.getDigest().equals(UnhashedFile.NO_DIGEST))
+                .transform(file -> StorePaths.input(root, file.getPath())));
+    }
+
+    /** The same without a sync or a wait for writers, so no digest of what it reads is remembered. Nor does its speed count. */
     public UnhashedFile openToSample(String root, ManifestFile file) throws IOException {
-        return new UnhashedFile(volume.open(StorePaths.input(root, file.getPath())), key, root, file);
+        return new UnhashedFile(
+                volume.open(StorePaths.input(root, file.getPath())), new ReadAheads(volume), key, root, file);
     }
 
     /** The machines whose disks hold most of this range, best first. Empty if that makes no difference. */
@@ -185,18 +220,29 @@ public final class Inputs {
     public ManifestFile index(String path, long lengthBytes, List<ChunkSums> ranges) throws IOException {
         ChunkSums sums = new ChunkSums();
         ranges.forEach(sums::addAll);
+        ManifestFile file = describe(path, lengthBytes, sums);
+        ChunkIndex.write(volume, key, file.getDigest(), sums);
+        return file;
+    }
+
+    /** The same for a disk that maps keep busy. If a power cut loses the index, the file's next reader makes it again. */
+    public ManifestFile indexWithoutSync(String path, long lengthBytes, ChunkSums sums) throws IOException {
+        ManifestFile file = describe(path, lengthBytes, sums);
+        ChunkIndex.writeWithoutSync(volume, key, file.getDigest(), sums);
+        return file;
+    }
+
+    private static ManifestFile describe(String path, long lengthBytes, ChunkSums sums) {
         checkArgument(
                 sums.size() == Manifests.countChunks(lengthBytes),
                 "%s chunks cannot make the %s bytes of %s",
                 sums.size(),
                 lengthBytes,
                 path);
-        ByteString digest = sums.fileDigest();
-        ChunkIndex.write(volume, key, digest, sums);
         return ManifestFile.newBuilder()
                 .setPath(path)
                 .setLengthBytes(lengthBytes)
-                .setDigest(digest)
+                .setDigest(sums.fileDigest())
                 .build();
     }
 
@@ -240,6 +286,7 @@ public final class Inputs {
     public void deleteIndexAndRepairs(ByteString fileDigest) throws IOException {
         volume.delete(StorePaths.index(fileDigest));
         volume.delete(StorePaths.repairs(fileDigest));
+        volume.delete(StorePaths.checksum(fileDigest));
     }
 
     private final class FileUpload extends Upload {

@@ -88,9 +88,11 @@ public final class Leftovers {
     private Set<String> unusedIndexesAndRepairs(List<ByteString> manifests, Set<String> memories) throws IOException {
         Set<String> paths = entriesOf(StorePaths.INDEXES);
         paths.addAll(entriesOf(StorePaths.REPAIRS));
+        paths.addAll(entriesOf(StorePaths.CHECKSUMS));
         Consumer<ManifestFile> keep = file -> {
             paths.remove(StorePaths.index(file.getDigest()));
             paths.remove(StorePaths.repairs(file.getDigest()));
+            paths.remove(StorePaths.checksum(file.getDigest()));
         };
         for (ByteString manifest : manifests) {
             try {

@@ -12,7 +12,9 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
@@ -27,6 +29,7 @@ final class LocalVolume implements Volume {
     private final Path base;
     private final Fence fence;
     private final LocalStamps stamps = new LocalStamps();
+    private final SettledFiles settled = new SettledFiles(this::settle);
     private volatile boolean baseIsSynced;
 
     LocalVolume(Path base) {
@@ -51,6 +54,11 @@ final class LocalVolume implements Volume {
     public Source openToHash(String path) throws IOException {
         LocalSource source = open(path);
         try {
+            if (settled.contains(path, source.stampOfOpenFile())) {
+                source.awaitedWrites = true;
+                source.isSynced = true;
+                return source;
+            }
             LocalStamps.awaitNextTick(source.file);
             source.awaitedWrites = stamps.of(source.file).isTrusted()
                     && LocalStamps.awaitWriteInProgress(fence, source.file, source.fileKey);
@@ -60,6 +68,23 @@ final class LocalVolume implements Volume {
         } catch (IOException | RuntimeException e) {
             source.close();
             throw e;
+        }
+    }
+
+    @Override
+    public Future<?> settle(Iterable<String> paths) {
+        return settled.add(paths);
+    }
+
+    /** The stamp that the file had from before the waiting until after the sync, if that is trusted. */
+    private Optional<Stamp> settle(String path) throws IOException {
+        Stamp before = stamps.of(base.resolve(path));
+        if (!before.isTrusted()) {
+            return Optional.empty();
+        }
+        try (Source source = openToHash(path)) {
+            source.sync();
+            return Optional.of(before).filter(source.stamp()::equals);
         }
     }
 
@@ -75,9 +100,13 @@ final class LocalVolume implements Volume {
 
     @Override
     public void move(String from, String to) throws IOException {
-        Path target = base.resolve(to);
-        fence.move(base.resolve(from), target);
-        syncFoldersAbove(target);
+        moveWithoutSync(from, to);
+        syncFoldersAbove(base.resolve(to));
+    }
+
+    @Override
+    public void moveWithoutSync(String from, String to) throws IOException {
+        fence.move(base.resolve(from), base.resolve(to));
     }
 
     @Override
@@ -202,6 +231,7 @@ final class LocalVolume implements Volume {
         private final FileChannel channel;
         private final Object fileKey;
         private boolean awaitedWrites;
+        private boolean isSynced;
 
         LocalSource(Path file, Fence.Opened opened) {
             this.file = file;
@@ -211,9 +241,13 @@ final class LocalVolume implements Volume {
 
         @Override
         public Stamp stamp() {
+            Stamp found = stampOfOpenFile();
+            return awaitedWrites ? found : new Stamp("", found.version());
+        }
+
+        private Stamp stampOfOpenFile() {
             Stamp named = stamps.of(file);
-            return new Stamp(
-                    awaitedWrites && named.isTrusted() ? LocalStamps.identityOf(fileKey) : "", named.version());
+            return new Stamp(named.isTrusted() ? LocalStamps.identityOf(fileKey) : "", named.version());
         }
 
         @Override
@@ -238,9 +272,11 @@ final class LocalVolume implements Volume {
 
         @Override
         public void sync() throws IOException {
-            channel.force(true);
-            syncFoldersAbove(file);
-            syncFoldersBehindLinks(file);
+            if (!isSynced) {
+                channel.force(true);
+                syncFoldersAbove(file);
+                syncFoldersBehindLinks(file);
+            }
         }
 
         @Override

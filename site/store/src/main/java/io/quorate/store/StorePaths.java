@@ -22,6 +22,7 @@ public final class StorePaths {
     static final String REGISTER = "quorate-register";
     static final String SPARED = REGISTER + "/spared";
     static final String LEFTOVER_AGES = HASHED + "/leftover-ages";
+    static final String CHECKSUMS = HASHED + "/checksums";
     static final List<String> RESERVED = List.of(DRAFTS, HASHED, BLOBS, INDEXES, OUTPUTS, REPAIRS, REGISTER);
 
     private StorePaths() {}
@@ -74,6 +75,10 @@ public final class StorePaths {
 
     public static String hashed(String root) {
         return HASHED + "/" + hex(Digests.sha256(ByteString.copyFromUtf8(root)));
+    }
+
+    static String checksum(ByteString fileDigest) {
+        return CHECKSUMS + "/" + hex(fileDigest);
     }
 
     static String repairs(ByteString fileDigest) {

@@ -21,16 +21,18 @@ public final class UnhashedFile implements Closeable {
     private final String path;
     private final long lengthBytes;
     private final Volume.Source source;
+    private final ReadAheads speed;
     private final Stamp stamp;
 
     /** The first chunk is asked for twice: to judge the file's format, and for its lines. Empty until it has been read. */
     private byte[] head = new byte[0];
 
-    UnhashedFile(Volume.Source source, StoreKey key, String root, ManifestFile file) {
+    UnhashedFile(Volume.Source source, ReadAheads speed, StoreKey key, String root, ManifestFile file) {
         this.key = key;
         this.path = StorePaths.input(root, file.getPath());
         this.lengthBytes = file.getLengthBytes();
         this.source = source;
+        this.speed = speed;
         this.stamp = source.stamp();
     }
 
@@ -61,7 +63,7 @@ public final class UnhashedFile implements Closeable {
     private void readChunk(long position, byte[] buffer, int offset, int length) throws IOException {
         if (position == 0 && head.length == length) {
             System.arraycopy(head, 0, buffer, offset, length);
-        } else if (source.read(position, buffer, offset, length) != length) {
+        } else if (!speed.timedRead(source, position, buffer, offset, length)) {
             throw new IOException(path + " shrank while it was read");
         } else if (position == 0) {
             head = Arrays.copyOfRange(buffer, offset, offset + length);

@@ -1,5 +1,6 @@
 package io.quorate.store;
 
+import com.google.common.util.concurrent.Futures;
 import com.google.protobuf.ByteString;
 import java.io.Closeable;
 import java.io.IOException;
@@ -8,6 +9,7 @@ import java.net.URI;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.concurrent.Future;
 
 /** The little that a store needs of a file system. Paths obey {@link StorePaths}. Thread-safe. */
 interface Volume extends Closeable {
@@ -20,6 +22,11 @@ interface Volume extends Closeable {
      */
     default Source openToHash(String path) throws IOException {
         return open(path);
+    }
+
+    /** Returns at once. Meanwhile it may do the waiting of {@link #openToHash} and {@link Source#sync} for these files. */
+    default Future<?> settle(Iterable<String> paths) {
+        return Futures.immediateVoidFuture();
     }
 
     long lengthBytes(String path) throws IOException;
@@ -45,6 +52,11 @@ interface Volume extends Closeable {
      * atomic: whoever reads a file checks it against a digest.
      */
     void move(String from, String to) throws IOException;
+
+    /** The same, but a power cut may undo it. */
+    default void moveWithoutSync(String from, String to) throws IOException {
+        move(from, to);
+    }
 
     /** Makes durable the names that are in the folder now, and the folder's own. Only a local disk needs that. */
     default void syncNamesIn(String folder) throws IOException {}

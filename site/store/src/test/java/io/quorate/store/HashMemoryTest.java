@@ -110,11 +110,28 @@ class HashMemoryTest {
         assertThat(recallAfterWritingThroughAMap(folder)).isEmpty();
     }
 
-    /** The ranges of a file are hashed in any order. Here the second is first, and the write comes before the other. */
+    @Test
+    void aFileThatWasWrittenAfterItWasSettledIsSyncedAgain() throws Exception {
+        Files.write(Files.createDirectories(folder.resolve("mapped")).resolve("bank"), new byte[1]);
+        ManifestFile unhashed = ManifestFile.newBuilder()
+                .setPath("bank")
+                .setDigest(UnhashedFile.NO_DIGEST)
+                .build();
+        Store site = Store.open(folder.toString(), Map.of(), Fixtures.KEY);
+        site.inputs().settle("mapped", List.of(unhashed)).get();
+
+        assertThat(recallAfterWritingThroughAMap(folder, site)).isEmpty();
+    }
+
     private static Map<String, ManifestFile> recallAfterWritingThroughAMap(Path top) throws IOException {
+        return recallAfterWritingThroughAMap(top, Store.open(top.toString(), Map.of(), Fixtures.KEY));
+    }
+
+    /** The ranges of a file are hashed in any order. Here the second is first, and the write comes before the other. */
+    private static Map<String, ManifestFile> recallAfterWritingThroughAMap(Path top, Store site) throws IOException {
         int chunk = Manifests.CHUNK_BYTES;
         Path mapped = Files.write(Files.createDirectories(top.resolve("mapped")).resolve("bank"), new byte[2 * chunk]);
-        try (Store site = Store.open(top.toString(), Map.of(), Fixtures.KEY);
+        try (site;
                 FileChannel channel = FileChannel.open(mapped, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
             MappedByteBuffer bytes = channel.map(FileChannel.MapMode.READ_WRITE, 0, 2L * chunk);
             bytes.put(chunk, (byte) 1);

@@ -57,6 +57,20 @@ class InputFileTest {
     }
 
     @Test
+    void aChecksumIsRememberedForExactlyTheBytesThatWereRead() throws IOException {
+        ManifestFile shortened =
+                file.toBuilder().setLengthBytes(2 * CHUNK_BYTES).build();
+        assertThat(store.inputs().sha256("in", shortened)).isNotEqualTo(Fixtures.sha256(BYTES));
+        assertThat(store.inputs().recallSha256(file)).isEmpty();
+
+        assertThat(store.inputs().sha256("in", file)).isEqualTo(Fixtures.sha256(BYTES));
+        assertThat(store.inputs().recallSha256(file)).contains(Fixtures.sha256(BYTES));
+
+        Fixtures.flipBit(folder.resolve(StorePaths.checksum(file.getDigest())), 50);
+        assertThat(store.inputs().recallSha256(file)).isEmpty();
+    }
+
+    @Test
     void aFilesDigestIsThatOfItsChunksDigestsHoweverItWasDivided() throws IOException {
         ByteString joined = ByteString.EMPTY;
         for (int chunk = 0; chunk < 6; chunk++) {

@@ -161,6 +161,23 @@ class ReadAheadTest {
         assertThat(blocksReadAhead.availablePermits()).isZero();
     }
 
+    /** Otherwise a preparation on slow disks would not compress its output. */
+    @Test
+    void aFileWithoutADigestShowsThatTheStoreIsSlow() throws IOException {
+        store.readAheads().record(0, 5 * (64L << 20));
+        assertThat(store.readAheads().isSlow()).isFalse();
+        Files.write(folder.resolve("in/byte"), new byte[1]);
+        ManifestFile oneByte =
+                ManifestFile.newBuilder().setPath("byte").setLengthBytes(1).build();
+
+        // No system call is as quick as 5 ns, so this tips the average.
+        try (UnhashedFile file = store.inputs().openUnhashed("in", oneByte, store.readAheads())) {
+            file.read(0, new byte[1], 0, 1, Optional.empty());
+        }
+
+        assertThat(store.readAheads().isSlow()).isTrue();
+    }
+
     @Test
     void aTaskMayReadInAnyOrder() throws IOException {
         makeSlow();

@@ -10,11 +10,13 @@ import com.google.protobuf.ByteString;
 import io.quorate.powercut.PowerCuts;
 import io.quorate.protocol.wire.ManifestFile;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -60,6 +62,21 @@ class StorePowerCutTest {
             }
         };
         PowerCuts.check(scratch, PowerCuts.Names.WHEN_THEIR_FOLDER_IS_SYNCED, check, LinkVoucher.class);
+    }
+
+    /** Its index is not synced, so the reader may have to make it again. */
+    @Test
+    void aFileThatMapsHaveHashedCanBeRead() throws Exception {
+        PowerCuts.Check check = (disk, acknowledged) -> {
+            try (Store store = Store.open(disk.resolve(STORE).toString(), Map.of(), Fixtures.KEY)) {
+                for (String root : acknowledged) {
+                    try (InputStream checked = store.inputs().stream(root, fileOf(INPUT))) {
+                        assertThat(checked.readAllBytes()).isEqualTo(INPUT);
+                    }
+                }
+            }
+        };
+        PowerCuts.check(scratch, PowerCuts.Names.WHEN_THEIR_FOLDER_IS_SYNCED, check, Preparer.class);
     }
 
     private void examine(Path disk, List<String> acknowledged) throws IOException {
@@ -153,6 +170,31 @@ class StorePowerCutTest {
         private static void writeUnsynced(Path file, byte[] bytes) throws IOException {
             Files.createDirectories(file.getParent());
             Files.write(file, bytes);
+        }
+    }
+
+    /** Treats two unsynced deliveries as a preparation does. Only one is settled before its map starts. */
+    static final class Preparer {
+        public static void main(String[] arguments) throws Exception {
+            Path folder = Path.of(arguments[0], STORE);
+            ManifestFile file =
+                    fileOf(INPUT).toBuilder().setDigest(UnhashedFile.NO_DIGEST).build();
+            for (String root : List.of("inbox/settled", "inbox/unsettled")) {
+                Voucher.writeUnsynced(folder.resolve(root + "/bank"), INPUT);
+                Store store = Store.open(folder.toString(), Map.of(), Fixtures.KEY);
+                store.inputs().settle("inbox/settled", List.of(file)).get();
+                ChunksRead chunks = new ChunksRead();
+                try (UnhashedFile unhashed = store.inputs().openUnhashed(root, file, store.readAheads())) {
+                    unhashed.sync();
+                    unhashed.read(0, new byte[INPUT.length], 0, INPUT.length, Optional.of(chunks));
+                }
+                chunks.finish();
+                FileSums sums = new FileSums(INPUT.length);
+                sums.add(chunks);
+                store.inputs()
+                        .indexWithoutSync("bank", INPUT.length, sums.whole().orElseThrow());
+                acknowledge(root);
+            }
         }
     }
 

@@ -2,6 +2,7 @@ package io.quorate.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
@@ -125,6 +126,31 @@ class PreparedIT {
                 .isEqualTo(expected.replaceFirst("REJECTED.*", ""));
     }
 
+    @Test
+    void checksumsThatWerePreparedCostNoReadAtTheClose() throws IOException {
+        deliver("summed", files);
+        long deliveredBytes = deliverNoise("summed");
+        prepare("summed", LAYOUT + " --split-size 71M -D max.rejected=999999 --checksums");
+        StringBuilder sums = new StringBuilder();
+        for (Path file : MoreFiles.listFiles(STORES.get("a").resolve("summed"))) {
+            sums.append(MoreFiles.asByteSource(file).hash(Hashing.sha256()) + "  " + file.getFileName() + "\n");
+        }
+        Path lists = lab.write("sums", Map.of("right", sums.toString(), "wrong", "0".repeat(64) + "  large.csv\n"));
+        assertThat(lab.run("dataset adopt summed summed --expect " + lists.resolve("wrong"))
+                        .expect(2)
+                        .err())
+                .contains("other bytes than the checksums say in large.csv");
+        Map<Long, Long> before = bytesReadByEngines();
+
+        lab.run("dataset adopt summed summed --expect " + lists.resolve("right"))
+                .expect(0);
+
+        double mostReads = lab.remembersDigests() ? 0.25 : 1.5;
+        bytesReadByEngines()
+                .forEach((pid, bytes) -> assertThat((double) (bytes - before.get(pid)) / deliveredBytes)
+                        .isLessThan(mostReads));
+    }
+
     /** A third each in a large file, a compressed one and small ones, all written just now. Returns their bytes. */
     private static long deliverNoise(String root) throws IOException {
         byte[] random = new byte[192 << 10];
@@ -132,7 +158,7 @@ class PreparedIT {
         String lines = Base64.getMimeEncoder(1_000, new byte[] {'\n'}).encodeToString(random) + "\n";
         Map<String, String> plain = new TreeMap<>(Map.of("large.csv", lines.repeat(256)));
         IntStream.range(0, 64).forEach(index -> plain.put("small-" + index, lines.repeat(4)));
-        Path folder = lab.write("noise", plain);
+        Path folder = lab.write("noise-" + root, plain);
         try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(folder.resolve("packed.gz")))) {
             out.write(lines.repeat(340).getBytes(StandardCharsets.UTF_8));
         }

@@ -277,13 +277,26 @@ public final class RequestRules {
                     Limits.MAX_PARTITIONS);
             tasks += stripes * partitions;
         }
-        long mostTasks = Math.min((long) Limits.MAX_TASKS * stripes, Limits.MAX_TASKS_IN_ALL_STRIPES);
+        long mostTasks = mostTasks(stripes);
         require(tasks <= mostTasks, "a job has at most %s tasks, not %s; use larger splits", mostTasks, tasks);
         long splitsPerMap = Integer.toUnsignedLong(specification.getSplitsPerMap());
         require(
                 splitsPerMap <= Limits.MAX_TASKS && (specification.getMaps() - 1) * splitsPerMap < Limits.MAX_TASKS,
                 "a job has at most %s splits; use larger ones",
                 Limits.MAX_TASKS);
+    }
+
+    /** How many maps a job with these stripes and partitions may have. */
+    public static long mostMaps(Specification layout) {
+        int stripes = Math.max(1, layout.getStripes());
+        return mostTasks(stripes) / stripes
+                - layout.getPartitionsList().stream()
+                        .mapToLong(Integer::toUnsignedLong)
+                        .sum();
+    }
+
+    private static long mostTasks(long stripes) {
+        return Math.min(Limits.MAX_TASKS * stripes, Limits.MAX_TASKS_IN_ALL_STRIPES);
     }
 
     private static boolean ascend(List<String> names) {

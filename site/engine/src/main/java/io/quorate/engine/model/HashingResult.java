@@ -20,7 +20,7 @@ public sealed interface HashingResult extends Serializable {
 
     record ManifestStored(ByteString digest) implements HashingResult {}
 
-    record Sha256(ByteString checksum) implements HashingResult {}
+    record Checksums(Map<ManifestFile, ByteString> byFile) implements HashingResult {}
 
     record Failed(String description) implements HashingResult {}
 }

@@ -19,8 +19,10 @@ public sealed interface HashingStep extends Serializable {
     /** The stamps are by path, of the files whose digests may be remembered. */
     record StoreManifest(String root, Manifest manifest, Map<String, String> stamps) implements HashingStep {}
 
-    /** Needs no other step, and stores nothing. */
+    /** Needs no other step. Its result is remembered. */
     record Checksum(String root, ManifestFile file) implements HashingStep {}
+
+    record RecallChecksums(List<ManifestFile> files) implements HashingStep {}
 
     record Range(String path, long fileBytes, long offsetBytes, long lengthBytes) implements Serializable {
         public boolean isWholeFile() {

@@ -40,7 +40,7 @@ import java.util.stream.Stream;
  */
 public final class KeptMaps {
     /** They take as much of the driver's heap as the largest job does. */
-    private static final long MOST_OUTPUTS = Limits.MAX_TASKS;
+    private static final long MOST_OUTPUTS = Limits.MAX_TASKS_IN_ALL_STRIPES;
 
     /**
      * How much is kept, and for how long.

@@ -1,16 +1,21 @@
 package io.quorate.engine.spark;
 
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import io.quorate.engine.model.HashingResult;
 import io.quorate.engine.model.HashingStep;
 import io.quorate.engine.plan.HashingPlan;
 import io.quorate.protocol.wire.ChecksumFiles;
 import io.quorate.protocol.wire.Checksummed;
+import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.SurveyFiles;
 import io.quorate.protocol.wire.Surveyed;
 import io.quorate.store.FileSums;
 import io.quorate.store.StoredFile;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -22,6 +27,12 @@ import org.apache.spark.api.java.JavaSparkContext;
 final class HashingJob {
     /** 128 GiB of input, whose chunks' digests take 75 MB of the driver's heap until their files are indexed. */
     private static final int MOST_STEPS_AT_ONCE = 1024;
+
+    /** A few for each core of the largest site. */
+    private static final int MOST_CHECKSUMS_AT_ONCE = 16_384;
+
+    /** Each is one small read, so this is a second or two in a bucket. */
+    private static final int RECALLS_PER_STEP = 64;
 
     private HashingJob() {}
 
@@ -53,18 +64,37 @@ final class HashingJob {
         }
     }
 
+    /** Reads only the files whose checksums the store does not remember. */
     static Checksummed checksum(
-            JavaSparkContext spark, ChecksumFiles request, List<String> executors, AtomicInteger unfinishedJobs) {
-        Checksummed.Builder answer = Checksummed.newBuilder().setRequest(request.getRequest());
-        List<HashingStep> steps = request.getFilesList().stream()
-                .<HashingStep>map(file -> new HashingStep.Checksum(request.getRoot(), file))
-                .toList();
-        for (HashingResult report : perform(spark, steps, Map.of(), executors, unfinishedJobs)) {
-            if (report instanceof HashingResult.Failed failed) {
-                return answer.clearSha256().setError(failed.description()).build();
+            JavaSparkContext spark,
+            ChecksumFiles request,
+            List<String> executors,
+            Function<List<HashingStep>, Map<Integer, List<String>>> hosts,
+            AtomicInteger unfinishedJobs) {
+        Map<ManifestFile, ByteString> known = new HashMap<>();
+        Function<List<HashingStep>, Optional<String>> failureOf = steps -> {
+            for (List<HashingStep> some : Lists.partition(steps, MOST_CHECKSUMS_AT_ONCE)) {
+                for (HashingResult report :
+                        perform(spark, List.copyOf(some), hosts.apply(some), executors, unfinishedJobs)) {
+                    if (report instanceof HashingResult.Failed failed) {
+                        return Optional.of(failed.description());
+                    }
+                    known.putAll(((HashingResult.Checksums) report).byFile());
+                }
             }
-            answer.addSha256(((HashingResult.Sha256) report).checksum());
-        }
+            return Optional.empty();
+        };
+        List<ManifestFile> files = request.getFilesList();
+        Checksummed.Builder answer = Checksummed.newBuilder().setRequest(request.getRequest());
+        failureOf
+                .apply(Lists.partition(files, RECALLS_PER_STEP).stream()
+                        .<HashingStep>map(some -> new HashingStep.RecallChecksums(List.copyOf(some)))
+                        .toList())
+                .or(() -> failureOf.apply(files.stream()
+                        .filter(file -> !known.containsKey(file))
+                        .<HashingStep>map(file -> new HashingStep.Checksum(request.getRoot(), file))
+                        .toList()))
+                .ifPresentOrElse(answer::setError, () -> answer.addAllSha256(Lists.transform(files, known::get)));
         return answer.build();
     }
 

@@ -366,10 +366,13 @@ public final class SparkDriver {
                 () -> HashingJob.run(spark, request, this::allowedExecutors, hosts, afterListing, hashingJobs, answer));
     }
 
-    public void checksum(ChecksumFiles request, Consumer<Checksummed> answer) {
+    public void checksum(
+            ChecksumFiles request,
+            Function<List<HashingStep>, Map<Integer, List<String>>> hosts,
+            Consumer<Checksummed> answer) {
         hash(
                 request.getRoot(),
-                () -> answer.accept(HashingJob.checksum(spark, request, allowedExecutors(), hashingJobs)));
+                () -> answer.accept(HashingJob.checksum(spark, request, allowedExecutors(), hosts, hashingJobs)));
     }
 
     private void hash(String root, Runnable work) {

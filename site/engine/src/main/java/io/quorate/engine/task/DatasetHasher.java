@@ -1,5 +1,6 @@
 package io.quorate.engine.task;
 
+import com.google.protobuf.ByteString;
 import io.quorate.engine.model.HashingResult;
 import io.quorate.engine.model.HashingStep;
 import io.quorate.engine.model.HashingStep.Range;
@@ -41,7 +42,15 @@ final class DatasetHasher {
                 return new HashingResult.Hashed(List.of(file), Map.of(), Map.of());
             }
             if (step instanceof HashingStep.Checksum checksum) {
-                return new HashingResult.Sha256(store.inputs().sha256(checksum.root(), checksum.file()));
+                return new HashingResult.Checksums(
+                        Map.of(checksum.file(), store.inputs().sha256(checksum.root(), checksum.file())));
+            }
+            if (step instanceof HashingStep.RecallChecksums recall) {
+                Map<ManifestFile, ByteString> known = new HashMap<>();
+                for (ManifestFile file : recall.files()) {
+                    store.inputs().recallSha256(file).ifPresent(sha256 -> known.put(file, sha256));
+                }
+                return new HashingResult.Checksums(known);
             }
             HashingStep.StoreManifest last = (HashingStep.StoreManifest) step;
             store.hashMemory().remember(last.root(), last.manifest(), last.stamps());

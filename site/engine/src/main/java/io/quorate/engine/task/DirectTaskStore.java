@@ -7,6 +7,7 @@ import io.quorate.engine.task.MachineSettings.Compression;
 import io.quorate.kernel.Split;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.DamagedInput;
+import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.Trouble;
 import io.quorate.store.ChunksRead;
 import io.quorate.store.DamagedInputException;
@@ -98,8 +99,11 @@ final class DirectTaskStore implements TaskStore, Closeable {
 
     private CheckedDataset datasetOf(TaskSpec spec) throws IOException {
         if (dataset == null) {
-            dataset = new CheckedDataset(
-                    store, spec.job(), jobs.of(spec.job()).input().manifest(), progress);
+            Manifest manifest = jobs.of(spec.job()).input().manifest();
+            if (spec.job().preparing() && !jobs.of(spec.job()).hasSettled.getAndSet(true)) {
+                store.inputs().settle(spec.job().datasetRoot(), manifest.getFilesList());
+            }
+            dataset = new CheckedDataset(store, spec.job(), manifest, progress);
         }
         return dataset;
     }

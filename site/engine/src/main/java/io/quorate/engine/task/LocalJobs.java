@@ -33,6 +33,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 import org.slf4j.Logger;
@@ -182,6 +183,9 @@ final class LocalJobs {
         final AtomicLong childHeapBytes = new AtomicLong();
         /** The digests of the job's failures that have happened in a fresh JVM. */
         final Set<ByteString> confirmedFailures = ConcurrentHashMap.newKeySet();
+
+        /** Whether a task has asked the store to settle the job's new files. */
+        final AtomicBoolean hasSettled = new AtomicBoolean();
 
         final JobLog log;
 

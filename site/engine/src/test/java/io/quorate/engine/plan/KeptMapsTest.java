@@ -102,6 +102,20 @@ class KeptMapsTest {
     }
 
     @Test
+    void moreOutputsAreKeptThanOneStripeMayHaveTasks() {
+        Planner planner = planner(false);
+        var place = new RoundState.Place(new ShuffleId(1, 0), 0, 0, A1);
+        var output = new KeptMaps.Output(IntStream.range(0, 8).boxed().toList(), List.of(), place, 1);
+        ListMultimap<ByteString, KeptMaps.Output> outputs = ArrayListMultimap.create();
+        IntStream.rangeClosed(0, Limits.MAX_TASKS / 8)
+                .forEach(map -> outputs.put(ByteString.copyFromUtf8("map " + map), output));
+        var key = new KeptMaps.Key(ByteString.EMPTY, "root", ByteString.EMPTY);
+        planner.kept().keep(key, KeptOutputs.getDefaultInstance(), outputs, map -> true);
+
+        assertThat(shuffles(planner)).containsExactly(1);
+    }
+
+    @Test
     void outputsGoWhenTheyAreTooOld() {
         Planner planner = planner(false);
         keep(planner, 1, A1);
