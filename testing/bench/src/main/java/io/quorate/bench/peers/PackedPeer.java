@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.spark.HashPartitioner;
 import org.apache.spark.api.java.JavaPairRDD;
 import org.apache.spark.api.java.JavaSparkContext;
@@ -51,8 +52,10 @@ final class PackedPeer implements Peer {
     public void run(PeerJob job, Path input, Path output) throws IOException {
         String folder = Files.createDirectories(output).toString();
         List<TextSplit> splits = TextSplit.in(input);
-        JavaPairRDD<Integer, byte[]> blocks = spark.parallelize(splits, splits.size())
-                .flatMapToPair(split -> new Packer(job).pack(split))
+        // Kryo cannot write records, so they travel in the closure.
+        List<Integer> maps = IntStream.range(0, splits.size()).boxed().toList();
+        JavaPairRDD<Integer, byte[]> blocks = spark.parallelize(maps, maps.size())
+                .flatMapToPair(map -> new Packer(job).pack(splits.get(map)))
                 .partitionBy(new HashPartitioner(job.partitions()));
         if (job.bySet()) {
             blocks.foreachPartition(rest -> RddPeer.write(job, folder, emitter -> match(job, rest, emitter)));
