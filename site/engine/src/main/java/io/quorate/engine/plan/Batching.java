@@ -57,6 +57,7 @@ public final class Batching {
     private final BitSet lookedUp = new BitSet();
     private int unansweredLookups;
     private int mostMaps;
+    private boolean hasShrunk;
 
     Batching(Specification job) {
         mapBytes =
@@ -124,18 +125,24 @@ public final class Batching {
      */
     void shrink(Stage stage, int fittingMaps) {
         slowMachines.clear();
+        hasShrunk = true;
         int largest = stage.batches().stream().mapToInt(List::size).max().orElseThrow();
         mostMaps = Math.min(mostMaps, Math.max(largest / 4, Ints.constrainToRange(fittingMaps, 1, FEW_MAPS)));
     }
 
     /** The maps are in ascending order, as are those of each batch, and the batches by their first map. */
     List<List<Integer>> cut(List<Integer> maps, int cores) {
-        return cut(maps, cores, map -> hostsOf(map).stream().findFirst().orElse(""));
+        return cut(maps, cores, mostMaps, map -> hostsOf(map).stream().findFirst().orElse(""));
+    }
+
+    /** A map that reads set-aside records costs little more than Spark's task does, so even large ones go a few at a time. */
+    List<List<Integer>> cutAtHolders(List<Integer> maps, int cores, IntFunction<String> holderOf) {
+        return cut(maps, cores, hasShrunk ? mostMaps : Math.max(FEW_MAPS, mostMaps), holderOf);
     }
 
     /** The maps of a batch have the same home. */
-    List<List<Integer>> cut(List<Integer> maps, int cores, IntFunction<String> homeOf) {
-        int most = Math.min(mostMaps, divide(maps.size(), LEAST_BATCHES_FOR_EACH_CORE * cores, CEILING));
+    private List<List<Integer>> cut(List<Integer> maps, int cores, int limit, IntFunction<String> homeOf) {
+        int most = Math.min(limit, divide(maps.size(), LEAST_BATCHES_FOR_EACH_CORE * cores, CEILING));
         int least = divide(most, FIRST_TO_LAST, CEILING);
         List<List<Integer>> batches = new ArrayList<>();
         Map<String, List<Integer>> openByHost = new HashMap<>();

@@ -211,7 +211,7 @@ final class StageTable {
     }
 
     private void addAtHolders(RoundState scan, Stage.Request request, SortedMap<Integer, MachineInfo> holders) {
-        List<List<Integer>> batches = batching.cut(
+        List<List<Integer>> batches = batching.cutAtHolders(
                 List.copyOf(holders.keySet()),
                 executors.mostCores(),
                 map -> holders.get(map).executor());
