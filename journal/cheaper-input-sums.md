@@ -1,7 +1,7 @@
 # Cheaper checks and digests of input
 
 Date: 2027-01-08
-Status: Built, for JDK 25 with AVX-512. Elsewhere nothing changes.
+Status: SHA-256 in lanes stands, for JDK 25 with AVX-512. [NH](profiling-the-night.md#checking-input) has replaced GHASH, which `371cdc2a` still has.
 Problem: In a profile on a busy Xeon, the keyed check cost 0.45 core-seconds a GB and reading 0.26. Hashing new files cost 1.05 more, at every site.
 Options: Poly1305; GHASH; direct buffers; memory maps; SHA-256 of many chunks at once.
 Result: GHASH where it is fast, and sixteen SHA-256s in the lanes of a vector. Each halves its cost. Reading stays as it was.

@@ -1,7 +1,7 @@
 # Vector instructions for line ends and parsing
 
 Date: 2027-01-08
-Status: Built, for JDK 25 on x86. The parser for JDK 17 did not get faster.
+Status: Built, for JDK 25 on x86. The parser for JDK 17 did not get faster. Parsing has since come to [AVX2](profiling-the-night.md).
 Problem: In a profile on a busy Xeon, parsing cost 0.77 and finding line ends 0.31 of a site's 4.6 core-seconds a GB.
 Options: Vector code in the job; general vector loops in the job API; the Vector API on JDK 17; fewer instructions in the plain parser.
 Result: The API has `LineScanner`, and a process uses its vector loops once they are compiled. Both costs halve.

@@ -8,8 +8,8 @@ import java.util.Arrays;
 
 /** Feeds a {@link BatchMapper} the lines that a reader has in its buffer, and counts them in the task's tally. */
 final class LineBatches {
-    /** Their text and what is parsed of it stay in the first-level cache. */
-    private static final int MAX_LINES = 128;
+    /** Each loop over a batch takes some time to start. More lines would hardly help. */
+    private static final int MAX_LINES = 256;
 
     private final BatchMapper mapper;
     private final LineReader lines;

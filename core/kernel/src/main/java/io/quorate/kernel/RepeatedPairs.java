@@ -27,12 +27,17 @@ final class RepeatedPairs {
     }
 
     private static final int WINDOW_PAIRS = 8 * 1024;
-    /** Trials then look at one pair in 32. */
+    /** Trials then look at one pair in 32 at most. */
     private static final int REST_PAIRS = 31 * WINDOW_PAIRS;
     /** A task that emits fewer pairs does not even allocate the tables. */
     private static final int FIRST_REST_PAIRS = 1024;
     /** Looking a pair up costs about a quarter of what sorting it does. */
     private static final int MIN_REPEATS_PER_WINDOW = WINDOW_PAIRS / 4;
+
+    /** A trial is given up after so many pairs, if hardly any has come again. One that will succeed has seen some 35 by then. */
+    private static final int EARLY_PAIRS = 1024;
+
+    private static final int MIN_EARLY_REPEATS = 16;
 
     private static final int RECENT_HASHES = 32 * 1024;
     private static final int FIRST_SLOTS = 1024;
@@ -178,6 +183,9 @@ final class RepeatedPairs {
             int recent = hash & (RECENT_HASHES - 1);
             repeatsInWindow += recentHashes[recent] == hash ? 1 : 0;
             recentHashes[recent] = hash;
+            if (pairsLeftInMode == WINDOW_PAIRS - EARLY_PAIRS && repeatsInWindow < MIN_EARLY_REPEATS) {
+                pairsLeftInMode = 0;
+            }
             return false;
         }
         batchHashes[batchPairs] = hash;

@@ -10,7 +10,7 @@ import java.nio.LongBuffer;
 /**
  * NH, the universal hash of UMAC (Black and others, 1999), with two independent keys. Each block of a chunk gets a sum under
  * each key, and the HMAC covers all sums and the length. Two blocks that differ collide for one pair of keys in 2^64 at most.
- * The loop is plain Java, which JDK 25 turns into vector instructions. See journal/cheaper-input-sums.md.
+ * The loop is plain Java, which JDK 25 turns into vector instructions. See journal/profiling-the-night.md.
  */
 final class NhTag implements ChunkTag {
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);

@@ -16,8 +16,8 @@ import java.util.Optional;
 final class LineFeeds {
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-    /** The marks fit the first-level cache, and the ends of a loop that run without vectors are a small part of it. */
-    private static final int STRETCH_BYTES = 16 * 1024;
+    /** The ends of a loop, which run without vectors, are a small part of it. A batch of lines ends with it. */
+    private static final int STRETCH_BYTES = 32 * 1024;
 
     private final byte[] marks = new byte[STRETCH_BYTES];
     private final int[] positions = new int[STRETCH_BYTES + 1];

@@ -132,7 +132,8 @@ public final class Batching {
 
     /** The maps are in ascending order, as are those of each batch, and the batches by their first map. */
     List<List<Integer>> cut(List<Integer> maps, int cores) {
-        return cut(maps, cores, mostMaps, map -> hostsOf(map).stream().findFirst().orElse(""));
+        return cut(
+                maps, cores, mostMaps, map -> hostsOf(map).stream().findFirst().orElse(""));
     }
 
     /** A map that reads set-aside records costs little more than Spark's task does, so even large ones go a few at a time. */
