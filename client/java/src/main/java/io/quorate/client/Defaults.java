@@ -35,6 +35,11 @@ final class Defaults {
 
     /** A smaller job takes a site less time than a takeover's fixed costs. */
     private static final long SMALLEST_STRIPED_BYTES = 256 * MIB;
+    /**
+     * Each owner of a stripe votes to each other site. A job sends up to 7 KB for each such stream, which is 0.7% of what the
+     * settlement job makes of so much input. At four sites it decides nothing.
+     */
+    private static final long INPUT_BYTES_PER_VOTE_STREAM = 3 * MIB;
     /** A site that takes over one stripe can then still use a machine's cores. */
     private static final int LEAST_PARTITIONS_IN_A_STRIPE = 16;
     /** Each map is voted on once for each stripe. Beyond this many votes a map reads several splits, up to a size. */
@@ -61,7 +66,12 @@ final class Defaults {
     }
 
     static int stripes(long totalBytes, Federation federation, IntPredicate allowed) {
-        return totalBytes < SMALLEST_STRIPED_BYTES ? 1 : StripeOrders.bestCount(federation, allowed);
+        if (totalBytes < SMALLEST_STRIPED_BYTES) {
+            return 1;
+        }
+        int best = StripeOrders.bestCount(federation, allowed);
+        long streams = (long) best * federation.witnesses() * (federation.size() - 1);
+        return totalBytes < streams * INPUT_BYTES_PER_VOTE_STREAM ? 1 : best;
     }
 
     static int partitionsInEachStripe(long totalBytes, int stripes) {

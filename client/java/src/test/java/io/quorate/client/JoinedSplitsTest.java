@@ -40,6 +40,11 @@ class JoinedSplitsTest extends WithFakeSites {
     }
 
     @Test
+    void tenTimesTheNightMakesAboutAsManyMaps() {
+        assertThat(pack(6, equalFiles(900_000, 667_000_000)).size()).isBetween(50_000, 120_000);
+    }
+
+    @Test
     void splitsStayApartIfTheyAreLargeOrFewOrTheJobIsTiny() {
         assertThat(pack(6, equalFiles(90_000, 666_000_000)).size()).isEqualTo(90_000);
         assertThat(Defaults.mapBytes(16_000 * 128 * MIB, 16_000, 6)).isEmpty();

@@ -1,5 +1,6 @@
 package io.quorate.protocol.voting;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -9,18 +10,22 @@ final class EngineRequests {
     private final BoundJob job;
     private final EngineCommands commands;
     private final BitSet unanswered = new BitSet();
+    private final int[] unansweredInRound;
 
     EngineRequests(BoundJob job, EngineCommands commands) {
         this.job = job;
         this.commands = commands;
+        unansweredInRound = new int[job.layout().lastRound() + 1];
     }
 
     void ask(int task, boolean again, List<String> avoidMachines) {
+        unansweredInRound[job.layout().roundOf(task)] += unanswered.get(task) ? 0 : 1;
         unanswered.set(task);
         commands.ask(job.jobTask(task), again, avoidMachines);
     }
 
     void answered(int task) {
+        unansweredInRound[job.layout().roundOf(task)] -= unanswered.get(task) ? 1 : 0;
         unanswered.clear(task);
     }
 
@@ -29,8 +34,7 @@ final class EngineRequests {
     }
 
     boolean isRoundAnswered(int round) {
-        int next = unanswered.nextSetBit(job.layout().first(round));
-        return next < 0 || next >= job.layout().end(round);
+        return unansweredInRound[round] == 0;
     }
 
     /** Whether every task below {@code end} is answered, but for those that are excused. */
@@ -45,5 +49,6 @@ final class EngineRequests {
 
     void connectionLost() {
         unanswered.clear();
+        Arrays.fill(unansweredInRound, 0);
     }
 }

@@ -6,6 +6,8 @@ import io.quorate.protocol.wire.TaskResult;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 
@@ -26,6 +28,7 @@ final class LocalResults {
     /** The maps whose states were used since the last {@link #compact}. */
     private final Queue<Integer> toCompact = new ArrayDeque<>();
 
+    private final Map<String, String> machineNames = new HashMap<>();
     private final BitSet matching = new BitSet();
     private final int[] matchingInRound;
     private final BitSet confirmed = new BitSet();
@@ -57,6 +60,16 @@ final class LocalResults {
             toCompact.add(task);
         }
         return states[task];
+    }
+
+    /** Each report brings its own copies of the job's and the machine's names, which could outweigh the rest. */
+    void record(Attempt attempt) {
+        state(attempt.getTask())
+                .record(attempt.toBuilder()
+                        .clearCounters()
+                        .clearJobId()
+                        .setMachine(machineNames.computeIfAbsent(attempt.getMachine(), name -> name))
+                        .build());
     }
 
     /** Frees the states of maps that went well or never ran here, which take 400 bytes each. {@link #state} rebuilds them. */

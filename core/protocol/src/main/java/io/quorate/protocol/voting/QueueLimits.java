@@ -25,7 +25,7 @@ public record QueueLimits(int running, int waiting, long heapBytes) {
     static final int MAX_SINGLE_TASKS = 700_000;
 
     /** The heap that each of the others may take: this site's attempt. */
-    private static final int TASK_IN_A_RANGE_BYTES = 448;
+    private static final int TASK_IN_A_RANGE_BYTES = 384;
 
     /** However small a stripe is, the statements that a peer can make on it take as much memory as this many tasks. */
     static final int TASKS_PER_STRIPE = 256;

@@ -163,7 +163,7 @@ final class Stripe {
         boolean hadTrouble = state.trouble().isPresent();
         boolean endsTrouble = hadTrouble && !state.hasOutcomeLike(attempt);
         results.counters().add(attempt);
-        state.record(attempt.toBuilder().clearCounters().build());
+        results.record(attempt);
         if (attempt.hasTrouble()) {
             onTrouble(attempt, hadTrouble);
         } else {

@@ -55,6 +55,8 @@ final class FakeEngine {
     private int advancing;
 
     private boolean looksAtWork;
+    private boolean offerIsDue;
+    private int demandAtOffer;
 
     /** The maps whose outputs are kept from before the job, each with its error, which is 0 if it is right. */
     final Map<Integer, Long> kept = new HashMap<>();
@@ -71,6 +73,8 @@ final class FakeEngine {
 
     /** A slot takes so many consecutive splits at once, which makes a very large job quick to simulate. */
     int splitsPerSlot = 1;
+    /** If set, slots that tasks have freed are filled this much later and all together, which is as quick to simulate. */
+    int offerMillis;
     /** Whether a machine runs one reduce more than it has slots, if that saves a second wave, as the real engine does. */
     boolean pairsReduces;
     /** Whether the job with the fewest running tasks goes first, as in Spark's fair pools, and not the oldest. */
@@ -87,6 +91,9 @@ final class FakeEngine {
      * as 0.7 of a run, this gives what a prototype measured: no stripe costs 0.13 of a run, a sixth 0.29, and half 0.59.
      */
     DoubleUnaryOperator mapCost = stripes -> 0.186 + 0.886 * stripes;
+
+    /** The same for a map that reads set-aside records. */
+    DoubleUnaryOperator setAsideMapCost = stripes -> stripes * SET_ASIDE_MAP_COST;
 
     FakeEngine(World world, Node node, int machineCount) {
         this.world = world;
@@ -119,6 +126,11 @@ final class FakeEngine {
 
     private static long repeatedError(String machine, int task) {
         return new Dice(((long) machine.hashCode() << 32) + task).anyLong();
+    }
+
+    /** The runs that were under way, and the tasks that could have started, when slots were last filled together. */
+    int demandAtOffer() {
+        return demandAtOffer;
     }
 
     boolean isBusy() {
@@ -263,7 +275,7 @@ final class FakeEngine {
             boolean changed = !open.waiting.isEmpty();
             while (changed) {
                 open.replaceWhatIsLost();
-                changed = repeatOutputs(open) || startOne(open);
+                changed = repeatOutputs(open) || (offerMillis == 0 ? startOne(open) : fillSlots(open));
             }
         }
     }
@@ -289,11 +301,7 @@ final class FakeEngine {
         if (freeMachine(List.of(), spare) == null) {
             return false;
         }
-        BitSet rest = open.startable();
-        BitSet first = (BitSet) rest.clone();
-        first.and(open.again);
-        rest.andNot(first);
-        for (BitSet tasks : List.of(first, rest)) {
+        for (BitSet tasks : open.startableInTurn()) {
             for (int task = tasks.nextSetBit(0); task >= 0; task = tasks.nextSetBit(task + 1)) {
                 Machine machine = freeMachine(open.avoided(task), spare);
                 if (machine != null) {
@@ -303,6 +311,40 @@ final class FakeEngine {
             }
         }
         return false;
+    }
+
+    /** Returns whether it has stopped at a rotten output, which changes what may start. */
+    private boolean fillSlots(OpenedJob open) {
+        int spare = spareSlots(open);
+        List<BitSet> startable = open.startableInTurn();
+        demandAtOffer = advancing + startable.stream().mapToInt(BitSet::cardinality).sum();
+        for (BitSet tasks : startable) {
+            for (int task = tasks.nextSetBit(0); task >= 0; task = tasks.nextSetBit(task + 1)) {
+                Machine machine = freeMachine(open.avoided(task), spare);
+                if (machine == null && open.avoided(task).isEmpty()) {
+                    return false;
+                }
+                if (machine != null && open.waiting.get(task)) {
+                    startOrMend(open, task, machine);
+                    if (open.waiting.get(task)) {
+                        return true;
+                    }
+                }
+            }
+        }
+        return false;
+    }
+
+    private void offerFreedSlot() {
+        if (offerMillis == 0) {
+            startTasks();
+        } else if (!offerIsDue) {
+            offerIsDue = true;
+            world.timeline().after(offerMillis, () -> {
+                offerIsDue = false;
+                startTasks();
+            });
+        }
     }
 
     private void startOrMend(OpenedJob open, int task, Machine machine) {
@@ -377,7 +419,7 @@ final class FakeEngine {
         lookAtWorkLater();
         int life = machine.life;
         int stripes = open.job.stripes().count();
-        DoubleUnaryOperator cost = scanner.isPresent() ? part -> part * SET_ASIDE_MAP_COST : mapCost;
+        DoubleUnaryOperator cost = scanner.isPresent() ? setAsideMapCost : mapCost;
         double share =
                 stripes == 1 || open.job.roundOf(task) > 0 ? 1 : cost.applyAsDouble((double) tasks.size() / stripes);
         long millis = ((long) (taskMillis.applyAsLong(open, task) * share))
@@ -395,7 +437,7 @@ final class FakeEngine {
                     ends.forEach(Runnable::run);
                 }
             }
-            startTasks();
+            offerFreedSlot();
         });
     }
 
@@ -568,7 +610,10 @@ final class FakeEngine {
                 && !result.equals(jobs.get(attempt.getJobId()).job.truth(attempt.getTask()))) {
             reportedErrors.add(attempt);
         }
-        Attempt.Builder reported = attempt.toBuilder();
+        // As on a socket, each report brings its own copies of the names.
+        Attempt.Builder reported = attempt.toBuilder()
+                .setJobIdBytes(ByteString.copyFromUtf8(attempt.getJobId()))
+                .setMachineBytes(ByteString.copyFromUtf8(attempt.getMachine()));
         if (attempt.hasResult()) {
             reported.getResultBuilder().clearCountersChecksum();
         }

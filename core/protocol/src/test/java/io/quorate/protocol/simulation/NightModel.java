@@ -1,70 +1,86 @@
 package io.quorate.protocol.simulation;
 
 /**
- * How long the tasks of the 60 TB night take. Reading overlaps computing, so a task takes the longer of its core's time
- * and its disk's. The input is read once by each scan, and the shuffle is written once and read once.
+ * How long the tasks of a night take. Reading overlaps computing, so a task takes the longer of its core's time and its
+ * disk's. A scan reads the input once, and the shuffle and the set-aside records are each written once and read once.
  *
  * <p>Every figure is in the table below. docs/scale.md repeats it, with the source of each.
+ *
+ * @param machines at each site
+ * @param heapBytes of a coordinator
  */
-final class NightModel {
+record NightModel(int machines, int maps, int partitions, long heapBytes) {
+    /** What Java reports for -Xmx4g. The serial collector keeps a thirtieth back. */
+    private static final long FOUR_GIGABYTES = (4L << 30) / 30 * 29;
+
     // From the target.
-    static final int MACHINES = 250;
+    static final NightModel TARGET = new NightModel(250, 90_000, 4_000, 1L << 30);
+    static final NightModel TENFOLD = new NightModel(1_000, 900_000, 16_000, FOUR_GIGABYTES);
     static final int CORES = 16;
-    static final int MAPS = 90_000;
-    static final int PARTITIONS = 4_000;
     static final long SPLIT_BYTES = 667_000_000;
     static final long MAP_OUTPUT_BYTES = 222_000_000;
     /** For reads and writes together. */
     private static final double DISK_BYTES_PER_MILLI = 1_000_000;
 
-    // Measured: the share of a disk's speed that maps and reduces reach, and the shuffle's size on the disk.
+    // Measured: the share of a disk's speed that maps and reduces reach, and the sizes on the disk.
     private static final double MAP_DISK_USE = 1.00;
     private static final double REDUCE_DISK_USE = 0.80;
     private static final double STORED_SHARE_OF_SHUFFLE = 0.72;
+    private static final double SET_ASIDE_SHARE_OF_INPUT = 0.284;
 
-    // Measured: a core's time for one task of each round, and what a scan costs a map that keeps none of its lines.
+    // Measured: a core's time for one of the target's tasks in each round. Then, as shares of a map's time, a scan that
+    // keeps none of its lines, and the sorting of set-aside records.
     private static final double[] CORE_MILLIS = {3_400, 31_000, 250, 30};
     private static final double SCAN_SHARE_OF_MAP = 0.19;
+    private static final double SET_ASIDE_SHARE_OF_MAP = 0.3;
     private static final long TOTALS_BYTES = 1_600_000;
     static final int REDUCES_PER_SUBTOTAL = 16;
 
-    // Assumed: tasks differ by so much, evenly around their mean.
-    static final int JITTER_PERCENT = 20;
+    // Assumed: tasks differ by so much, evenly around their mean, and a free core waits up to so long for its next.
+    private static final int JITTER_PERCENT = 20;
+    private static final int OFFER_MILLIS = 50;
 
-    private NightModel() {}
-
-    static void applyTo(FakeEngine engine) {
+    void applyTo(FakeEngine engine) {
         engine.machines().forEach(machine -> machine.slots = CORES);
         engine.pairsReduces = true;
         engine.jitterPercent = JITTER_PERCENT;
-        engine.mapCost = stripes -> mapMillis(stripes, CORES) / mapMillis(1, CORES);
+        engine.offerMillis = OFFER_MILLIS;
+        engine.mapCost = stripes -> scanMillis(stripes, CORES) / scanMillis(1, CORES);
+        engine.setAsideMapCost = stripes -> setAsideMapMillis(stripes) / scanMillis(1, CORES);
         engine.taskMillis = (open, task) -> {
             int round = open.job.roundOf(task);
-            int running = engine.machines().stream()
-                    .mapToInt(machine -> machine.running)
-                    .sum();
             // A reduce reads from every disk of its site, and a map's neighbours are as busy as the site is.
-            // Counting the maps that are left is slow, and matters only while cores are idle.
-            int busy =
-                    round == 0 && running > MACHINES * (CORES - 1) ? running : Math.max(running, open.pending(round));
-            double sharers = Math.min(CORES, busy / (double) MACHINES);
-            double millis = round == 0 ? mapMillis(1, Math.max(1, sharers)) : reduceMillis(round, sharers);
+            double sharers = Math.min(CORES, engine.demandAtOffer() / (double) machines);
+            double millis = round == 0 ? scanMillis(1, Math.max(1, sharers)) : reduceMillis(round, sharers);
             return Math.round(millis / (1 + JITTER_PERCENT / 200.0));
         };
     }
 
-    /** @param stripes the share of the job's stripes that the scan computes */
-    private static double mapMillis(double stripes, double sharers) {
-        double diskBytes = SPLIT_BYTES + stripes * MAP_OUTPUT_BYTES * STORED_SHARE_OF_SHUFFLE;
+    /** @param stripes the share of the job's stripes that the scan computes. It sets the others aside */
+    private static double scanMillis(double stripes, double sharers) {
+        double diskBytes = SPLIT_BYTES
+                + stripes * MAP_OUTPUT_BYTES * STORED_SHARE_OF_SHUFFLE
+                + (1 - stripes) * SPLIT_BYTES * SET_ASIDE_SHARE_OF_INPUT;
         return Math.max(
                 CORE_MILLIS[0] * (SCAN_SHARE_OF_MAP + (1 - SCAN_SHARE_OF_MAP) * stripes),
                 sharers * diskBytes / (MAP_DISK_USE * DISK_BYTES_PER_MILLI));
     }
 
-    private static double reduceMillis(int round, double sharers) {
-        long bytes = round == 1 ? MAP_OUTPUT_BYTES * MAPS / PARTITIONS : TOTALS_BYTES * REDUCES_PER_SUBTOTAL;
+    private static double setAsideMapMillis(double stripes) {
+        double diskBytes = SPLIT_BYTES * SET_ASIDE_SHARE_OF_INPUT + MAP_OUTPUT_BYTES * STORED_SHARE_OF_SHUFFLE;
+        return stripes
+                * Math.max(
+                        CORE_MILLIS[0] * SET_ASIDE_SHARE_OF_MAP,
+                        CORES * diskBytes / (MAP_DISK_USE * DISK_BYTES_PER_MILLI));
+    }
+
+    private double reduceMillis(int round, double sharers) {
         return Math.max(
-                CORE_MILLIS[round],
-                sharers * bytes * STORED_SHARE_OF_SHUFFLE / (REDUCE_DISK_USE * DISK_BYTES_PER_MILLI));
+                CORE_MILLIS[round] * inputBytes(round) / TARGET.inputBytes(round),
+                sharers * inputBytes(round) * STORED_SHARE_OF_SHUFFLE / (REDUCE_DISK_USE * DISK_BYTES_PER_MILLI));
+    }
+
+    private double inputBytes(int round) {
+        return round == 1 ? (double) MAP_OUTPUT_BYTES * maps / partitions : TOTALS_BYTES * (double) REDUCES_PER_SUBTOTAL;
     }
 }

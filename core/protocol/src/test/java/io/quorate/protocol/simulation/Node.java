@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 
 /** The coordinator's shell around a real {@link Site}, with its journal, engine and store. Twins are two nodes. */
 final class Node {
@@ -56,6 +57,9 @@ final class Node {
     boolean inventsNames;
     /** Real time spent in the core. It is only reported, and has no effect on the run. */
     long coreNanos;
+
+    long longestTurnNanos;
+    LongSupplier stopwatch = System::nanoTime;
 
     Node(World world, int index, String site, String label, int machines) {
         this.world = world;
@@ -329,12 +333,14 @@ final class Node {
     }
 
     private void step() {
-        long startNanos = System.nanoTime();
+        long startNanos = stopwatch.getAsLong();
         for (Runnable call = inbox.poll(); call != null; call = inbox.poll()) {
             call.run();
         }
         Effects effects = core.advance(nowMillis());
-        coreNanos += System.nanoTime() - startNanos;
+        long turnNanos = stopwatch.getAsLong() - startNanos;
+        coreNanos += turnNanos;
+        longestTurnNanos = Math.max(longestTurnNanos, turnNanos);
         int connection = engineConnection;
         if (effects.journal().isEmpty()) {
             perform(effects, connection);

@@ -143,7 +143,7 @@ final class OpenedJob {
     }
 
     /** The waiting tasks whose input is ready. */
-    BitSet startable() {
+    private BitSet startable() {
         BitSet startable = (BitSet) waiting.clone();
         for (int stripe = 0; stripe < stripes.count(); stripe++) {
             for (int round = 1; round <= layout.lastRound(); round++) {
@@ -154,6 +154,15 @@ final class OpenedJob {
             }
         }
         return startable;
+    }
+
+    /** The startable tasks that were asked for again, and then the others. */
+    List<BitSet> startableInTurn() {
+        BitSet rest = startable();
+        BitSet first = (BitSet) again.clone();
+        first.and(rest);
+        rest.andNot(first);
+        return List.of(first, rest);
     }
 
     /** The tasks that may be answered with an output that is already here. */

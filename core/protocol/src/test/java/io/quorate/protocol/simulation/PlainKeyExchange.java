@@ -8,7 +8,10 @@ import java.nio.ByteBuffer;
 final class PlainKeyExchange implements KeyExchange {
     static final KeyExchange INSTANCE = new PlainKeyExchange();
 
-    /** Each stands for a multiplication on the curve, which takes about 0.1 ms. */
+    /** What a multiplication on the real curve takes. */
+    static final long NANOS_PER_OPERATION = 100_000;
+
+    /** Each stands for a multiplication on the curve. */
     long operations;
 
     @Override

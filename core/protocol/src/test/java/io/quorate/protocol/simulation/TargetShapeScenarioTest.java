@@ -53,15 +53,17 @@ class TargetShapeScenarioTest {
         List.of("b", "c", "d").forEach(site -> scenario.afflictAll(site, Machine.Defect.NEVER_FINISHES));
         scenario.engine("a").splitsPerSlot = 20;
         long before = scenario.site("a").bytesInMemory();
-        scenario.submit(scenario.stripedJob("night", STRIPES, List.of(1)).sharedBy(2));
+        scenario.submit(scenario.stripedJob("night".repeat(12), STRIPES, List.of(1)).sharedBy(2));
         scenario.awaitAttempts("a", splits * STRIPES);
         scenario.pass(500);
         long bytesPerTask = (scenario.site("a").bytesInMemory() - before) / splits / STRIPES;
 
+        System.out.printf("%d bytes for an open task%n", bytesPerTask);
+
         long tenTimes = weightOf(10 * SPLITS);
         long bytesAllowedPerTask = (tenTimes - weightOf(9 * SPLITS)) * 1_024 / (SPLITS * STRIPES);
         assertThat(bytesPerTask).isBetween(1L, bytesAllowedPerTask);
-        assertThat(tenTimes).isLessThan(new QueueLimits(1, 0, 4L << 30).tasksOfOneJob());
+        assertThat(tenTimes).isLessThan(new QueueLimits(1, 0, NightModel.TENFOLD.heapBytes()).tasksOfOneJob());
     }
 
     private static long weightOf(int splits) {

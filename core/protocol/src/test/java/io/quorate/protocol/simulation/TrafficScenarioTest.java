@@ -49,9 +49,9 @@ class TrafficScenarioTest {
         assertUnderOnePercent(scenario, job);
     }
 
-    /** Settlements of 300 MiB and 1 GiB with the default layout. */
+    /** Settlements of 300 MiB and 1 GiB in stripes, and one of 300 MiB that is too small for them. */
     @ParameterizedTest
-    @CsvSource({"2, 7, 38, 92", "3, 10, 128, 310"})
+    @CsvSource({"2, 7, 38, 92", "3, 10, 128, 310", "3, 1, 38, 92"})
     void sevenAndTenSitesSendUnderOnePercent(int faults, int stripes, int maps, long megabytes) {
         Scenario scenario = new Scenario(World.Shape.of(faults, 2), maps);
         FakeJob job = scenario.stripedJob("night", stripes, List.of(16, 1))

@@ -1,10 +1,11 @@
 package io.quorate.protocol.simulation;
 
-import static io.quorate.protocol.simulation.NightModel.MAPS;
 import static java.math.RoundingMode.CEILING;
 
 import com.google.common.math.IntMath;
+import io.quorate.protocol.voting.QueueLimits;
 import io.quorate.protocol.wire.Specification;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -14,9 +15,10 @@ import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 
-/** The 60 TB night on four sites of 250 machines, with real coordinators, the oracle, and {@link NightModel}'s engines. */
+/** The 60 TB night on four sites, or ten times as much, with real coordinators, the oracle, and {@link NightModel}'s engines. */
 final class WholeNight {
     private static final long DEADLINE_MILLIS = 30 * 60_000;
+    private static final String TENFOLD = "--tenfold";
 
     private enum Sharing {
         FOUR_SITES("4 sites share 6 stripes", 6, 4),
@@ -32,6 +34,10 @@ final class WholeNight {
             this.stripes = stripes;
             this.sites = sites;
         }
+
+        int stripesAtASite() {
+            return stripes * 2 / sites;
+        }
     }
 
     /** @param faults is called just after the job is submitted */
@@ -45,7 +51,7 @@ final class WholeNight {
         }
     }
 
-    private record Run(Night night, Sharing sharing) {
+    private record Run(NightModel model, Night night, Sharing sharing) {
         String title() {
             return sharing.text + " | " + night.name();
         }
@@ -53,15 +59,17 @@ final class WholeNight {
 
     private WholeNight() {}
 
-    /** Runs the nights whose first two columns contain all the arguments, which are regular expressions. */
+    /** Runs the nights whose first two columns contain all the arguments but {@value #TENFOLD}, which are regular expressions. */
     public static void main(String[] arguments) {
-        System.out.println(
-                "| Stripes | Night | Finish, s | Tasks at a, b, c, d | In quarantine | MB | Messages | Core of b, s |");
-        System.out.println("|---|---|---|---|---|---|---|---|");
+        List<String> patterns = new ArrayList<>(List.of(arguments));
+        NightModel model = patterns.remove(TENFOLD) ? NightModel.TENFOLD : NightModel.TARGET;
+        System.out.println("| Stripes | Night | Finish, s | Tasks at a, b, c, d | In quarantine | MB | Messages"
+                + " | At b: curve operations | Core with them, s | Longest turn, s | Heap, MB |");
+        System.out.println("|---".repeat(11) + "|");
         Arrays.stream(Sharing.values())
-                .flatMap(sharing -> nights(sharing).stream().map(night -> new Run(night, sharing)))
+                .flatMap(sharing -> nights(model, sharing).stream().map(night -> new Run(model, night, sharing)))
                 .filter(run ->
-                        Arrays.stream(arguments).allMatch(words -> run.title().matches(".*(" + words + ").*")))
+                        patterns.stream().allMatch(words -> run.title().matches(".*(" + words + ").*")))
                 .toList()
                 .parallelStream()
                 .map(WholeNight::run)
@@ -69,13 +77,13 @@ final class WholeNight {
                 .forEachOrdered(System.out::println);
     }
 
-    private static List<Night> nights(Sharing sharing) {
-        int stripesAtA = sharing.stripes * 2 / sharing.sites;
-        int maps = stripesAtA * MAPS;
-        int reduces = stripesAtA * partitions(sharing).get(0);
+    private static List<Night> nights(NightModel model, Sharing sharing) {
+        int stripesAtA = sharing.stripesAtASite();
+        int maps = stripesAtA * model.maps();
+        int reduces = stripesAtA * partitions(model, sharing).get(0);
         int tasks = maps
                 + stripesAtA
-                        * partitions(sharing).stream().mapToInt(size -> size).sum();
+                        * partitions(model, sharing).stream().mapToInt(size -> size).sum();
         List<Night> nights = new ArrayList<>();
         nights.add(new Night("No fault", (scenario, job) -> {}));
         nights.add(new Night("No fault, but a lacks one machine", (scenario, job) -> killAMachine(scenario)));
@@ -114,7 +122,7 @@ final class WholeNight {
         }
         nights.add(new Night(
                 "a never finishes one reduce",
-                (scenario, job) -> afflictA(scenario, Machine.Defect.NEVER_FINISHES, task -> task == MAPS + 7)));
+                (scenario, job) -> afflictA(scenario, Machine.Defect.NEVER_FINISHES, task -> task == model.maps() + 7)));
         nights.add(new Night("a is a third slower, and never finishes the last task", (scenario, job) -> {
             scenario.engine("a").pacePercent = 133;
             afflictA(scenario, Machine.Defect.NEVER_FINISHES, job::isLast);
@@ -130,8 +138,8 @@ final class WholeNight {
     }
 
     /** Of each stripe. */
-    private static List<Integer> partitions(Sharing sharing) {
-        int reduces = IntMath.divide(NightModel.PARTITIONS, sharing.stripes, CEILING);
+    private static List<Integer> partitions(NightModel model, Sharing sharing) {
+        int reduces = IntMath.divide(model.partitions(), sharing.stripes, CEILING);
         return List.of(reduces, IntMath.divide(reduces, NightModel.REDUCES_PER_SUBTOTAL, CEILING), 1);
     }
 
@@ -164,8 +172,14 @@ final class WholeNight {
     }
 
     private static String run(Run run) {
-        Scenario scenario = new Scenario(World.Shape.of(1, NightModel.MACHINES), MAPS);
-        scenario.world.nodes().forEach(node -> NightModel.applyTo(node.engine()));
+        NightModel model = run.model();
+        QueueLimits limits =
+                new QueueLimits(QueueLimits.DEFAULT.running(), QueueLimits.DEFAULT.waiting(), model.heapBytes());
+        Scenario scenario = new Scenario(World.Shape.of(1, model.machines()), model.maps(), limits);
+        Node measured = scenario.site("b");
+        // The collector's pauses are those of the whole simulation.
+        measured.stopwatch = ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime;
+        scenario.world.nodes().forEach(node -> model.applyTo(node.engine()));
         int stripes = run.sharing().stripes;
         Specification striped = Specification.newBuilder()
                 .setStripes(stripes == 1 ? 0 : stripes)
@@ -174,7 +188,7 @@ final class WholeNight {
                         "night",
                         "settlement",
                         scenario.dataset,
-                        partitions(run.sharing()),
+                        partitions(model, run.sharing()),
                         NightModel.SPLIT_BYTES,
                         striped)
                 .preferring(scenario.world.federation().sites())
@@ -182,12 +196,13 @@ final class WholeNight {
                 .writing(NightModel.MAP_OUTPUT_BYTES / stripes, 3_400_000 / stripes)
                 .withReplicas(run.night().replicas())
                 .withDeadline(run.night().deadlineMillis()));
+        HeapWatch heap = new HeapWatch(scenario, measured, model.maps(), run.sharing().stripesAtASite());
         run.night().faults().accept(scenario, job);
         long millis = scenario.awaitCommit(job);
         TrafficMeter traffic = scenario.world.oracle().traffic();
         return String.format(
                 Locale.ROOT,
-                "| %s | %,d | %s | %d | %d | %,d | %.1f |",
+                "| %s | %,d | %s | %d | %d | %,d | %,d | %.1f | %.2f | %,d |",
                 run.title(),
                 millis / 1_000,
                 scenario.world.nodes().stream()
@@ -196,6 +211,9 @@ final class WholeNight {
                 scenario.quarantined().size(),
                 traffic.totalBytes() / 1_000_000,
                 traffic.totalMessages(),
-                scenario.site("b").coreNanos / 1e9);
+                measured.curveOperations(),
+                (measured.coreNanos + measured.curveOperations() * PlainKeyExchange.NANOS_PER_OPERATION) / 1e9,
+                measured.longestTurnNanos / 1e9,
+                heap.mostBytes() / 1_000_000);
     }
 }

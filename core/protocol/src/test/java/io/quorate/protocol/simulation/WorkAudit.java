@@ -60,6 +60,13 @@ final class WorkAudit {
 
     private final Map<Work, List<Attempt>> attempts = new HashMap<>();
     private final IdentityHashMap<Attempt, Integer> order = new IdentityHashMap<>();
+
+    /** The results of complete ranges, until any task has a further attempt. A range may have thousands of tasks. */
+    private final Map<Work, Set<TaskResult>> sums = new HashMap<>();
+
+    /** The subjects that have been shown to have their witnesses, which they never lose. */
+    private final BitSet witnessed = new BitSet();
+
     private final SetMultimap<Node, Integer> certified = HashMultimap.create();
 
     /** For each site, the parts that it has signed for, and the stripes of those that it had when it lost its journal. */
@@ -102,6 +109,9 @@ final class WorkAudit {
             attempts.computeIfAbsent(new Work(node, attempt.getTask()), work -> new ArrayList<>(2))
                     .add(attempt);
             order.put(attempt, order.size());
+            if (attemptsOf(node, attempt.getTask()).size() > 1) {
+                sums.clear();
+            }
         }
     }
 
@@ -110,19 +120,26 @@ final class WorkAudit {
         if (stripes.contains(subject)) {
             return attemptsOf(node, subject).stream().map(Attempt::getResult);
         }
-        List<Integer> tasks = job.tasksOf(List.of(subject));
+        Work range = new Work(node, subject);
+        if (sums.getOrDefault(range, Set.of()).isEmpty()) {
+            sums.put(range, sumsOf(node, job.tasksOf(List.of(subject))));
+        }
+        return sums.get(range).stream();
+    }
+
+    private Set<TaskResult> sumsOf(Node node, List<Integer> tasks) {
         SortedMap<Integer, TaskResult> latest = new TreeMap<>();
-        Set<TaskResult> sums = new LinkedHashSet<>();
+        Set<TaskResult> found = new LinkedHashSet<>();
         tasks.stream()
                 .flatMap(task -> attemptsOf(node, task).stream())
                 .sorted(Comparator.comparing(order::get))
                 .forEach(attempt -> {
                     if (!attempt.getResult().equals(latest.put(attempt.getTask(), attempt.getResult()))
                             && latest.size() == tasks.size()) {
-                        sums.add(TaskRanges.combine(List.copyOf(latest.values())));
+                        found.add(TaskRanges.combine(List.copyOf(latest.values())));
                     }
                 });
-        return sums.stream();
+        return found;
     }
 
     void pledged(Node node, Pledge pledge) {
@@ -191,7 +208,10 @@ final class WorkAudit {
                 node,
                 task,
                 job.id());
-        job.ranges().jobTasks(task).forEach(each -> requireWitnesses(each, node + " revealed"));
+        if (!witnessed.get(task)) {
+            job.ranges().jobTasks(task).forEach(each -> requireWitnesses(each, node + " revealed"));
+            witnessed.set(task);
+        }
     }
 
     void stated(Node node, ResultStatement statement) {

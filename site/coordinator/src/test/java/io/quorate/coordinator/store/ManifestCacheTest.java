@@ -47,6 +47,15 @@ class ManifestCacheTest {
                 .hasMessageContaining("larger heap");
     }
 
+    /** Both the room and the files are a hundredth. The serial collector keeps a thirtieth of -Xmx4g back. */
+    @Test
+    void aHeapOfFourGigabytesHasRoomForTheFilesOfTenNights() throws IOException {
+        manifests = new ManifestCache(store.blobs(), ManifestCache.largeBytesIn((4L << 30) / 30 * 29) / 100);
+
+        assertThat(manifests.file(manifestOf(9_000), 8_999)).isPresent();
+        assertThat(ManifestCache.largeBytesIn(1L << 30)).isEqualTo(64 << 20);
+    }
+
     @Test
     void onlyOneCallAtATimeHoldsALongListing() throws Exception {
         Path root = Files.createDirectories(folder.resolve("incoming"));

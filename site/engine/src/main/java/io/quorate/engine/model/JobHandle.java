@@ -100,6 +100,9 @@ public record JobHandle(
     /** The coordinator's number for one of the engine's tasks, as it was computed for this stripe. */
     public int jobTask(int ownTask, int stripe) {
         Stripes stripes = stripes();
+        if (ownTask < specification.getMaps()) {
+            return stripes.jobTask(stripe, ownTask);
+        }
         TaskLayout own = layout();
         int round = own.roundOf(ownTask);
         return stripes.jobTask(

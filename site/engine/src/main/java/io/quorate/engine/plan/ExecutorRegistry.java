@@ -18,30 +18,36 @@ final class ExecutorRegistry {
     /** The names of the machines that have had an executor released, and have none now. */
     private final SortedSet<String> released = new TreeSet<>();
 
+    /** Empty after a change. Every run asks for them, and sorting a thousand takes far longer than starting it. */
+    private Optional<List<String>> sortedNames = Optional.empty();
+
     private Set<String> quarantined = Set.of();
     private Set<String> barred = Set.of();
     private int mostCores = 1;
 
     void add(MachineInfo machine) {
         if (alive.put(machine.executor(), machine) == null) {
+            sortedNames = Optional.empty();
             released.remove(machine.name());
             mostCores = Math.max(mostCores, cores());
         }
     }
 
     void remove(String executor) {
+        sortedNames = Optional.empty();
         alive.remove(executor);
     }
 
     /** Spark has given this idle executor back, so its machine can probably be had again. */
     void release(String executor) {
         MachineInfo machine = alive.remove(executor);
-        if (machine != null && !names().contains(machine.name())) {
+        if (machine != null && alive.values().stream().map(MachineInfo::name).noneMatch(machine.name()::equals)) {
             released.add(machine.name());
         }
     }
 
     void forgetReleased() {
+        sortedNames = Optional.empty();
         released.clear();
     }
 
@@ -75,9 +81,12 @@ final class ExecutorRegistry {
 
     /** Of the machines that have an executor, and of the released ones. */
     List<String> names() {
-        SortedSet<String> names = new TreeSet<>(released);
-        alive.values().forEach(machine -> names.add(machine.name()));
-        return List.copyOf(names);
+        if (sortedNames.isEmpty()) {
+            SortedSet<String> names = new TreeSet<>(released);
+            alive.values().forEach(machine -> names.add(machine.name()));
+            sortedNames = Optional.of(List.copyOf(names));
+        }
+        return sortedNames.orElseThrow();
     }
 
     /**

@@ -4,6 +4,7 @@ import io.quorate.engine.model.MachineInfo;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The machines that one job's stages may use, and whether a submitted stage still names the right ones.
@@ -104,7 +105,7 @@ final class Placement {
     boolean widen(Stage stage) {
         List<MachineInfo> now = acceptable(stage.request());
         int usable = now.stream()
-                .filter(stage.machines()::contains)
+                .filter(Set.copyOf(stage.machines())::contains)
                 .mapToInt(MachineInfo::cores)
                 .sum();
         if (usable == 0) {

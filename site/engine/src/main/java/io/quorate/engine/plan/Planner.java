@@ -214,6 +214,7 @@ public final class Planner {
 
     public Heartbeat.Reply heartbeat(Heartbeat beat) {
         MachineInfo machine = beat.machine();
+        boolean hadProblem = announcedProblems.containsKey(machine.name());
         health.heardFrom(machine);
         scheduler.heardFrom(machine.executor(), beat.occupied());
         beat.probes().forEach(result -> health.probed(machine.executor(), result));
@@ -225,10 +226,14 @@ public final class Planner {
             health.progressed(machine.executor());
             working.progressed();
         }
-        if (health.isJudged(machine)) {
+        boolean joins = health.isJudged(machine) && !executors.isAlive(machine);
+        if (joins) {
             executors.add(machine);
         }
-        announceChanges();
+        // This looks at every machine, and a thousand machines beat two thousand times a second.
+        if (joins || !beat.probes().isEmpty() || hadProblem != health.problems().containsKey(machine.name())) {
+            announceChanges();
+        }
         // Both lists can name only the machine that has just spoken.
         MachineHealth.Step due = health.step();
         return new Heartbeat.Reply(

@@ -2,7 +2,9 @@ package io.quorate.engine.plan;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import com.google.common.collect.SortedSetMultimap;
 import com.google.common.collect.TreeMultimap;
@@ -84,6 +86,7 @@ final class RoundState {
     private final Map<Integer, Stage> assigned = new HashMap<>();
     private final SortedMap<Integer, Output> outputs = new TreeMap<>();
     private final SortedSetMultimap<Long, Integer> tasksByRun = TreeMultimap.create();
+    private final Multiset<ShuffleId> outputsByShuffle = LinkedHashMultiset.create();
 
     /** Nothing is removed from it. */
     private final SortedSetMultimap<Long, Long> runsByWriter = TreeMultimap.create();
@@ -289,10 +292,7 @@ final class RoundState {
 
     /** Those that hold a wanted output. */
     List<ShuffleId> shuffles() {
-        return tasksByRun.asMap().values().stream()
-                .map(tasks -> outputs.get(tasks.iterator().next()).place().shuffle())
-                .distinct()
-                .toList();
+        return List.copyOf(outputsByShuffle.elementSet());
     }
 
     /** Empty if nothing that this run wrote is wanted. */
@@ -301,21 +301,27 @@ final class RoundState {
     }
 
     void put(int task, Output output) {
-        discard(task);
+        removeOutput(task);
         lost.clear(task);
         outputs.put(task, output);
+        outputsByShuffle.add(output.place().shuffle());
         tasksByRun.put(output.run(), task);
         runsByWriter.put(output.place().writer(), output.run());
         fingerprints.add(output.fingerprints(), 1);
     }
 
     void discard(int task) {
+        removeOutput(task);
+        lost.set(task);
+    }
+
+    private void removeOutput(int task) {
         Output old = outputs.remove(task);
         if (old != null) {
             fingerprints.add(old.fingerprints(), -1);
             tasksByRun.remove(old.run(), task);
+            outputsByShuffle.remove(old.place().shuffle());
         }
-        lost.set(task);
         asInputByStripe.clear();
         version++;
     }

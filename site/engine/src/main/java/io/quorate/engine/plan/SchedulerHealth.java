@@ -29,14 +29,18 @@ final class SchedulerHealth {
     /** By executor, its heartbeats while work has waited, since any executor last had a task. */
     private final Map<String, Integer> idleHeartbeats = new HashMap<>();
 
+    private boolean hasCounted;
     private boolean workWaits;
     private int idleSeconds;
 
     void heardFrom(String executor, boolean occupied) {
-        idleHeartbeats.merge(executor, workWaits || needsProbe() ? 1 : 0, Integer::sum);
-        if (occupied) {
+        boolean counts = !occupied && (workWaits || needsProbe());
+        idleHeartbeats.merge(executor, counts ? 1 : 0, Integer::sum);
+        hasCounted |= counts;
+        if (occupied && hasCounted) {
             idleHeartbeats.replaceAll((each, heartbeats) -> 0);
             idleSeconds = 0;
+            hasCounted = false;
         }
     }
 

@@ -5,6 +5,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Table;
+import com.google.protobuf.ByteString;
 import io.quorate.engine.model.Assignment;
 import io.quorate.engine.model.HeldOutput;
 import io.quorate.engine.model.MachineInfo;
@@ -13,6 +14,7 @@ import io.quorate.engine.model.ProbeResult;
 import io.quorate.engine.model.SetAsideOrders;
 import io.quorate.engine.model.SetAsideRange;
 import io.quorate.engine.task.MachineSettings;
+import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.EngineEvent;
@@ -23,7 +25,6 @@ import io.quorate.protocol.wire.TaskResult;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -179,27 +180,31 @@ final class PaperSite {
         }
     }
 
-    /** Ends the map that has run longest. */
+    /** Ends the task that has run longest. */
     void finishNext() {
         SparkTask run = running.element();
-        Attempt attempt = Attempt.newBuilder()
-                .setJobId(JOB)
-                .setTask(run.task())
-                .setMachine(run.assignment.machine().name())
-                .setResult(TaskResult.getDefaultInstance())
-                .build();
         SetAsideOrders orders = run.assignment.taskBatch().setAside();
         List<SetAsideRange> setAside = new ArrayList<>();
-        if (!orders.sources().containsKey(run.task())) {
+        if (run.stage.round() == 0 && !orders.sources().containsKey(run.task())) {
             splitsRead.add(run.task());
             orders.stripes()
                     .forEach(stripe ->
                             setAside.add(new SetAsideRange(1, run.assignment.id(), stripe, run.task(), 0, 1)));
         }
         endNext(new TaskReport.Computed(
-                Collections.nCopies(run.stage.stripes().size(), attempt),
-                new SegmentSums(job.job().layout(), 0),
+                run.stage.stripes().stream().map(stripe -> attemptOf(run)).toList(),
+                new SegmentSums(job.job().layout(), run.stage.round()),
                 MapBasis.NONE.with(setAside)));
+    }
+
+    /** It shares no object with another, as if it had come from an executor. */
+    private static Attempt attemptOf(SparkTask run) {
+        return Attempt.newBuilder()
+                .setJobIdBytes(ByteString.copyFromUtf8(JOB))
+                .setTask(run.task())
+                .setMachineBytes(ByteString.copyFromUtf8(run.assignment.machine().name()))
+                .setResult(TaskResult.newBuilder().setDigest(ByteString.copyFrom(new byte[Digests.BYTES])))
+                .build();
     }
 
     void endNext(TaskReport report) {
@@ -233,6 +238,9 @@ final class PaperSite {
     }
 
     private void write(SparkTask run) {
+        if (run.stage.round() > 0) {
+            return;
+        }
         writtenBlocks += blocksOf(run);
         writtenBytes += outputBytes(run);
         if (run.assignment.sharesWriting()) {

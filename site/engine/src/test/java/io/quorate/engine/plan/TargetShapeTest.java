@@ -2,8 +2,10 @@ package io.quorate.engine.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.quorate.engine.model.MachineInfo;
 import io.quorate.protocol.wire.Specification;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -49,6 +51,34 @@ class TargetShapeTest {
         assertThat(site.stages.size()).isEqualTo(2);
         assertThat(site.writtenBlocks).isLessThan(100_000_000);
         assertThat(site.writtenBytes / site.writtenBlocks).isGreaterThan(200_000);
+    }
+
+    /** Allocation is a count of work that does not depend on the host's load. Sorting all machines takes 48 KB. */
+    @Test
+    void aHeartbeatOrARunAtAThousandMachinesListsNoneOfThem() {
+        PaperSite site = new PaperSite(
+                1_000,
+                1,
+                Specification.newBuilder()
+                        .setMaps(8_000)
+                        .setSplitBytes(667_000_000)
+                        .setStripes(6)
+                        .addPartitions(16));
+        site.ask(site.mapsOf(0, 1, 2));
+
+        long heartbeatsBytes = allocatedBy(() -> site.machines.forEach(
+                machine -> site.planner.heartbeat(new Heartbeat(machine, true, false, List.of()))));
+        long runsBytes = allocatedBy(site::finishAll);
+
+        assertThat(heartbeatsBytes / site.machines.size()).isLessThan(4_000);
+        assertThat(runsBytes / site.runs.size()).isLessThan(40_000);
+    }
+
+    private static long allocatedBy(Runnable work) {
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getCurrentThreadAllocatedBytes();
+        work.run();
+        return threads.getCurrentThreadAllocatedBytes() - before;
     }
 
     @Test

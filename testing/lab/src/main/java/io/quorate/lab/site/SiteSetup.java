@@ -1,5 +1,6 @@
 package io.quorate.lab.site;
 
+import com.google.common.base.Splitter;
 import io.quorate.faults.control.FaultFolder;
 import io.quorate.faults.control.Node;
 import io.quorate.lab.plan.Addresses;
@@ -149,6 +150,7 @@ public record SiteSetup(LabHome home, LabPlan plan, SitePlan site, Checkout chec
 
     Launch coordinator() {
         List<String> command = Checkout.java("1g", checkout.classpath("coordinator", labJars()));
+        command.addAll(Splitter.on(' ').omitEmptyStrings().splitToList(System.getenv().getOrDefault("QUORATE_SITE_OPTIONS", "")));
         command.addAll(List.of(
                 "io.quorate.coordinator.Main", "run", folder().configuration().toString()));
         return launch(Role.COORDINATOR, name(), command, Map.of());
