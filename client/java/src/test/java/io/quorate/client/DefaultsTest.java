@@ -19,7 +19,8 @@ class DefaultsTest {
         Federation federation =
                 new Federation(ByteString.EMPTY, (sites - 1) / 3, keys.buildOrThrow(), ImmutableSortedMap.of());
 
-        assertThat(Defaults.stripes((mebibytes << 20) - 1, federation, any -> true)).isEqualTo(1);
+        assertThat(Defaults.stripes((mebibytes << 20) - 1, federation, any -> true))
+                .isEqualTo(1);
         assertThat(Defaults.stripes(mebibytes << 20, federation, any -> true)).isEqualTo(stripes);
     }
 }

@@ -34,7 +34,7 @@ record BoundJob(
         SubmitJob submit = Requests.submitOf(binding);
         ByteString digest = Digests.of(submit.getSpecification());
         Stripes stripes = new Stripes(submit.getSpecification());
-        TaskRanges ranges = new TaskRanges(stripes);
+        TaskRanges ranges = new TaskRanges(submit.getSpecification());
         StripeOrders orders = Requests.ordersOf(binding, federation);
         return IntStream.range(0, stripes.count())
                 .mapToObj(stripe -> new BoundJob(

@@ -5,6 +5,7 @@ import io.quorate.protocol.model.CounterChecksums;
 import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.model.TaskLayout;
+import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.TaskResult;
 import java.math.RoundingMode;
 import java.util.ArrayList;
@@ -21,6 +22,12 @@ public final class TaskRanges {
     /** In one round of one stripe. Voting on them takes 0.06 s of a core and 170 KB at four sites. */
     private static final int MAX_RANGES = 256;
 
+    /** A range costs about 1.2 KB with its share of the messages: 0.6% of what a stripe of a settlement gets from so much input. */
+    private static final long INPUT_BYTES_PER_RANGE = 4 << 20;
+
+    /** Tiny maps still make so many, so that a wrong one is found early. */
+    private static final int RANGES_OF_TINY_MAPS = 64;
+
     private record Span(int first, int end) {}
 
     private final Stripes stripes;
@@ -31,14 +38,14 @@ public final class TaskRanges {
 
     private final int[] firstRanges;
 
-    public TaskRanges(Stripes stripes) {
-        this.stripes = stripes;
+    public TaskRanges(Specification job) {
+        stripes = new Stripes(job);
         layout = stripes.layout();
         sizes = new int[layout.lastRound() + 1];
         firstRanges = new int[sizes.length];
         // The last round has none, since every site must know each part.
         for (int round = 0; round < layout.lastRound(); round++) {
-            int size = sizeFor(layout.size(round));
+            int size = Math.max(sizeFor(layout.size(round)), round == 0 ? leastMaps(job) : 1);
             sizes[round] = size;
             firstRanges[round] = subjectsInStripe();
             for (int first = layout.first(round); size > 1 && first < layout.end(round); first += size) {
@@ -51,6 +58,14 @@ public final class TaskRanges {
     private static int sizeFor(int tasks) {
         return Math.max(
                 IntMath.sqrt(tasks, RoundingMode.FLOOR), IntMath.divide(tasks, MAX_RANGES, RoundingMode.CEILING));
+    }
+
+    /** It passes the square root only in a job of over 4,096 maps of under 64 KiB. */
+    private static int leastMaps(Specification job) {
+        long maps = job.getMapBytes() != 0
+                ? INPUT_BYTES_PER_RANGE / job.getMapBytes()
+                : INPUT_BYTES_PER_RANGE / Math.max(1, job.getSplitBytes()) / Math.max(1, job.getSplitsPerMap());
+        return (int) Math.min(maps, job.getMaps() / RANGES_OF_TINY_MAPS);
     }
 
     /** A range's result, from those of its tasks in order. None of them is a failure, or has a part. */

@@ -317,7 +317,8 @@ final class FakeEngine {
     private boolean fillSlots(OpenedJob open) {
         int spare = spareSlots(open);
         List<BitSet> startable = open.startableInTurn();
-        demandAtOffer = advancing + startable.stream().mapToInt(BitSet::cardinality).sum();
+        demandAtOffer =
+                advancing + startable.stream().mapToInt(BitSet::cardinality).sum();
         for (BitSet tasks : startable) {
             for (int task = tasks.nextSetBit(0); task >= 0; task = tasks.nextSetBit(task + 1)) {
                 Machine machine = freeMachine(open.avoided(task), spare);

@@ -100,7 +100,7 @@ final class FakeJob {
         request = SubmitJob.newBuilder().setId(id).setSpecification(specification);
         stripes = new Stripes(specification);
         layout = stripes.layout();
-        ranges = new TaskRanges(stripes);
+        ranges = new TaskRanges(specification);
         truths = new TaskResult[ranges.jobSubjects()];
     }
 

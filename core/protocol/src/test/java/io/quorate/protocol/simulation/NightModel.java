@@ -81,6 +81,8 @@ record NightModel(int machines, int maps, int partitions, long heapBytes) {
     }
 
     private double inputBytes(int round) {
-        return round == 1 ? (double) MAP_OUTPUT_BYTES * maps / partitions : TOTALS_BYTES * (double) REDUCES_PER_SUBTOTAL;
+        return round == 1
+                ? (double) MAP_OUTPUT_BYTES * maps / partitions
+                : TOTALS_BYTES * (double) REDUCES_PER_SUBTOTAL;
     }
 }

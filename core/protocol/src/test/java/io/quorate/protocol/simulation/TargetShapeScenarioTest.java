@@ -53,7 +53,8 @@ class TargetShapeScenarioTest {
         List.of("b", "c", "d").forEach(site -> scenario.afflictAll(site, Machine.Defect.NEVER_FINISHES));
         scenario.engine("a").splitsPerSlot = 20;
         long before = scenario.site("a").bytesInMemory();
-        scenario.submit(scenario.stripedJob("night".repeat(12), STRIPES, List.of(1)).sharedBy(2));
+        scenario.submit(
+                scenario.stripedJob("night".repeat(12), STRIPES, List.of(1)).sharedBy(2));
         scenario.awaitAttempts("a", splits * STRIPES);
         scenario.pass(500);
         long bytesPerTask = (scenario.site("a").bytesInMemory() - before) / splits / STRIPES;

@@ -68,8 +68,7 @@ final class WholeNight {
         System.out.println("|---".repeat(11) + "|");
         Arrays.stream(Sharing.values())
                 .flatMap(sharing -> nights(model, sharing).stream().map(night -> new Run(model, night, sharing)))
-                .filter(run ->
-                        patterns.stream().allMatch(words -> run.title().matches(".*(" + words + ").*")))
+                .filter(run -> patterns.stream().allMatch(words -> run.title().matches(".*(" + words + ").*")))
                 .toList()
                 .parallelStream()
                 .map(WholeNight::run)
@@ -83,7 +82,9 @@ final class WholeNight {
         int reduces = stripesAtA * partitions(model, sharing).get(0);
         int tasks = maps
                 + stripesAtA
-                        * partitions(model, sharing).stream().mapToInt(size -> size).sum();
+                        * partitions(model, sharing).stream()
+                                .mapToInt(size -> size)
+                                .sum();
         List<Night> nights = new ArrayList<>();
         nights.add(new Night("No fault", (scenario, job) -> {}));
         nights.add(new Night("No fault, but a lacks one machine", (scenario, job) -> killAMachine(scenario)));
@@ -122,7 +123,8 @@ final class WholeNight {
         }
         nights.add(new Night(
                 "a never finishes one reduce",
-                (scenario, job) -> afflictA(scenario, Machine.Defect.NEVER_FINISHES, task -> task == model.maps() + 7)));
+                (scenario, job) ->
+                        afflictA(scenario, Machine.Defect.NEVER_FINISHES, task -> task == model.maps() + 7)));
         nights.add(new Night("a is a third slower, and never finishes the last task", (scenario, job) -> {
             scenario.engine("a").pacePercent = 133;
             afflictA(scenario, Machine.Defect.NEVER_FINISHES, job::isLast);
@@ -196,7 +198,8 @@ final class WholeNight {
                 .writing(NightModel.MAP_OUTPUT_BYTES / stripes, 3_400_000 / stripes)
                 .withReplicas(run.night().replicas())
                 .withDeadline(run.night().deadlineMillis()));
-        HeapWatch heap = new HeapWatch(scenario, measured, model.maps(), run.sharing().stripesAtASite());
+        HeapWatch heap =
+                new HeapWatch(scenario, measured, model.maps(), run.sharing().stripesAtASite());
         run.night().faults().accept(scenario, job);
         long millis = scenario.awaitCommit(job);
         TrafficMeter traffic = scenario.world.oracle().traffic();

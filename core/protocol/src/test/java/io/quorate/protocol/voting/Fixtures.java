@@ -55,7 +55,15 @@ final class Fixtures {
                 new StripeOrders(JobBinding.newBuilder().addAllOrder(SITES).build(), 2, 1);
         Stripes stripes = new Stripes(specification);
         return new BoundJob(
-                id, specification, digest, stripes, new TaskRanges(stripes), 0, Digests.jobKey(id, digest), orders, 0);
+                id,
+                specification,
+                digest,
+                stripes,
+                new TaskRanges(specification),
+                0,
+                Digests.jobKey(id, digest),
+                orders,
+                0);
     }
 
     static TaskResult result(String text) {

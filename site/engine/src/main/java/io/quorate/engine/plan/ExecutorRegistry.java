@@ -2,6 +2,7 @@ package io.quorate.engine.plan;
 
 import io.quorate.engine.model.MachineInfo;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -96,7 +97,7 @@ final class ExecutorRegistry {
      */
     List<MachineInfo> acceptable(Set<String> failing, Set<String> avoided) {
         List<String> free = without(names(), quarantined::contains);
-        Set<String> names = Set.copyOf(without(without(free, failing::contains), avoided::contains));
+        Set<String> names = new HashSet<>(without(without(free, failing::contains), avoided::contains));
         return alive.values().stream()
                 .filter(machine -> names.contains(machine.name()) && !barred.contains(machine.executor()))
                 .toList();

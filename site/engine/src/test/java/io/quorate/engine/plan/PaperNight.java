@@ -53,11 +53,12 @@ final class PaperNight {
                 .boxed()
                 .toList();
         timeStep(() -> site.ask(all));
-        for (double millis = 0; !site.running.isEmpty(); site.finishNext()) {
-            Stage stage = site.running.element().stage;
-            double taskMillis = stage.readsSetAside() ? SET_ASIDE_MAP_MILLIS : TASK_MILLIS.get(stage.round());
-            millis += taskMillis / Math.min(MACHINES * CORES, wanted.length * stripes.layout().size(stage.round()));
-            for (; millis > 0; millis -= DriverStatus.HEARTBEAT_MILLIS) {
+        for (; !site.running.isEmpty(); site.finishNext()) {
+            PaperSite.SparkTask next = site.running.element();
+            int taskMillis = next.stage.readsSetAside() ? SET_ASIDE_MAP_MILLIS : TASK_MILLIS.get(next.stage.round());
+            for (;
+                    site.nowMillis < next.taskBeganMillis + taskMillis;
+                    site.nowMillis += DriverStatus.HEARTBEAT_MILLIS) {
                 tick();
             }
         }

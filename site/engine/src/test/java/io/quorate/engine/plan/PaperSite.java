@@ -47,6 +47,7 @@ final class PaperSite {
         final Stage stage;
         final Assignment assignment;
         int ended;
+        long taskBeganMillis;
 
         SparkTask(Stage stage, Assignment assignment) {
             this.stage = stage;
@@ -110,6 +111,9 @@ final class PaperSite {
 
     /** Spark keeps an object for each. */
     long namedExecutors;
+
+    /** Only {@link PaperNight} moves it. */
+    long nowMillis;
 
     long heapBytes = 32L << 30;
     int slicesInUse = 1;
@@ -202,7 +206,8 @@ final class PaperSite {
         return Attempt.newBuilder()
                 .setJobIdBytes(ByteString.copyFromUtf8(JOB))
                 .setTask(run.task())
-                .setMachineBytes(ByteString.copyFromUtf8(run.assignment.machine().name()))
+                .setMachineBytes(
+                        ByteString.copyFromUtf8(run.assignment.machine().name()))
                 .setResult(TaskResult.newBuilder().setDigest(ByteString.copyFrom(new byte[Digests.BYTES])))
                 .build();
     }
@@ -214,12 +219,17 @@ final class PaperSite {
         if (isLast && leavesOutput(run, report)) {
             end(run);
         } else if (job.taskEnded(run.assignment.id(), report) == JobStages.Next.RUN_NEXT_TASK) {
-            running.add(run);
+            begin(run);
         } else {
             write(run);
             end(run);
         }
         step();
+    }
+
+    private void begin(SparkTask run) {
+        run.taskBeganMillis = nowMillis;
+        running.add(run);
     }
 
     private boolean leavesOutput(SparkTask run, TaskReport last) {
@@ -305,7 +315,7 @@ final class PaperSite {
                 if (run.assignment.taskBatch().tasks().isEmpty()) {
                     end(run);
                 } else {
-                    running.add(run);
+                    begin(run);
                 }
                 return;
             }

@@ -150,7 +150,9 @@ public record SiteSetup(LabHome home, LabPlan plan, SitePlan site, Checkout chec
 
     Launch coordinator() {
         List<String> command = Checkout.java("1g", checkout.classpath("coordinator", labJars()));
-        command.addAll(Splitter.on(' ').omitEmptyStrings().splitToList(System.getenv().getOrDefault("QUORATE_SITE_OPTIONS", "")));
+        command.addAll(Splitter.on(' ')
+                .omitEmptyStrings()
+                .splitToList(System.getenv().getOrDefault("QUORATE_SITE_OPTIONS", "")));
         command.addAll(List.of(
                 "io.quorate.coordinator.Main", "run", folder().configuration().toString()));
         return launch(Role.COORDINATOR, name(), command, Map.of());
