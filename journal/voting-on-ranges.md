@@ -39,7 +39,7 @@ With √n tasks in a range, one split costs as much as all ranges. The cap of 25
 The curve operations now take about 0.34 s, so they stay on the core's thread. What is left grows with the engine's reports, of which there is still one for each task. The ladder has not been timed again.
 
 An open task takes 335 bytes while its range is whole, and up to 1 KB once a liar has split it. So only 700,000 tasks have ballots at a time, and ten times the target weighs 2.8 GB.
-That is worked out from 30,000 tasks; no job of that size has run.
+That is worked out from 30,000 tasks; [a run of that size](ten-times-the-night.md) corrected it.
 
 | Traffic in the simulation | Task by task | Ranges |
 |---|---|---|

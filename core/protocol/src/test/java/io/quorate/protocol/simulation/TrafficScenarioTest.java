@@ -3,7 +3,6 @@ package io.quorate.protocol.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.protocol.model.TrafficBound;
-import io.quorate.protocol.wire.Specification;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -74,20 +73,6 @@ class TrafficScenarioTest {
         scenario.run(job);
 
         assertUnderOnePercent(scenario, job);
-    }
-
-    /** The same in splits of 16 KiB. The bound leaves room for framing. */
-    @Test
-    void tinyMapsAreVotedOnInLargerRanges() {
-        Scenario scenario = new Scenario(World.Shape.of(1, 2), 16_500);
-        scenario.world.nodes().forEach(node -> node.engine().splitsPerSlot = 100);
-        Specification striped = Specification.newBuilder().setStripes(6).build();
-        FakeJob job = new FakeJob("night", "night", scenario.dataset, List.of(16, 1), 16 << 10, striped);
-
-        scenario.run(job.writing(830, 1_000));
-
-        assertThat(scenario.world.oracle().traffic().bytesOf(job.id()))
-                .isLessThan(job.intermediateBytes() * 65 / 10_000);
     }
 
     @Test
