@@ -56,8 +56,8 @@ At most 1.7 GB of b's coordinator were resident, and 6.8 GB of its engine, which
 | 10 | 300 MiB | 1.78% | 0.57% | One stripe for 10 |
 | 7 | 385 MiB, about the least with stripes | | 0.66% | |
 | 10 | 1,100 MiB, the same | | 0.58% | |
-| 4 | 260 MiB in 6 x 16,522 maps of 16 KB | 1.12% | @A@ | 65 ranges in a stripe for 130 |
-| 4 | 100 MiB in 25,408 maps of 4 KB | 0.68% | @B@ | 64 ranges for 160 |
+| 4 | 260 MiB in 6 x 16,522 maps of 16 KB | 1.12% | 0.73% | 65 ranges in a stripe for 130 |
+| 4 | 100 MiB in 25,408 maps of 4 KB | 0.68% | 0.42% | 64 ranges for 160 |
 
 A stripe costs its f+1 owners a stream of votes to each of n-1 peers, yet jobs had stripes from 256 MiB at any n. Each stream now needs 3 MiB of input. Such a job runs on f+1 sites and
 not on all, which at this size costs seconds. Shorter messages were not built: in the simulation no one field is over 30% of the bytes, and we needed half.
