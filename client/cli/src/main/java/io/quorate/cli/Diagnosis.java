@@ -112,7 +112,7 @@ final class Diagnosis {
             add(
                     "federation",
                     "site " + site + " runs with another federation's file: " + examination.getFederationFingerprint(),
-                    "agree on one file, hand it to every member, and restart the sites that had another");
+                    "agree on one file, and hand it to every member; a site says in its log if it needs a restart");
         }
         if (!examination.getRelease().equals(Versions.release())) {
             add(

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -21,8 +22,8 @@ import picocli.CommandLine.Spec;
 
 @Command(
         name = "federation",
-        description = "Makes, changes and shows the federation's file in the home. A change counts at a site once it"
-                + " restarts with the new file.",
+        description = "Makes, changes and shows the federation's file in the home. A site follows a change of"
+                + " clients as soon as it has the new file, and one of keys when it restarts.",
         footer = {"%nExamples:", "  quorate federation show"},
         subcommands = {
             FederationCommand.Create.class,
@@ -93,7 +94,11 @@ final class FederationCommand {
     @Command(
             name = "admit",
             description = "Adds a client, or changes its role.",
-            footer = {"%nExamples:", "  quorate federation admit tallyhouse.pub --role submit"})
+            footer = {
+                "%nExamples:",
+                "  quorate federation admit tallyhouse.pub --role submit",
+                "  quorate federation admit bank.pub --role confined --folder bank=ABCDDEFF"
+            })
     static final class Admit extends Change {
         @Parameters(paramLabel = "CLIENT.pub", description = "The client's public half.")
         Path half;
@@ -102,17 +107,23 @@ final class FederationCommand {
                 names = "--role",
                 required = true,
                 paramLabel = "ROLE",
-                description =
-                        "read: look and fetch. submit: also add datasets, and run and cancel its own jobs. operate: all.")
+                description = "confined: fetch some folders of results. read: look and fetch all."
+                        + " submit: also add datasets, and run and cancel its own jobs. operate: all.")
         String role;
+
+        @Option(
+                names = "--folder",
+                paramLabel = "FOLDER",
+                description = "For the role confined: a folder that it may fetch of any result, with all beneath it.")
+        List<String> folders = new ArrayList<>();
 
         @Override
         FederationFile next(Main main) {
-            if (!List.of("read", "submit", "operate").contains(role)) {
-                throw QuorateException.refused("--role must be read, submit or operate");
+            if (!List.of("confined", "read", "submit", "operate").contains(role)) {
+                throw QuorateException.refused("--role must be confined, read, submit or operate");
             }
             return Client.readFederation(main.home())
-                    .withClient(PublicHalf.read(half).asClient(), ClientRole.parse(role));
+                    .withClient(PublicHalf.read(half).asClient(), ClientRole.parse(role), folders);
         }
     }
 
@@ -179,8 +190,20 @@ final class FederationCommand {
         JsonArray clients = new JsonArray();
         for (Member client : file.clients()) {
             ClientRole role = federation.roleOf(client.name());
-            table.row(client.name(), "client: " + role, client.fingerprint());
-            clients.add(Json.object("name", client.name(), "role", role, "keys", client.fingerprint()));
+            Set<String> folders = file.foldersOf(client.name());
+            table.row(
+                    client.name(),
+                    "client: " + role + (folders.isEmpty() ? "" : " to " + String.join(", ", folders)),
+                    client.fingerprint());
+            clients.add(Json.object(
+                    "name",
+                    client.name(),
+                    "role",
+                    role,
+                    "keys",
+                    client.fingerprint(),
+                    "folders",
+                    List.copyOf(folders)));
         }
         List<String> lines = new ArrayList<>(table.lines());
         lines.add("f = " + federation.faults() + "; the federation's fingerprint is " + file.fingerprint());

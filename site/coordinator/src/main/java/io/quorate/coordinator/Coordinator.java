@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.grpc.Server;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.quorate.coordinator.console.AccessTrail;
 import io.quorate.coordinator.console.AttemptLog;
 import io.quorate.coordinator.console.Chronicle;
 import io.quorate.coordinator.console.Console;
@@ -28,6 +29,8 @@ import io.quorate.protocol.site.Site;
 import io.quorate.protocol.site.SiteCore;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.store.Store;
+import io.quorate.transport.FederationFile;
+import io.quorate.transport.Members;
 import io.quorate.transport.Servers;
 import io.quorate.transport.Versions;
 import java.io.IOException;
@@ -58,6 +61,7 @@ final class Coordinator implements Shell {
             .toList();
     private final ExecutorService chronicler = Executors.newSingleThreadExecutor(daemons("chronicle"));
     private final SiteConfiguration site;
+    private final Members members;
     private final Journal journal;
     private final Chronicle chronicle;
     private final CoreLoop loop;
@@ -65,14 +69,16 @@ final class Coordinator implements Shell {
     private final EngineSupervisor engine;
     private final StoreWorker store;
     private final Server server;
-    private final ScheduledExecutorService watch = Executors.newSingleThreadScheduledExecutor(daemons("register-log"));
+    private final ScheduledExecutorService watch = Executors.newSingleThreadScheduledExecutor(daemons("watch"));
     private boolean hasSaved;
     private String loggedTrouble = "";
 
     Coordinator(SiteConfiguration site, Journal journal) throws IOException {
         this.site = site;
         this.journal = journal;
-        Notary notary = site.federation().notary();
+        members = new Members(site.federation());
+        Notary notary = new Notary(
+                () -> members.file().federation(), site.federation().notary().scheme(), false);
         Signer signer = site.identity().signer(notary);
         Context context = new Context(
                 site.name(),
@@ -100,10 +106,16 @@ final class Coordinator implements Shell {
             // Each event answers a command, so the core itself bounds how many can wait.
             var unused = loop.post(new Event.FromStore(event));
         });
-        server = Servers.builder(site.identity(), site.federation(), site.listen())
+        AccessTrail accesses = new AccessTrail(
+                InstantSource.system(),
+                (client, key, value) -> loop.call("the trail of " + client, core -> {
+                    context.outbox().save(key, value);
+                    return key;
+                }));
+        server = Servers.builder(site.identity(), members, site.listen(), accesses::record)
                 .executor(handlers)
                 .addService(peers.service())
-                .addService(Servers.forClients(new DoctorService(site, new StoreProbe(files, handlers))))
+                .addService(Servers.forClients(new DoctorService(site, new StoreProbe(files, handlers), members)))
                 .addService(Servers.forClients(new ClientService(
                         loop,
                         fileHost::kept,
@@ -122,6 +134,8 @@ final class Coordinator implements Shell {
         engine.start();
         peers.start();
         var unused = watch.scheduleWithFixedDelay(this::logRegister, 3, 3, TimeUnit.SECONDS);
+        FederationWatch clients = new FederationWatch(site.federationPath(), site.federation(), this::adopt);
+        unused = watch.scheduleWithFixedDelay(clients::look, 1, 1, TimeUnit.SECONDS);
         LOG.info(
                 "site {} listens on {}; release {}, federation {}",
                 site.name(),
@@ -165,6 +179,16 @@ final class Coordinator implements Shell {
         effects.messages().forEach(peers::send);
         effects.engine().forEach(this::command);
         effects.store().forEach(store::perform);
+    }
+
+    /** Between two of the core's events, so that each is judged under one file. */
+    private void adopt(FederationFile next) {
+        next.write(StateFolder.federationIn(site.state()));
+        var unused = loop.call(core -> {
+                    members.follow(next);
+                    return next;
+                })
+                .join();
     }
 
     /** An ordinary catch-up is over before the first look. */

@@ -3,6 +3,7 @@ package io.quorate.coordinator;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.quorate.transport.Identity;
+import io.quorate.transport.Members;
 import io.quorate.transport.Versions;
 import io.quorate.transport.wire.DoctorServiceGrpc;
 import io.quorate.transport.wire.Examination;
@@ -12,12 +13,13 @@ import io.quorate.transport.wire.Nothing;
 final class DoctorService extends DoctorServiceGrpc.DoctorServiceImplBase {
     private final Examination installation;
     private final StoreProbe store;
+    private final Members members;
 
-    DoctorService(SiteConfiguration site, StoreProbe store) {
+    DoctorService(SiteConfiguration site, StoreProbe store, Members members) {
+        this.members = members;
         this.store = store;
         installation = Examination.newBuilder()
                 .setRelease(Versions.release())
-                .setFederationFingerprint(site.federation().fingerprint())
                 .setKeysExposed(Identity.isExposed(site.identityFolder()))
                 .setEngineSandboxed(site.engine().sandbox().isPresent())
                 .build();
@@ -29,6 +31,7 @@ final class DoctorService extends DoctorServiceGrpc.DoctorServiceImplBase {
         ((ServerCallStreamObserver<Examination>) reply).setOnCancelHandler(() -> {});
         var unused = store.problem().thenAccept(problem -> {
             reply.onNext(installation.toBuilder()
+                    .setFederationFingerprint(members.file().fingerprint())
                     .setStoreProblem(problem)
                     .setEpochMillis(System.currentTimeMillis())
                     .build());

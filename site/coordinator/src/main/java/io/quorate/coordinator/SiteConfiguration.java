@@ -23,12 +23,14 @@ import java.util.Optional;
 /**
  * A site's file, checked, with the identity and the federation that it names.
  *
+ * @param federation as it was at the start
  * @param peers the other sites, at the addresses that this one should dial
  */
 record SiteConfiguration(
         Identity identity,
         Path identityFolder,
         FederationFile federation,
+        Path federationPath,
         Path state,
         HostAndPort listen,
         Optional<ConsoleSettings> console,
@@ -71,7 +73,8 @@ record SiteConfiguration(
 
     private static SiteConfiguration from(Settings site) {
         String name = site.required("name", text -> text);
-        FederationFile federation = FederationFile.read(site.required("federation", site::resolve));
+        Path federationPath = site.required("federation", site::resolve);
+        FederationFile federation = FederationFile.read(federationPath);
         Path identityFolder = site.required("identity", site::resolve);
         Identity identity = Identity.load(identityFolder);
         if (!federation.federation().sites().contains(name)) {
@@ -91,6 +94,7 @@ record SiteConfiguration(
                 identity,
                 identityFolder,
                 federation,
+                federationPath,
                 state,
                 site.required("listen", Settings::address),
                 ConsoleSettings.read(site),

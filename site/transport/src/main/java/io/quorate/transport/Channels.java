@@ -6,7 +6,6 @@ import io.grpc.Metadata;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.MetadataUtils;
-import java.util.Set;
 
 /** Connections to a site. Whatever answers at the address must hold that very site's key. */
 public final class Channels {
@@ -25,7 +24,7 @@ public final class Channels {
     static NettyChannelBuilder anyVersion(Identity self, SiteEntry site) {
         ChannelCredentials credentials = TlsChannelCredentials.newBuilder()
                 .keyManager(Transport.keyManager(self))
-                .trustManager(new PinnedTrust(Set.of(site.member().certificate()), "site " + site.name()))
+                .trustManager(new PinnedTrust(site.member().certificate()::equals, "site " + site.name()))
                 .build();
         return NettyChannelBuilder.forAddress(
                         site.address().getHost(), site.address().getPort(), credentials)

@@ -9,7 +9,6 @@ import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
 import io.grpc.netty.shaded.io.netty.util.ReferenceCountUtil;
 import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.logging.Logger;
@@ -52,7 +51,7 @@ public final class Dialer implements AutoCloseable {
     public static void warmUp() {
         try {
             ReferenceCountUtil.release(GrpcSslContexts.forClient()
-                    .trustManager(new PinnedTrust(Set.of(), "nobody"))
+                    .trustManager(new PinnedTrust(certificate -> false, "nobody"))
                     .build());
         } catch (SSLException e) {
             throw new IllegalStateException("TLS is not available", e);

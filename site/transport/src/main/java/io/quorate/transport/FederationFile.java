@@ -8,12 +8,16 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
+import com.google.common.collect.TreeMultimap;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.ClientRole;
 import io.quorate.protocol.model.Ed25519;
 import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.Folders;
 import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.model.Notary;
 import io.quorate.protocol.model.RetiredKeys;
@@ -32,6 +36,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.tomlj.Toml;
 
 /** The one file that all sites and clients share: who takes part, where, and with which keys. No secrets. */
 public final class FederationFile {
@@ -41,6 +46,7 @@ public final class FederationFile {
     private final Federation federation;
     private final List<SiteEntry> sites;
     private final List<Member> clients;
+    private final SetMultimap<String, String> folders;
 
     private FederationFile(
             ByteString id,
@@ -48,7 +54,14 @@ public final class FederationFile {
             List<SiteEntry> sites,
             List<Member> clients,
             Map<String, ClientRole> roles,
+            SetMultimap<String, String> folders,
             RetiredKeys retired) {
+        this.folders = ImmutableSetMultimap.copyOf(TreeMultimap.create(folders));
+        roles.forEach((client, role) -> checkArgument(
+                (role == ClientRole.CONFINED) == folders.containsKey(client),
+                "client %s must have folders if its role is 'confined', and else none",
+                client));
+        folders.values().forEach(FederationFile::requireFolder);
         this.sites =
                 sites.stream().sorted(Comparator.comparing(SiteEntry::name)).toList();
         this.clients =
@@ -73,11 +86,17 @@ public final class FederationFile {
     public static FederationFile create(int faults, List<SiteEntry> sites, List<Member> clients) {
         Map<String, ClientRole> roles = new HashMap<>();
         clients.forEach(client -> roles.put(client.name(), ClientRole.OPERATE));
-        return checked(() -> new FederationFile(Identity.randomKey(), faults, sites, clients, roles, RetiredKeys.NONE));
+        return checked(() -> new FederationFile(
+                Identity.randomKey(), faults, sites, clients, roles, ImmutableSetMultimap.of(), RetiredKeys.NONE));
     }
 
     /** Adds the client, or changes its role. A name keeps its keys for good, since receipts are checked with them. */
     public FederationFile withClient(Member client, ClientRole role) {
+        return withClient(client, role, List.of());
+    }
+
+    /** The same, with the folders of results that a confined client may fetch. */
+    public FederationFile withClient(Member client, ClientRole role, Collection<String> granted) {
         List<Member> all = new ArrayList<>(clients);
         if (!all.contains(client)) {
             if (federation.clientKeys().containsKey(client.name())) {
@@ -90,8 +109,10 @@ public final class FederationFile {
         }
         Map<String, ClientRole> roles = new HashMap<>(federation.clientRoles());
         roles.put(client.name(), role);
-        return checked(() ->
-                new FederationFile(federation.id(), federation.faults(), sites, all, roles, federation.retired()));
+        SetMultimap<String, String> grants = TreeMultimap.create(folders);
+        grants.replaceValues(client.name(), granted);
+        return checked(() -> new FederationFile(
+                federation.id(), federation.faults(), sites, all, roles, grants, federation.retired()));
     }
 
     /**
@@ -109,7 +130,7 @@ public final class FederationFile {
                         .put(site.name(), former.member().signingKey()),
                 Sets.union(federation.retired().decided(), decided));
         return checked(() -> new FederationFile(
-                federation.id(), federation.faults(), all, clients, federation.clientRoles(), retired));
+                federation.id(), federation.faults(), all, clients, federation.clientRoles(), folders, retired));
     }
 
     public static FederationFile read(Path file) {
@@ -151,15 +172,19 @@ public final class FederationFile {
         for (SiteEntry site : sites) {
             text.append(section("sites", site.member()));
             text.append("address = \"").append(site.address()).append("\"\n");
-            text.append(list("retired_keys", federation.retired().bySite().get(site.name())));
+            text.append(list("retired_keys", federation.retired().bySite().get(site.name()), Base64Text::of));
         }
         for (Member client : clients) {
             text.append(section("clients", client));
             text.append("role = \"").append(federation.roleOf(client.name())).append("\"\n");
+            text.append(list(
+                    "folders",
+                    folders.get(client.name()),
+                    folder -> Toml.tomlEscape(folder).toString()));
         }
         if (!federation.retired().decided().isEmpty()) {
             text.append("\n[history]\n")
-                    .append(list("decided", federation.retired().decided()));
+                    .append(list("decided", federation.retired().decided(), Base64Text::of));
         }
         return text.toString();
     }
@@ -182,6 +207,11 @@ public final class FederationFile {
         return clients;
     }
 
+    /** The folders of results that a confined client may fetch, with all beneath them. In order of name. */
+    public Set<String> foldersOf(String client) {
+        return folders.get(client);
+    }
+
     public SiteEntry site(String name) {
         return sites.stream()
                 .filter(site -> site.name().equals(name))
@@ -199,6 +229,13 @@ public final class FederationFile {
         if (federation.clientRoles().get(identity.name()) == ClientRole.REVOKED) {
             throw new ConfigurationException(ClientRole.REVOKED.refusal(identity.name(), ClientRole.READ));
         }
+    }
+
+    private static void requireFolder(String folder) {
+        checkArgument(
+                !folder.isEmpty() && Folders.isSafe(folder),
+                "'%s' is no folder of a result; write one such as bank=ABCDDEFF",
+                folder);
     }
 
     private Stream<Member> members() {
@@ -234,14 +271,16 @@ public final class FederationFile {
         }
         List<Member> clients = new ArrayList<>();
         Map<String, ClientRole> roles = new HashMap<>();
+        SetMultimap<String, String> folders = TreeMultimap.create();
         Settings clientTables = settings.table("clients");
         for (String name : clientTables.keys()) {
             Settings client = clientTables.table(name);
             clients.add(Member.from(name, client));
             roles.put(name, client.required("role", ClientRole::parse));
+            folders.putAll(name, client.list("folders", folder -> folder));
         }
         List<ByteString> decided = settings.table("history").list("decided", Base64Text::key);
-        return new FederationFile(id, faults, sites, clients, roles, retired(retiredKeys, decided));
+        return new FederationFile(id, faults, sites, clients, roles, folders, retired(retiredKeys, decided));
     }
 
     /** In one order, so that operators who each make the same change get the same fingerprint. */
@@ -262,11 +301,11 @@ public final class FederationFile {
         }
     }
 
-    private static String list(String key, Collection<ByteString> items) {
+    private static <T> String list(String key, Collection<T> items, Function<T, String> text) {
         return items.isEmpty()
                 ? ""
                 : items.stream()
-                        .map(item -> "  \"" + Base64Text.of(item) + "\",\n")
+                        .map(item -> "  \"" + text.apply(item) + "\",\n")
                         .collect(Collectors.joining("", key + " = [\n", "]\n"));
     }
 

@@ -29,20 +29,29 @@ final class Gatekeeper implements ServerInterceptor {
                 PeerServiceGrpc.SERVICE_NAME.equals(call.getMethodDescriptor().getServiceName());
         Caller.Kind admitted = forSites ? Caller.Kind.SITE : Caller.Kind.CLIENT;
         Optional<Caller> caller = members.identify(call.getAttributes()).filter(known -> known.kind() == admitted);
+        // Read once, so that a role and its folders are of the same file.
+        FederationFile file = members.file();
         Status verdict = caller.isEmpty()
                 ? Status.PERMISSION_DENIED.withDescription(
                         "not authorised: this call is for the federation's " + (forSites ? "sites" : "clients"))
-                : judge(caller.get(), call.getMethodDescriptor(), headers);
+                : judge(file, caller.get(), call.getMethodDescriptor(), headers);
         if (!verdict.isOk()) {
             call.close(verdict, new Metadata());
             return new ServerCall.Listener<>() {};
         }
-        Context context =
-                Context.current().withValues(Caller.KEY, caller.get(), Caller.ROLE, members.roleOf(caller.get()));
-        return Contexts.interceptCall(context, call, headers, next);
+        ClientRole role = file.federation().roleOf(caller.get().name());
+        Context context = Context.current().withValues(Caller.KEY, caller.get(), Caller.ROLE, role);
+        ServerCall.Listener<Q> handler = Contexts.interceptCall(context, call, headers, next);
+        return role == ClientRole.CONFINED
+                ? new ScreenedRequests<>(call, handler, confinement(file, caller.get())::judge)
+                : handler;
     }
 
-    private Status judge(Caller caller, MethodDescriptor<?, ?> method, Metadata headers) {
+    private static Confinement confinement(FederationFile file, Caller client) {
+        return new Confinement(client.name(), file.foldersOf(client.name()));
+    }
+
+    private static Status judge(FederationFile file, Caller caller, MethodDescriptor<?, ?> method, Metadata headers) {
         Integer version = Ints.tryParse(Objects.toString(headers.get(Versions.HEADER), ""));
         if (version == null || version != Versions.PROTOCOL) {
             return Status.UNIMPLEMENTED.withDescription("this site (release " + Versions.release()
@@ -50,9 +59,12 @@ final class Gatekeeper implements ServerInterceptor {
                     + Objects.toString(version, "an older one") + "; install the same release at both");
         }
         ClientRole needed = CallRule.of(method).role();
-        ClientRole role = members.roleOf(caller);
-        return caller.kind() == Caller.Kind.SITE || role.includes(needed)
-                ? Status.OK
+        ClientRole role = file.federation().roleOf(caller.name());
+        if (caller.kind() == Caller.Kind.SITE || role.includes(needed)) {
+            return Status.OK;
+        }
+        return role == ClientRole.CONFINED
+                ? confinement(file, caller).refusal()
                 : Status.PERMISSION_DENIED.withDescription(role.refusal(caller.name(), needed));
     }
 }

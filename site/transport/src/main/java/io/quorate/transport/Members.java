@@ -4,32 +4,40 @@ import com.google.protobuf.ByteString;
 import io.grpc.Attributes;
 import io.grpc.Grpc;
 import io.quorate.protocol.model.ClientRole;
-import io.quorate.protocol.model.Federation;
 import java.security.cert.CertificateEncodingException;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 
 /** Tells who is at the other end of a connection. The name comes from the federation's file, never the certificate. */
-final class Members {
-    private final Federation federation;
-    private final Map<ByteString, Caller> byCertificate = new HashMap<>();
+public final class Members {
+    private final Map<ByteString, Caller> byCertificate = new ConcurrentHashMap<>();
+    private volatile FederationFile file;
 
-    Members(FederationFile file) {
-        federation = file.federation();
-        for (SiteEntry site : file.sites()) {
+    public Members(FederationFile file) {
+        follow(file);
+    }
+
+    /** Takes a file that still lists every member. */
+    public void follow(FederationFile next) {
+        file = next;
+        for (SiteEntry site : next.sites()) {
             byCertificate.put(site.member().certificate(), new Caller(site.name(), Caller.Kind.SITE));
         }
-        for (Member client : file.clients()) {
+        for (Member client : next.clients()) {
             byCertificate.put(client.certificate(), new Caller(client.name(), Caller.Kind.CLIENT));
         }
     }
 
-    Set<ByteString> certificates() {
-        return byCertificate.keySet();
+    /** The one in force. */
+    public FederationFile file() {
+        return file;
+    }
+
+    boolean hasCertificate(ByteString certificate) {
+        return byCertificate.containsKey(certificate);
     }
 
     Optional<Caller> identify(Attributes transport) {
@@ -43,6 +51,6 @@ final class Members {
     }
 
     ClientRole roleOf(Caller client) {
-        return federation.roleOf(client.name());
+        return file.federation().roleOf(client.name());
     }
 }

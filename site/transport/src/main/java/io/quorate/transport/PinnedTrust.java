@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import java.net.Socket;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
-import java.util.Set;
+import java.util.function.Predicate;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedTrustManager;
 
@@ -14,16 +14,16 @@ import javax.net.ssl.X509ExtendedTrustManager;
  * and dates play no part: the handshake proves the key, and the federation's file says whose it is.
  */
 final class PinnedTrust extends X509ExtendedTrustManager {
-    private final Set<ByteString> pinned;
+    private final Predicate<ByteString> pinned;
     private final String expected;
 
-    PinnedTrust(Set<ByteString> pinned, String expected) {
-        this.pinned = Set.copyOf(pinned);
+    PinnedTrust(Predicate<ByteString> pinned, String expected) {
+        this.pinned = pinned;
         this.expected = expected;
     }
 
     private void check(X509Certificate[] chain) throws CertificateException {
-        if (chain.length == 0 || !pinned.contains(ByteString.copyFrom(chain[0].getEncoded()))) {
+        if (chain.length == 0 || !pinned.test(ByteString.copyFrom(chain[0].getEncoded()))) {
             throw new CertificateException("the other end's certificate is not that of " + expected);
         }
     }

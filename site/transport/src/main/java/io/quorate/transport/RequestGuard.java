@@ -1,10 +1,7 @@
 package io.quorate.transport;
 
 import com.google.protobuf.Message;
-import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
-import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
-import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerServiceDefinition;
@@ -35,48 +32,10 @@ final class RequestGuard {
     }
 
     private static <Q, R> ServerCallHandler<Q, R> refusingGarbage(ServerCallHandler<Q, R> next) {
-        return (call, headers) -> new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
-            private boolean refused;
-
-            @Override
-            public void onMessage(Q request) {
-                if (refused) {
-                    return;
-                }
-                if (request != null) {
-                    super.onMessage(request);
-                    return;
-                }
-                refused = true;
-                refuse(call);
-                super.onCancel();
-            }
-
-            @Override
-            public void onHalfClose() {
-                if (!refused) {
-                    super.onHalfClose();
-                }
-            }
-
-            @Override
-            public void onCancel() {
-                if (!refused) {
-                    super.onCancel();
-                }
-            }
-        };
-    }
-
-    private static void refuse(ServerCall<?, ?> call) {
-        try {
-            call.close(
-                    Status.INVALID_ARGUMENT.withDescription(
-                            "the request is malformed, or has over " + MAX_FIELDS + " fields"),
-                    new Metadata());
-        } catch (IllegalStateException closedByItsHandler) {
-            // An earlier message of the stream was refused already, and gRPC has no way to ask.
-        }
+        Status malformed = Status.INVALID_ARGUMENT.withDescription(
+                "the request is malformed, or has over " + MAX_FIELDS + " fields");
+        return (call, headers) -> new ScreenedRequests<>(
+                call, next.startCall(call, headers), request -> request == null ? malformed : Status.OK);
     }
 
     /** Gives null for garbage. If it threw, gRPC would log a stack trace for each such request. */

@@ -1,5 +1,6 @@
 package io.quorate.transport;
 
+import java.util.function.Consumer;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.net.HostAndPort;
@@ -54,13 +55,17 @@ public final class Servers {
     private Servers() {}
 
     public static ServerBuilder<?> builder(Identity self, FederationFile file, HostAndPort listen) {
+        return builder(self, new Members(file), listen, access -> {});
+    }
+
+    /** The trail is told of each refusal, and of each download before its first byte leaves. It may block. */
+    public static ServerBuilder<?> builder(Identity self, Members members, HostAndPort listen, Consumer<Access> trail) {
         SILENCED.forEach(logger -> logger.setLevel(Level.SEVERE));
-        Members members = new Members(file);
         Doorman doorman = new Doorman(members);
         Rationer rationer = new Rationer(doorman);
         ServerCredentials credentials = TlsServerCredentials.newBuilder()
                 .keyManager(Transport.keyManager(self))
-                .trustManager(new PinnedTrust(members.certificates(), "any member of the federation"))
+                .trustManager(new PinnedTrust(members::hasCertificate, "any member of the federation"))
                 .clientAuth(TlsServerCredentials.ClientAuth.REQUIRE)
                 .build();
         return NettyServerBuilder.forAddress(new InetSocketAddress(listen.getHost(), listen.getPort()), credentials)
@@ -80,7 +85,8 @@ public final class Servers {
                 .addStreamTracerFactory(rationer)
                 // The last one runs first.
                 .intercept(rationer)
-                .intercept(new Gatekeeper(members));
+                .intercept(new Gatekeeper(members))
+                .intercept(new AccessRecorder(members, trail));
     }
 
     /** A service for clients is added in this form, so that no request can swell in the heap. */

@@ -1,5 +1,6 @@
 package io.quorate.transport;
 
+import io.quorate.protocol.model.ClientRole;
 import io.quorate.protocol.model.Federation;
 import java.util.Optional;
 import java.util.Set;
@@ -21,6 +22,20 @@ public final class Succession {
         return Stream.of(inventedKey(next, former), inventedHistory(next, former), swappedClient(next, former))
                 .flatMap(Optional::stream)
                 .findFirst();
+    }
+
+    /** Whether it only admits clients or changes their rights, and takes no revocation back. A running site follows no more. */
+    public static boolean changesOnlyClients(FederationFile next, FederationFile former) {
+        Federation after = next.federation();
+        Federation before = former.federation();
+        return after.id().equals(before.id())
+                && after.faults() == before.faults()
+                && after.retired().equals(before.retired())
+                && next.sites().equals(former.sites())
+                && Set.copyOf(next.clients()).containsAll(former.clients())
+                && before.clientRoles().keySet().stream()
+                        .allMatch(client -> before.roleOf(client) != ClientRole.REVOKED
+                                || after.roleOf(client) == ClientRole.REVOKED);
     }
 
     private static Optional<String> inventedKey(Federation next, Federation former) {

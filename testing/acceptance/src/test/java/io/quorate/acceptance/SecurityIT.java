@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static io.grpc.Status.Code.INVALID_ARGUMENT;
 import static io.grpc.Status.Code.PERMISSION_DENIED;
 import static io.grpc.Status.Code.UNAVAILABLE;
+import static io.quorate.acceptance.harness.Intruder.CLIENTS_CALLS;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -35,7 +36,6 @@ import io.quorate.transport.Identity;
 import io.quorate.transport.Settings;
 import io.quorate.transport.SiteEntry;
 import io.quorate.transport.wire.ClientServiceGrpc;
-import io.quorate.transport.wire.DoctorServiceGrpc;
 import io.quorate.transport.wire.FileServiceGrpc;
 import io.quorate.transport.wire.OfferRequest;
 import io.quorate.transport.wire.PeerServiceGrpc;
@@ -71,12 +71,6 @@ class SecurityIT {
     private static final int PATIENCE_MILLIS = 60_000;
     private static final byte SPARKS_CALL = 3;
     private static final String SERIALISED_STRING = "\u00ac\u00ed\0\5t\0\1x";
-    private static final List<MethodDescriptor<?, ?>> CLIENTS_CALLS = Stream.of(
-                    ClientServiceGrpc.getServiceDescriptor(),
-                    FileServiceGrpc.getServiceDescriptor(),
-                    DoctorServiceGrpc.getServiceDescriptor())
-            .flatMap(service -> service.getMethods().stream())
-            .toList();
 
     private static Lab lab;
     private static Path folder;

@@ -2,6 +2,7 @@ package io.quorate.protocol.register;
 
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.evidence.Verdict;
+import io.quorate.protocol.model.Federation;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -35,9 +36,11 @@ final class Values {
     private Optional<Value> prevoted = Optional.empty();
     private Optional<Value> withdrawn = Optional.empty();
     private boolean isCandidateFromJournal;
+    private Federation judgedUnder;
 
     Values(Surroundings site) {
         this.site = site;
+        judgedUnder = site.notary().federation();
     }
 
     /** A valid value to propose: the site's own offer, or else the first from a peer. */
@@ -82,10 +85,8 @@ final class Values {
 
     /** Tells {@code mayKnowMore} of each peer whose value rests on a decision that this site lacks. */
     void judge(long nowMillis, Consumer<String> mayKnowMore) {
-        if (isCandidateFromJournal) {
-            isCandidateFromJournal = false;
-            withdrawn = candidate.filter(value -> site.host().judge(value.proposal()) instanceof Verdict.Invalid);
-            candidate = withdrawn.isPresent() ? Optional.empty() : candidate;
+        if (isCandidateFromJournal || !judgedUnder.equals(site.notary().federation())) {
+            judgeAnew(nowMillis);
         }
         received.forEach((peer, held) -> {
             if (held.verdict instanceof Verdict.Valid || held.verdict instanceof Verdict.Invalid) {
@@ -108,6 +109,16 @@ final class Values {
                 }
             }
         });
+    }
+
+    /** A client may have been admitted or revoked since the verdicts were given. */
+    private void judgeAnew(long nowMillis) {
+        isCandidateFromJournal = false;
+        judgedUnder = site.notary().federation();
+        Optional<Value> last = lastCandidate();
+        withdrawn = last.filter(value -> site.host().judge(value.proposal()) instanceof Verdict.Invalid);
+        candidate = withdrawn.isPresent() ? Optional.empty() : last;
+        received.replaceAll((peer, held) -> new Received(held.value, nowMillis));
     }
 
     boolean isValid(ByteString digest) {

@@ -73,7 +73,7 @@ final class Network {
                 .forEach(site -> keys.put(site, ByteString.copyFromUtf8(site)));
         federation = new Federation(
                 ByteString.copyFromUtf8("test"), faults, ImmutableSortedMap.copyOf(keys), ImmutableSortedMap.of());
-        notary = new Notary(federation, new KeyedHash());
+        notary = new Notary(() -> federation, new KeyedHash(), false);
         random = new Random(seed);
         referee = new Referee(notary);
         federation.sites().forEach(site -> nodes.add(new Node(this, site)));

@@ -2,13 +2,17 @@ package io.quorate.protocol.register;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.evidence.Verdict;
+import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.wire.RegisterInstance;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -27,15 +31,15 @@ class RevocationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void aRequestThatTooFewSitesHadTakenHoldsNothingUp(int sites) {
+    @CsvSource({"1, true", "2, true", "1, false", "2, false"})
+    void aRequestThatTooFewSitesHadTakenHoldsNothingUp(int sites, boolean restart) {
         List<Node> takers = network.nodes.subList(0, sites);
         network.nodes.subList(sites, 4).forEach(Node::crash);
         takers.forEach(node -> node.offer(name, REVOKED));
         network.run(5_000);
         assertThat(takers).allMatch(node -> node.register().isDeciding());
 
-        revokeAndRestart();
+        revoke(restart);
 
         assertThat(network.nodes).allMatch(node -> node.label(name).isEmpty());
         assertThat(network.nodes).noneMatch(node -> node.register().isDeciding());
@@ -79,8 +83,9 @@ class RevocationTest {
         revokeAndRestart();
     }
 
-    @Test
-    void aRequestThatMayHaveBeenDecidedIsDecided() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRequestThatMayHaveBeenDecidedIsDecided(boolean restart) {
         network.node("d").crash();
         network.node("a").offer(name, REVOKED);
         for (int millis = 0; millis < 5_000 && !hasLocked(); millis++) {
@@ -89,7 +94,7 @@ class RevocationTest {
         assertThat(hasLocked()).isTrue();
         assertThat(network.nodes).allMatch(node -> node.label(name).isEmpty());
 
-        revokeAndRestart();
+        revoke(restart);
 
         assertThat(network.nodes)
                 .allSatisfy(node -> assertThat(node.label(name)).contains(REVOKED));
@@ -132,6 +137,25 @@ class RevocationTest {
                 .isPresent();
     }
 
+    private void revoke(boolean restart) {
+        if (restart) {
+            revokeAndRestart();
+            return;
+        }
+        Federation former = network.federation;
+        network.federation = new Federation(
+                former.id(), former.faults(), former.siteKeys(), ImmutableSortedMap.of(REVOKED, ByteString.EMPTY));
+        network.nodes.forEach(this::refuseTheRequest);
+        network.nodes.stream().filter(node -> !node.isUp()).forEach(Node::start);
+        network.run(120_000);
+    }
+
+    private void refuseTheRequest(Node node) {
+        node.judge = value -> value.equals(Node.proposal(name, REVOKED))
+                ? new Verdict.Invalid("its client is revoked")
+                : node.judgeByLabel(value);
+    }
+
     private void revokeAndRestart() {
         revokeAndRestart(network.nodes);
     }
@@ -140,9 +164,7 @@ class RevocationTest {
         network.nodes.forEach(Node::crash);
         network.run(1_000);
         for (Node node : starting) {
-            node.judge = value -> value.equals(Node.proposal(name, REVOKED))
-                    ? new Verdict.Invalid("its client is revoked")
-                    : node.judgeByLabel(value);
+            refuseTheRequest(node);
             node.start();
         }
         network.run(120_000);

@@ -7,6 +7,8 @@ import java.util.Locale;
 public enum ClientRole {
     /** Nothing. The client stays listed because receipts hold its signature. */
     REVOKED,
+    /** Fetch the folders of results that the federation's file lists for it, and see nothing else. */
+    CONFINED,
     /** Look at datasets, jobs and sites, and fetch results. */
     READ,
     /** Add datasets, submit jobs, and cancel its own. */
@@ -18,8 +20,8 @@ public enum ClientRole {
         return Arrays.stream(values())
                 .filter(role -> role.toString().equals(text))
                 .findFirst()
-                .orElseThrow(() ->
-                        new IllegalArgumentException("write read, submit, operate or revoked, not '" + text + "'"));
+                .orElseThrow(() -> new IllegalArgumentException(
+                        "write confined, read, submit, operate or revoked, not '" + text + "'"));
     }
 
     public boolean includes(ClientRole other) {

@@ -4,37 +4,43 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.quorate.protocol.wire.Signed;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * Checks signatures against a federation's keys. What is signed is the {@link Hasher} digest of
  * ("quorate signature", federation ID, signer, the payload's full protobuf type name, payload).
  *
+ * @param inForce a running site admits and revokes clients; nothing else in it changes
  * @param acceptsRetired true only for a notary from {@link #forValue}
  */
-public record Notary(Federation federation, SignatureScheme scheme, boolean acceptsRetired) {
+public record Notary(Supplier<Federation> inForce, SignatureScheme scheme, boolean acceptsRetired) {
     public Notary(Federation federation, SignatureScheme scheme) {
-        this(federation, scheme, false);
+        this(() -> federation, scheme, false);
+    }
+
+    public Federation federation() {
+        return inForce.get();
     }
 
     /** For the signatures on and in the value with this SHA-256, which may be older than some sites' keys. */
     public Notary forValue(ByteString valueSha256) {
-        return new Notary(federation, scheme, federation.retired().decided().contains(valueSha256));
+        return new Notary(inForce, scheme, federation().retired().decided().contains(valueSha256));
     }
 
     /** The payload, if a site signed it as a message of the prototype's type. */
     public <T extends Message> Optional<T> openFromSite(Signed signed, T prototype) {
-        Optional<T> payload = open(signed, prototype, federation.siteKeys().get(signed.getSigner()));
+        Optional<T> payload = open(signed, prototype, federation().siteKeys().get(signed.getSigner()));
         if (payload.isPresent() || !acceptsRetired) {
             return payload;
         }
-        return federation.retired().bySite().get(signed.getSigner()).stream()
+        return federation().retired().bySite().get(signed.getSigner()).stream()
                 .flatMap(key -> open(signed, prototype, key).stream())
                 .findFirst();
     }
 
     /** The payload, if a client, whatever its role, signed it as a message of the prototype's type. */
     public <T extends Message> Optional<T> openFromClient(Signed signed, T prototype) {
-        return open(signed, prototype, federation.clientKeys().get(signed.getSigner()));
+        return open(signed, prototype, federation().clientKeys().get(signed.getSigner()));
     }
 
     public Signer signer(String name, ByteString privateKey) {
@@ -60,7 +66,7 @@ public record Notary(Federation federation, SignatureScheme scheme, boolean acce
 
     private ByteString covered(String signer, Message type, ByteString payload) {
         return new Hasher("quorate signature")
-                .add(federation.id())
+                .add(federation().id())
                 .add(signer)
                 .add(type.getDescriptorForType().getFullName())
                 .add(payload)

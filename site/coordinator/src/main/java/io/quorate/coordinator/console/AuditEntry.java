@@ -4,13 +4,19 @@ import java.time.Instant;
 import java.util.Optional;
 
 /**
- * A client's request that took effect. The register holds it with the client's signature, at every site, but for
- * a machine's release, which only that machine's site records.
+ * A client's request. The register holds one that took effect with the client's signature, at every site. A machine's
+ * release, a download and a refusal are recorded only by the site that was asked.
  *
  * @param action the kind of request, such as submit_job or remove_dataset
- * @param kind of the subject: job, dataset or machine
+ * @param kind of the subject: job, dataset, machine, blob, name or call
+ * @param folder the one folder of a result that was asked for
  */
-record AuditEntry(Optional<Instant> at, String client, String action, String kind, String subject) {
+record AuditEntry(
+        Optional<Instant> at, String client, String action, String kind, String subject, Optional<String> folder) {
+    AuditEntry(Optional<Instant> at, String client, String action, String kind, String subject) {
+        this(at, client, action, kind, subject, Optional.empty());
+    }
+
     static Optional<AuditEntry> of(Bound bound) {
         return bound.order().map(order -> {
             String action = Texts.label(order.request().getKindCase());

@@ -68,6 +68,7 @@ public final class Chronicle {
         this.clock = clock;
         this.reader = reader;
         auditEntries.set(journal.keysUnder(RELEASES).size());
+        journal.forEachUnder(AccessTrail.KEYS, (key, value) -> auditEntries.incrementAndGet());
         journal.keysUnder(JournalKeys.DECISIONS)
                 .forEach(name -> reader.execute(() -> count(find(name).orElseThrow())));
     }
@@ -97,6 +98,10 @@ public final class Chronicle {
             } else if (put.key().startsWith(RELEASES)) {
                 auditEntries.incrementAndGet();
                 reader.execute(() -> log(release(put.key().substring(RELEASES.length()), put.value())));
+            } else if (put.key().startsWith(AccessTrail.KEYS)) {
+                auditEntries.incrementAndGet();
+                reader.execute(() ->
+                        log(AccessTrail.entry(put.key().substring(AccessTrail.KEYS.length()), put.value())));
             } else if (put.key().startsWith(JournalKeys.DECISIONS)) {
                 decisions.put(put.key().substring(JournalKeys.DECISIONS.length()), put.value());
             } else if (put.key().startsWith(JournalKeys.DATES)) {
@@ -123,6 +128,7 @@ public final class Chronicle {
     List<AuditEntry> auditTrail(int limit) {
         List<AuditEntry> entries = new ArrayList<>(newest("", AuditEntry::of, limit));
         journal.forEachUnder(RELEASES, (key, client) -> entries.add(release(key, client)));
+        entries.addAll(AccessTrail.newest(journal, limit));
         return entries.stream()
                 .sorted(Comparator.comparing((AuditEntry entry) -> entry.at().orElse(Instant.EPOCH))
                         .reversed())
@@ -197,11 +203,12 @@ public final class Chronicle {
 
     private static void log(AuditEntry entry) {
         AUDIT.info(
-                "client={} action={} {}={}",
+                "client={} action={} {}={}{}",
                 entry.client(),
                 entry.action(),
                 entry.kind(),
-                Texts.oneLine(entry.subject()));
+                Texts.oneLine(entry.subject()),
+                entry.folder().map(folder -> " folder=" + Texts.oneLine(folder)).orElse(""));
     }
 
     private static void log(Bound bound) {

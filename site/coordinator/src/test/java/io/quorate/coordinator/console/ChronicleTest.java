@@ -2,6 +2,7 @@ package io.quorate.coordinator.console;
 
 import static io.quorate.coordinator.console.Fixtures.SUBMITTED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Effects;
@@ -9,11 +10,14 @@ import io.quorate.protocol.core.JournalKeys;
 import io.quorate.protocol.core.Outbox;
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.wire.Decision;
+import io.quorate.transport.Access;
 import java.time.Instant;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class ChronicleTest {
@@ -45,6 +49,47 @@ class ChronicleTest {
             assertThat(each.auditTrail(3)).isEqualTo(each.auditTrail(100).subList(0, 3));
             assertThat(each.auditEntries()).isEqualTo(6);
         }
+    }
+
+    @Test
+    void downloadsAndRefusalsAreKeptOnceAMinuteAndAFloodOfThemIsBounded() {
+        Chronicle chronicle = restart();
+        Outbox outbox = new Outbox();
+        AccessTrail trail = new AccessTrail(() -> now, (client, key, value) -> {
+            outbox.save(key, value);
+            return CompletableFuture.completedFuture(key);
+        });
+        Access download = new Access("bank", false, "Download", "job", "night", "bank=A");
+        for (int count = 0; count < 1_000; count++) {
+            trail.record(new Access("bank", true, "Download", "job", "night", "bank=" + count + "x".repeat(9_000)));
+            trail.record(download);
+        }
+        now = SUBMITTED.plusSeconds(60);
+        trail.record(download);
+        save(chronicle, outbox.take().journal());
+
+        for (Chronicle each : List.of(chronicle, restart())) {
+            assertThat(each.auditEntries()).isEqualTo(AccessTrail.SUBJECTS_OF_REFUSALS + 3);
+            assertThat(each.auditTrail(100))
+                    .startsWith(new AuditEntry(second(60), "bank", "download", "job", "night", Optional.of("bank=A")))
+                    .contains(new AuditEntry(second(0), "bank", "refused", "call", "Download"));
+        }
+        assertThat(journal.values()).allMatch(value -> value.size() < 1_000);
+    }
+
+    @Test
+    void aDownloadThatCannotBeRecordedFailsAndItsRepeatIsRecorded() {
+        AtomicInteger saves = new AtomicInteger();
+        AccessTrail trail = new AccessTrail(
+                () -> now,
+                (client, key, value) -> saves.incrementAndGet() == 1
+                        ? CompletableFuture.failedFuture(new IllegalStateException("busy"))
+                        : CompletableFuture.completedFuture(key));
+        Access download = new Access("bank", false, "Download", "job", "night", "");
+
+        assertThatThrownBy(() -> trail.record(download)).hasMessageContaining("busy");
+        trail.record(download);
+        assertThat(saves).hasValue(2);
     }
 
     @Test

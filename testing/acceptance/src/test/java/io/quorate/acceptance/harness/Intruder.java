@@ -16,14 +16,26 @@ import io.grpc.stub.ClientCalls;
 import io.quorate.transport.Channels;
 import io.quorate.transport.Identity;
 import io.quorate.transport.SiteEntry;
+import io.quorate.transport.wire.ClientServiceGrpc;
+import io.quorate.transport.wire.DoctorServiceGrpc;
+import io.quorate.transport.wire.FileServiceGrpc;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
 
 /** Makes any call to a site with any bytes, under whichever keys it was given. */
 public final class Intruder implements AutoCloseable {
+    public static final List<MethodDescriptor<?, ?>> CLIENTS_CALLS = Stream.of(
+                    ClientServiceGrpc.getServiceDescriptor(),
+                    FileServiceGrpc.getServiceDescriptor(),
+                    DoctorServiceGrpc.getServiceDescriptor())
+            .flatMap(service -> service.getMethods().stream())
+            .toList();
+
     private static final MethodDescriptor.Marshaller<ByteString> BYTES = new MethodDescriptor.Marshaller<>() {
         @Override
         public InputStream stream(ByteString bytes) {

@@ -105,11 +105,19 @@ public final class Lab {
     }
 
     public Command startIn(Path workingFolder, String line, Object... arguments) {
+        return new Command(home(), workingFolder, folder, words(line, arguments), Map.of());
+    }
+
+    /** As the client with this home. */
+    public Finished runAs(Path home, String line, Object... arguments) {
+        return new Command(home, Path.of("."), folder, words(line, arguments), Map.of()).await();
+    }
+
+    private static List<String> words(String line, Object... arguments) {
         Iterator<Object> next = List.of(arguments).iterator();
-        List<String> words = Arrays.stream(line.trim().split(" +", -1))
+        return Arrays.stream(line.trim().split(" +", -1))
                 .map(word -> word.equals("%s") ? next.next().toString() : word)
                 .toList();
-        return new Command(home(), workingFolder, folder, words, Map.of());
     }
 
     /** With another JDK, which the processes that it starts then have too. */

@@ -6,6 +6,8 @@ import { isOpen, jobLink, standingOf, verdictBadge, verdictCard } from './job.js
 import { votesCard } from './votes.js';
 
 const ACTIONS = {
+  download: 'downloaded',
+  refused: 'was refused',
   submit_job: 'submitted job',
   cancel_job: 'cancelled job',
   bind_dataset: 'added dataset',
@@ -124,8 +126,8 @@ export function federationPage(site) {
 
 export const auditPage = ({ entries, total }) => [
   card('audit', 'Audit trail',
-    table(['When', 'Who', 'What'], entries.map(({ at, client, action, kind, subject }) =>
-      [time(at), client, [ACTIONS[action] ?? action.replaceAll('_', ' '), ' ', kind === 'job' ? jobLink(subject) : h('strong', subject)]])),
+    table(['When', 'Who', 'What'], entries.map(({ at, client, action, kind, subject, folder }) =>
+      [time(at), client, [ACTIONS[action] ?? action.replaceAll('_', ' '), ' ', kind === 'job' && action !== 'refused' ? jobLink(subject) : h('strong', subject), folder ? `, folder ${folder}` : '']])),
     more(entries.length, total),
-    note("Every site keeps each of these requests with its client's signature; only a machine's release is this site's own record. The time is when this site learned of it.")),
+    note("Every site keeps each of these requests with its client's signature; downloads, refusals and a machine's release are this site's own record. The time is when this site learned of it.")),
 ];
