@@ -234,6 +234,7 @@ final class DatasetCommand {
                     .row("manifest", dataset.manifestDigest())
                     .row("held by", String.join(", ", holding.holders()));
             dataset.base().ifPresent(base -> table.row("derived from", base));
+            dataset.fromJob().ifPresent(job -> table.row("from job", Untrusted.line(job)));
             holding.others().forEach((site, why) -> table.row("site " + site, why));
             JsonObject document = document(dataset, holding.holders());
             document.add("others", Json.of(holding.others()));
@@ -266,11 +267,19 @@ final class DatasetCommand {
 
     private static JsonObject document(Dataset dataset) {
         return Json.object(
-                "name", dataset.name(),
-                "files", dataset.files(),
-                "bytes", dataset.totalBytes(),
-                "root", dataset.root(),
-                "base", dataset.base(),
-                "manifestDigest", dataset.manifestDigest());
+                "name",
+                dataset.name(),
+                "files",
+                dataset.files(),
+                "bytes",
+                dataset.totalBytes(),
+                "root",
+                dataset.root(),
+                "base",
+                dataset.base(),
+                "fromJob",
+                dataset.fromJob(),
+                "manifestDigest",
+                dataset.manifestDigest());
     }
 }

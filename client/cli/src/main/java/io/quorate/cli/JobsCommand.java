@@ -8,7 +8,10 @@ import io.quorate.client.Untrusted;
 import io.quorate.protocol.model.Corrections;
 import io.quorate.protocol.model.JobInputs;
 import io.quorate.protocol.wire.Specification;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -30,7 +33,8 @@ final class JobsCommand extends Subcommand {
                 .map(summary -> summary.job().getId())
                 .collect(Collectors.toSet());
         boolean anyLink = jobs.stream().anyMatch(summary -> summary.job().getSupersedesCount() > 0);
-        Table table = new Table().row("ID", "STATE", "INPUT", "CLASS", "RESULT", anyLink ? "STANDING" : "");
+        Table table = new Table()
+                .row("ID", "STATE", "INPUT", "CLASS", "RESULT", "SUBMITTED", "ENDED", anyLink ? "STANDING" : "");
         JsonArray documents = new JsonArray();
         for (JobSummary summary : jobs) {
             Corrections.Standing standing = corrections.standingOf(summary.job().getId(), committed::contains);
@@ -43,6 +47,8 @@ final class JobsCommand extends Subcommand {
                     summary.resultDigest()
                             .map(digest -> digest.substring(0, SHOWN_DIGEST_CHARACTERS))
                             .orElse(""),
+                    shown(summary.submittedAt()),
+                    shown(summary.endedAt()),
                     StandingReport.describe(summary.job().getId(), standing).orElse(""));
             documents.add(StandingReport.with(
                     standing,
@@ -58,9 +64,17 @@ final class JobsCommand extends Subcommand {
                             "class",
                             specification.getClassName(),
                             "resultDigest",
-                            summary.resultDigest())));
+                            summary.resultDigest(),
+                            "submittedAt",
+                            summary.submittedAt(),
+                            "endedAt",
+                            summary.endedAt())));
         }
         terminal.result(Json.object("jobs", documents), table.lines());
         return DONE;
+    }
+
+    private static String shown(Optional<Instant> time) {
+        return time.map(at -> at.truncatedTo(ChronoUnit.SECONDS).toString()).orElse("");
     }
 }

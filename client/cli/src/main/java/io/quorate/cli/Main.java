@@ -59,6 +59,7 @@ public final class Main {
             SitesCommand.class,
             CancelCommand.class,
             OutputCommand.class,
+            PruneCommand.class,
             LogsCommand.class,
             ExplainCommand.class,
             GetCommand.class,

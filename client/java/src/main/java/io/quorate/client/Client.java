@@ -21,8 +21,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Consumer;
 
@@ -299,7 +303,22 @@ public final class Client implements AutoCloseable {
 
     /** In order of ID. */
     public List<JobSummary> jobs() {
-        return jobs.list(soon());
+        List<JobSummary> all = jobs.list(soon());
+        Map<String, Instant> dates = new DecisionDates(sites)
+                .of(all.stream().flatMap(JobSummary::registerNames).toList());
+        return all.stream().map(job -> job.dated(dates)).toList();
+    }
+
+    /** What has not been made or used since the cutoff, for {@link #removeOutput} and {@link #remove}. It changes nothing. */
+    public Expired expiredBefore(Instant cutoff) {
+        Map<String, Instant> bound = new HashMap<>();
+        new DecisionDates(sites)
+                .of(datasets().stream()
+                        .map(dataset -> Names.DATASET + dataset.name())
+                        .toList())
+                .forEach((name, date) -> bound.put(Names.subjectOf(name), date));
+        Set<String> removals = register.list(Names.OUTPUT_REMOVAL, soon()).keySet();
+        return Expired.before(cutoff, jobs(), id -> removals.contains(Names.OUTPUT_REMOVAL + id), bound);
     }
 
     /** The job's outcome, which is a cancellation unless the job had ended first. */

@@ -15,6 +15,7 @@ import java.util.Optional;
  * @param manifestDigest in hex
  * @param witnesses the sites whose statements bound it; others may hold it too
  * @param base the dataset that it was derived from. The files that they share are not under this one's root
+ * @param fromJob the job whose output it is, on the word of the client that made it
  */
 public record Dataset(
         String name,
@@ -23,7 +24,8 @@ public record Dataset(
         long files,
         long totalBytes,
         List<String> witnesses,
-        Optional<String> base) {
+        Optional<String> base,
+        Optional<String> fromJob) {
 
     static Dataset of(Proposal binding) {
         BindDataset request = Requests.datasetOf(binding.getDataset());
@@ -37,6 +39,7 @@ public record Dataset(
                         .map(Signed::getSigner)
                         .sorted()
                         .toList(),
-                Optional.of(request.getBase()).filter(name -> !name.isEmpty()));
+                Optional.of(request.getBase()).filter(name -> !name.isEmpty()),
+                Optional.of(request.getFromJob()).filter(id -> !id.isEmpty()));
     }
 }

@@ -14,6 +14,8 @@ import io.quorate.protocol.wire.Kept;
 import io.quorate.protocol.wire.SiteView;
 import io.quorate.transport.Caller;
 import io.quorate.transport.wire.ClientServiceGrpc;
+import io.quorate.transport.wire.DatesReply;
+import io.quorate.transport.wire.DatesRequest;
 import io.quorate.transport.wire.DescribeJobRequest;
 import io.quorate.transport.wire.ListRequest;
 import io.quorate.transport.wire.LookupReply;
@@ -22,11 +24,13 @@ import io.quorate.transport.wire.Nothing;
 import io.quorate.transport.wire.OfferOutline;
 import io.quorate.transport.wire.OfferRequest;
 import io.quorate.transport.wire.ReleaseRequest;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Turns clients' calls into calls on the core thread, and the core's answers into gRPC's. */
@@ -39,12 +43,18 @@ final class ClientService extends ClientServiceGrpc.ClientServiceImplBase {
 
     private final CoreLoop loop;
     private final Supplier<Kept> kept;
+    private final Function<String, Optional<Instant>> dateOf;
     private final BiConsumer<String, String> recordRelease;
 
     /** @param recordRelease takes the client and the machine, on the core thread, so that it shares the release's sync */
-    ClientService(CoreLoop loop, Supplier<Kept> kept, BiConsumer<String, String> recordRelease) {
+    ClientService(
+            CoreLoop loop,
+            Supplier<Kept> kept,
+            Function<String, Optional<Instant>> dateOf,
+            BiConsumer<String, String> recordRelease) {
         this.loop = loop;
         this.kept = kept;
+        this.dateOf = dateOf;
         this.recordRelease = recordRelease;
     }
 
@@ -99,6 +109,15 @@ final class ClientService extends ClientServiceGrpc.ClientServiceImplBase {
             bytes += decision.getSerializedSize();
         }
         return page;
+    }
+
+    @Override
+    public void dates(DatesRequest request, StreamObserver<DatesReply> reply) {
+        DatesReply.Builder dates = DatesReply.newBuilder();
+        request.getNamesList()
+                .forEach(name -> dates.addEpochMillis(
+                        dateOf.apply(name).orElse(Instant.EPOCH).toEpochMilli()));
+        answer(reply, CompletableFuture.completedFuture(dates.build()));
     }
 
     @Override

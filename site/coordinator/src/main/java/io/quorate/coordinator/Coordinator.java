@@ -107,6 +107,7 @@ final class Coordinator implements Shell {
                 .addService(Servers.forClients(new ClientService(
                         loop,
                         fileHost::kept,
+                        chronicle::dateOf,
                         (client, machine) -> chronicle.recordRelease(client, machine, context.outbox()))))
                 .addService(Servers.forClients(new SiteFiles(store, signer, fileHost, site.reserveBytes())))
                 .build();

@@ -45,6 +45,7 @@ record CallRule(ClientRole role, int requestBytes, int atOnce, int unseenBytes) 
     private static final CallRule UNLISTED = new CallRule(OPERATE, NAME_BYTES, WRITES, WORK_BYTES);
     private static final Map<String, CallRule> BY_METHOD = Map.ofEntries(
             Map.entry("Lookup", QUESTION),
+            Map.entry("Dates", new CallRule(READ, PIECE_BYTES, READS, WORK_BYTES)),
             Map.entry("DescribeJob", QUESTION),
             Map.entry("DescribeSite", QUESTION),
             Map.entry("Examine", QUESTION),

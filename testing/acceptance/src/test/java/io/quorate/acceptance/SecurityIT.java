@@ -262,7 +262,7 @@ class SecurityIT {
 
     @Test
     void everyCallRefusesWhoeverHasNoRightToIt() {
-        Set<String> reading = Set.of("Lookup", "List", "DescribeJob", "DescribeSite", "Examine", "Download");
+        Set<String> reading = Set.of("Lookup", "List", "Dates", "DescribeJob", "DescribeSite", "Examine", "Download");
         assertThat(refusedTo(stranger, UNAVAILABLE)).containsAll(CLIENTS_CALLS);
         assertThat(refusedTo(revoked, PERMISSION_DENIED)).containsAll(CLIENTS_CALLS);
         assertThat(refusedTo(Identity.load(lab.home().resolve("sites/b/identity")), PERMISSION_DENIED))

@@ -135,6 +135,11 @@ public final class Chronicle {
                 .map(decision -> bound(decision, journal.get(JournalKeys.DATES + name)));
     }
 
+    /** When this site learned that the name was bound. */
+    public Optional<Instant> dateOf(String name) {
+        return journal.get(JournalKeys.DATES + name).map(Chronicle::readDate);
+    }
+
     /** Their bindings, newest first. */
     List<Bound> openJobs() {
         return openJobs.stream()
