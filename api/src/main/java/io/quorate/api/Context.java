@@ -18,6 +18,14 @@ public interface Context {
         emit(keyCodec.encode(key), valueCodec.encode(value));
     }
 
+    /**
+     * In the last round of a job that is {@linkplain Plan#inFolders in folders}: writes the pair into this task's part in
+     * that folder, such as {@code bank=BK07/positions}. Folders may come in any order. See {@link FolderNames} for the limits.
+     */
+    default void emitTo(String folder, Bytes key, Bytes value) {
+        throw new IllegalStateException("only the last round of a job with Plan.inFolders can emit to a folder");
+    }
+
     /** Emits the first so many pairs of the array. In a map this is several times quicker than {@link #emit}. */
     default void emitAll(PairWidth width, long[] words, int pairs) {
         BytesBuilder key = new BytesBuilder();
@@ -56,6 +64,11 @@ public interface Context {
     /** While a line or a split is mapped: the path of its file inside its dataset, with slashes. */
     default String inputPath() {
         throw new UnsupportedOperationException("this context has no input");
+    }
+
+    /** The same, after its dataset's name and a slash if the job reads several. No two of a job's files have the same. */
+    default String inputName() {
+        return inputPath();
     }
 
     /** The byte of that file at which the line or the split starts. In a compressed file, lines count decoded bytes. */

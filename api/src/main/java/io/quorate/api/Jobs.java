@@ -49,9 +49,8 @@ public final class Jobs {
         if (plan == null || plan.rounds().isEmpty()) {
             throw new InvalidJobException(className + " has no reduce round: add one with Plan.reduce");
         }
-        if (plan.rounds().get(0).fanIn() > 0
-                || plan.rounds().get(plan.rounds().size() - 1).fanIn() > 0) {
-            throw new InvalidJobException(className + ": only a round between two others can be a gathering one");
+        if (plan.rounds().get(0).fanIn() > 0) {
+            throw new InvalidJobException(className + ": the first round cannot be a gathering one");
         }
         if (plan.stripeKey().isPresent()) {
             checkStripes(className, plan);

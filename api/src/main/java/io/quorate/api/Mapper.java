@@ -18,7 +18,7 @@ public interface Mapper extends Lifecycle {
      * Follows the last line of each split that has any. In a job of several stripes, emit the tally to the last stripe:
      * see {@link Round#judgingFiles}.
      *
-     * @param path the file's, inside the dataset
+     * @param path the file's {@link Context#inputName}
      * @param offsetBytes where the split starts. A compressed file is one split
      * @param lines all of the split's, with those that were given to {@link Context#rejectLine}
      */

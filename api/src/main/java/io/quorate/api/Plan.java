@@ -17,6 +17,7 @@ import java.util.function.Supplier;
  * @param hasByteLines see {@link #byteLines}
  * @param stripeKey see {@link #stripedBy}
  * @param isRegroupable see {@link #regroupable}
+ * @param hasFolders see {@link #inFolders}
  */
 public record Plan(
         Supplier<? extends Mapper> mapper,
@@ -26,7 +27,8 @@ public record Plan(
         boolean raw,
         boolean hasByteLines,
         Optional<StripeKey> stripeKey,
-        boolean isRegroupable) {
+        boolean isRegroupable,
+        boolean hasFolders) {
     /** Far beyond ordinary text, yet small enough for every core of a machine to hold a few copies. */
     public static final int DEFAULT_LONGEST_LINE_BYTES = 16 << 20;
 
@@ -57,11 +59,12 @@ public record Plan(
                 false,
                 false,
                 Optional.empty(),
+                false,
                 false);
     }
 
     public Plan longestLine(int bytes) {
-        return new Plan(mapper, bytes, rounds, format, raw, hasByteLines, stripeKey, isRegroupable);
+        return new Plan(mapper, bytes, rounds, format, raw, hasByteLines, stripeKey, isRegroupable, hasFolders);
     }
 
     /**
@@ -70,7 +73,7 @@ public record Plan(
      * is still dropped, and a file in a known format, such as tar or UTF-16, still fails the job.
      */
     public Plan byteLines() {
-        return new Plan(mapper, longestLineBytes, rounds, format, raw, true, stripeKey, isRegroupable);
+        return new Plan(mapper, longestLineBytes, rounds, format, raw, true, stripeKey, isRegroupable, hasFolders);
     }
 
     /**
@@ -78,7 +81,7 @@ public record Plan(
      * file is refused. {@link HiddenFiles} are still left out.
      */
     public Plan rawInput() {
-        return new Plan(mapper, longestLineBytes, rounds, format, true, true, stripeKey, isRegroupable);
+        return new Plan(mapper, longestLineBytes, rounds, format, true, true, stripeKey, isRegroupable, hasFolders);
     }
 
     /**
@@ -92,7 +95,15 @@ public record Plan(
      */
     public Plan stripedBy(StripeKey ofLine) {
         return new Plan(
-                mapper, longestLineBytes, rounds, format, raw, hasByteLines, Optional.of(ofLine), isRegroupable);
+                mapper,
+                longestLineBytes,
+                rounds,
+                format,
+                raw,
+                hasByteLines,
+                Optional.of(ofLine),
+                isRegroupable,
+                hasFolders);
     }
 
     /**
@@ -103,7 +114,7 @@ public record Plan(
      * All sites would share the error of a false declaration, so test it with {@code quorate try}.
      */
     public Plan regroupable() {
-        return new Plan(mapper, longestLineBytes, rounds, format, raw, hasByteLines, stripeKey, true);
+        return new Plan(mapper, longestLineBytes, rounds, format, raw, hasByteLines, stripeKey, true, hasFolders);
     }
 
     /** Whether the job can run in several stripes, which change the keys that meet in a task of an earlier round. */
@@ -113,28 +124,41 @@ public record Plan(
 
     /** The same plan with another mapper. */
     public Plan mappedBy(Supplier<? extends Mapper> newMapper) {
-        return new Plan(newMapper, longestLineBytes, rounds, format, raw, hasByteLines, stripeKey, isRegroupable);
+        return new Plan(
+                newMapper, longestLineBytes, rounds, format, raw, hasByteLines, stripeKey, isRegroupable, hasFolders);
     }
 
     /** Adds a round, which reads what the map or the round before it emits. */
     public Plan reduce(Round round) {
         List<Round> longer = new ArrayList<>(rounds);
         longer.add(round);
-        return new Plan(mapper, longestLineBytes, longer, format, raw, hasByteLines, stripeKey, isRegroupable);
+        return new Plan(
+                mapper, longestLineBytes, longer, format, raw, hasByteLines, stripeKey, isRegroupable, hasFolders);
     }
 
     public Plan writtenAs(Format newFormat) {
-        return new Plan(mapper, longestLineBytes, rounds, newFormat, raw, hasByteLines, stripeKey, isRegroupable);
+        return new Plan(
+                mapper, longestLineBytes, rounds, newFormat, raw, hasByteLines, stripeKey, isRegroupable, hasFolders);
+    }
+
+    /**
+     * Declares that the last round writes into named folders, with {@link Context#emitTo}. Each can be fetched and verified
+     * by itself, and shows nothing of what the others hold. Whoever gets one does see the job's parameters and counters.
+     */
+    public Plan inFolders() {
+        return new Plan(mapper, longestLineBytes, rounds, format, raw, hasByteLines, stripeKey, isRegroupable, true);
     }
 
     /** The plan that runs if the first round has so many partitions: see {@link Round#gathering}. */
     public Plan sizedFor(int firstPartitions) {
         List<Round> sized = new ArrayList<>();
-        for (Round round : rounds) {
+        for (int index = 0; index < rounds.size(); index++) {
+            Round round = rounds.get(index);
             if (round.fanIn() == 0) {
                 sized.add(round);
-            } else if (firstPartitions / round.fanIn() >= Round.LEAST_GATHERING_PARTITIONS) {
-                sized.add(round.inPartitions(firstPartitions / round.fanIn()));
+            } else if (index == rounds.size() - 1
+                    || firstPartitions / round.fanIn() >= Round.LEAST_GATHERING_PARTITIONS) {
+                sized.add(round.inPartitions(Math.max(1, firstPartitions / round.fanIn())));
             }
         }
         return withRounds(sized);
@@ -142,7 +166,8 @@ public record Plan(
 
     /** The same plan with other rounds. */
     public Plan withRounds(List<Round> newRounds) {
-        return new Plan(mapper, longestLineBytes, newRounds, format, raw, hasByteLines, stripeKey, isRegroupable);
+        return new Plan(
+                mapper, longestLineBytes, newRounds, format, raw, hasByteLines, stripeKey, isRegroupable, hasFolders);
     }
 
     /** Whether some round is {@linkplain Round#judgingFiles judging files}. */

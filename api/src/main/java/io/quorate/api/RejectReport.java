@@ -104,14 +104,19 @@ public final class RejectReport {
                 .toList();
     }
 
+    /** Fails the job if a file is over the limit. */
+    public void requireWithinLimit() {
+        if (filesOverLimit > 0) {
+            throw new InvalidInputException(refusal());
+        }
+    }
+
     /**
      * Fails the job if a file is over the limit. Otherwise adds the counters {@code rejected lines in FILE: REASON} and
      * {@code rejected lines in N other files}, which add up to {@link #rejectedLines}. Call it once, with all files.
      */
     public void publish(Context context) {
-        if (filesOverLimit > 0) {
-            throw new InvalidInputException(refusal());
-        }
+        requireWithinLimit();
         int named = worst.size();
         int reasons = MAX_REASONS_PER_FILE;
         while (bytesOf(counters(named, reasons)) > MAX_COUNTER_BYTES) {

@@ -66,7 +66,8 @@ public record Round(
     /**
      * Gives this round one partition for every {@code newFanIn} of the first round's, and leaves it out of the job if
      * that makes fewer than four. It is for partial results that would be too many for the next round's few tasks, so
-     * the job's result must be the same with and without it. The first and the last round cannot gather.
+     * the job's result must be the same with and without it. The first round cannot gather. The last is never left
+     * out, and has one partition at least.
      */
     public Round gathering(int newFanIn) {
         if (newFanIn < 1) {

@@ -19,7 +19,7 @@ import io.quorate.api.Values;
  * </pre>
  */
 final class FileJudge {
-    private static final int PAYMENT_KEY_BYTES = 32;
+    static final int PAYMENT_KEY_BYTES = 32;
     /** Both words of the set. No date makes them. */
     private static final long REPORT_SET = -1;
 
@@ -44,7 +44,7 @@ final class FileJudge {
         return key.longAt(0) == REPORT_SET;
     }
 
-    private static Bytes reportKey() {
+    static Bytes reportKey() {
         return new BytesBuilder().appendLong(REPORT_SET).appendLong(REPORT_SET);
     }
 

@@ -37,8 +37,27 @@ final class NettingSet {
         return lowBits(bankA, BANK_BITS_IN_LOW) << BANK_BITS | bankB;
     }
 
+    /** The first word without its bank: it sorts before every set of its date and currency. */
+    static long dateAndCurrency(long high) {
+        return high - lowBits(high, BANK_BITS_IN_HIGH);
+    }
+
+    static long bankA(long high, long low) {
+        return lowBits(high, BANK_BITS_IN_HIGH) << BANK_BITS_IN_LOW | low >>> BANK_BITS;
+    }
+
+    static long bankB(long low) {
+        return lowBits(low, BANK_BITS);
+    }
+
     /** Appends {@code value_date,currency,bank_a,bank_b}. */
     static void print(long high, long low, BytesBuilder line) {
+        printDateAndCurrency(high, line);
+        printBank(bankA(high, low), line.append(','));
+        printBank(bankB(low), line.append(','));
+    }
+
+    static void printDateAndCurrency(long high, BytesBuilder line) {
         long date = high >>> (BANK_BITS_IN_HIGH + CURRENCY_BITS);
         printDigits(date >>> 9, 10, 4, line);
         printDigits(lowBits(date >>> 5, 4), 10, 2, line.append('-'));
@@ -47,8 +66,10 @@ final class NettingSet {
         for (int shift = 10; shift >= 0; shift -= 5) {
             line.append('@' + (int) lowBits(high >>> (BANK_BITS_IN_HIGH + shift), 5));
         }
-        printDigits(lowBits(high, BANK_BITS_IN_HIGH) << BANK_BITS_IN_LOW | low >>> BANK_BITS, 36, 8, line.append(','));
-        printDigits(lowBits(low, BANK_BITS), 36, 8, line.append(','));
+    }
+
+    static void printBank(long bank, BytesBuilder line) {
+        printDigits(bank, 36, 8, line);
     }
 
     private static void printDigits(long value, int base, int digits, BytesBuilder line) {

@@ -3,6 +3,7 @@ package io.quorate.jobs;
 import static io.quorate.jobs.Words.ALL;
 
 import io.quorate.api.Bytes;
+import io.quorate.api.BytesBuilder;
 import java.time.Month;
 import java.time.Year;
 
@@ -77,6 +78,17 @@ final class ReportParser {
 
     long uetrLow() {
         return uetrLow;
+    }
+
+    /** Appends the text that gave these two words. */
+    static void printUetr(long high, long low, BytesBuilder line) {
+        for (int place = 0; place < 32; place++) {
+            if (place >= 8 && place <= 20 && place % 4 == 0) {
+                line.append('-');
+            }
+            int shift = 60 - 8 * (place % 8) - 4 * (place / 8 % 2);
+            line.append("0123456789abcdef".charAt((int) ((place < 16 ? high : low) >>> shift) & 0xF));
+        }
     }
 
     /** See {@link NettingSet}. */

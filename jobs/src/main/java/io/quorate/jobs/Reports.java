@@ -53,6 +53,21 @@ final class Reports {
         return (reports & (CANCELLED | FROM_A | FROM_B)) == (FROM_A | FROM_B);
     }
 
+    /** The same reports, if the two banks changed their names. */
+    static long mirrored(long reports) {
+        return isContradictory(reports) || isCancelled(reports)
+                ? reports
+                : (reports & FROM_A) << 1 | (reports & FROM_B) >>> 1 | (~reports & A_PAYS) | amount(reports);
+    }
+
+    static boolean isContradictory(long reports) {
+        return reports == CONTRADICTORY;
+    }
+
+    static boolean aReported(long reports) {
+        return (reports & FROM_A) != 0;
+    }
+
     static boolean aPays(long reports) {
         return (reports & A_PAYS) != 0;
     }

@@ -56,8 +56,18 @@ final class SetTotals {
         line.append(',').appendDecimal(sum[SETTLED]);
         print(sum[A_TO_B + 1], sum[A_TO_B], line);
         print(sum[B_TO_A + 1], sum[B_TO_A], line);
-        print(sum[A_TO_B + 1] - sum[B_TO_A + 1], sum[A_TO_B] - sum[B_TO_A], line);
+        printNet(line);
         line.append(',').appendDecimal(sum[UNMATCHED]).append(',').appendDecimal(sum[CANCELLED]);
+    }
+
+    /** Adds up partial totals, and appends {@code ,net}. */
+    void printNetOfSum(Values partials, BytesBuilder line) {
+        addUp(partials);
+        printNet(line);
+    }
+
+    private void printNet(BytesBuilder line) {
+        print(sum[A_TO_B + 1] - sum[B_TO_A + 1], sum[A_TO_B] - sum[B_TO_A], line);
     }
 
     private void addUp(Values partials) {

@@ -20,6 +20,8 @@ import io.quorate.api.RejectReport;
 import io.quorate.api.Round;
 import io.quorate.api.StripeKey;
 import io.quorate.api.Values;
+import java.util.Arrays;
+import java.util.function.Supplier;
 
 /**
  * Matches the two banks' reports of each payment, and nets the payments of each netting set.
@@ -47,23 +49,31 @@ public final class Settlement implements Job {
     private static final int SET_OFFSET = 16;
     private static final long ODD_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
+    /** Modulo 2^64. */
+    private static final long INVERSE_MULTIPLIER = 0xF1DE83E19937733DL;
+
     private static final String REJECTED_COUNTER = "rejected lines";
 
     @Override
     public Plan plan(Parameters parameters) {
+        return matching(parameters, Parse::new, Match::new, 2)
+                .stripedBy(Settlement::setOfLine)
+                .reduce(Round.of(Subtotal::new).gathering(PARTITIONS_PER_SUBTOTAL))
+                .reduce(Round.of(Net::new).inPartitions(1));
+    }
+
+    /** The plan up to round one, which {@link Statements} shares. So many of a set's words choose its stripe. */
+    static Plan matching(Parameters parameters, Supplier<Parse> parse, Supplier<Match> match, int stripeWords) {
         parameters.allowOnly(RejectLimit.PARAMETER);
-        return Plan.map(Parse::new)
+        return Plan.map(parse)
                 .byteLines()
                 .longestLine(LONGEST_LINE_BYTES)
                 .regroupable()
-                .stripedBy(Settlement::setOfLine)
-                .reduce(Round.of(Match::new)
+                .reduce(Round.of(match)
                         .judgingFiles()
-                        .stripedBy(new StripeKey.Within(SET_OFFSET, SET_OFFSET + 2 * Long.BYTES))
+                        .stripedBy(new StripeKey.Within(SET_OFFSET, SET_OFFSET + stripeWords * Long.BYTES))
                         .partitionedBy((Partitioner.Spreading) Settlement::partition)
                         .combinedBy(() -> Settlement::mergeReports))
-                .reduce(Round.of(Subtotal::new).gathering(PARTITIONS_PER_SUBTOTAL))
-                .reduce(Round.of(Net::new).inPartitions(1))
                 .writtenAs(Format.KEY_LINES);
     }
 
@@ -86,7 +96,7 @@ public final class Settlement implements Job {
         return new PairWidth(4, 1);
     }
 
-    private static final class Parse implements BatchMapper {
+    static class Parse implements BatchMapper {
         private final ReportBatch batch = new ReportBatch();
         private final ReportParser parser = new ReportParser();
         private final BytesBuilder key = new BytesBuilder();
@@ -114,7 +124,7 @@ public final class Settlement implements Job {
         @Override
         public void map(Bytes line, Context context) {
             if (!parser.parse(line)) {
-                reject(line, context);
+                reject(line, rejections.reasonFor(line), context);
                 return;
             }
             long setHigh = parser.setHigh();
@@ -124,8 +134,7 @@ public final class Settlement implements Job {
             context.emit(key, value.clear().appendLong(parser.report()));
         }
 
-        private void reject(Bytes line, Context context) {
-            String reason = rejections.reasonFor(line);
+        void reject(Bytes line, String reason, Context context) {
             if (Rejections.isExcused(reason)) {
                 context.excuseLine(reason);
             } else {
@@ -141,13 +150,19 @@ public final class Settlement implements Job {
             return stir(uetrHigh ^ (stir(uetrLow) + stir(stir(setHigh) + setLow)));
         }
 
+        /** Returns the uetr's first word. */
+        static long unscramble(long scrambled, long uetrLow, long setHigh, long setLow) {
+            long folded = scrambled * INVERSE_MULTIPLIER;
+            return folded ^ folded >>> 32 ^ (stir(uetrLow) + stir(stir(setHigh) + setLow));
+        }
+
         private static long stir(long word) {
             return (word ^ word >>> 32) * ODD_MULTIPLIER;
         }
 
         @Override
         public void skipLongLine(Context context) {
-            context.rejectLine(new Bytes(), Rejections.TOO_LONG);
+            reject(new Bytes(), Rejections.TOO_LONG, context);
         }
 
         @Override
@@ -156,7 +171,7 @@ public final class Settlement implements Job {
         }
     }
 
-    private static final class Match implements BatchReducer {
+    static class Match implements BatchReducer {
         private final TotalsTable totals = new TotalsTable();
         private final FileJudge judge = new FileJudge();
 
@@ -191,7 +206,7 @@ public final class Settlement implements Job {
                     && pair[at + 3] == next[nextAt + 3]) {
                 next[nextAt + 4] = Reports.merge(pair[at + 4], next[nextAt + 4]);
             } else {
-                add(pair[at + 2], pair[at + 3], pair[at + 4], context);
+                addPayment(pair, at, context);
             }
         }
 
@@ -200,11 +215,18 @@ public final class Settlement implements Job {
             if (FileJudge.isSplitKey(key)) {
                 judge.addSplit(key, values, context);
             } else {
-                add(key.longAt(SET_OFFSET), key.longAt(SET_OFFSET + Long.BYTES), Reports.merge(values), context);
+                long[] pair = new long[WORDS];
+                Arrays.setAll(pair, word -> word < WORDS - 1 ? key.longAt(word * Long.BYTES) : Reports.merge(values));
+                addPayment(pair, 0, context);
             }
         }
 
-        private void add(long setHigh, long setLow, long reports, Context context) {
+        /** The pair has all of its payment's reports. */
+        void addPayment(long[] pair, int at, Context context) {
+            add(pair[at + 2], pair[at + 3], pair[at + 4], context);
+        }
+
+        final void add(long setHigh, long setLow, long reports, Context context) {
             totals.add(setHigh, setLow, reports);
             if (totals.isFull()) {
                 totals.drainTo(context);
@@ -214,7 +236,7 @@ public final class Settlement implements Job {
         @Override
         public void finish(Context context) {
             if (isOpen) {
-                add(open[2], open[3], open[4], context);
+                addPayment(open, 0, context);
             }
             totals.drainTo(context);
             judge.finish(context);

@@ -1,11 +1,14 @@
 package io.quorate.jobs;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.quorate.api.Job;
 import io.quorate.api.Parameters;
 import io.quorate.api.Plan;
 import io.quorate.kernel.Dataset;
 import io.quorate.kernel.JobFailure;
 import io.quorate.kernel.LoadedJob;
+import io.quorate.kernel.PartSink;
 import io.quorate.kernel.Piece;
 import io.quorate.kernel.PieceSource;
 import io.quorate.kernel.Resources;
@@ -21,11 +24,13 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** Runs all of a job's tasks in turn, with the files and the segments in memory. */
 final class LocalRun {
     private final List<List<TaskOutcome>> outcomes = new ArrayList<>();
     private final List<byte[]> parts = new ArrayList<>();
+    private final Map<String, ByteArrayOutputStream> folders = new TreeMap<>();
     private final List<Map<Integer, List<Piece>>> inputs = new ArrayList<>();
     private Map<Integer, List<Piece>> shuffle = new HashMap<>();
     private int tasks;
@@ -89,7 +94,11 @@ final class LocalRun {
                     keep(round, loaded.reduce(tasks++, round, partition, source, dataset, resources));
                 } else {
                     ByteArrayOutputStream part = new ByteArrayOutputStream();
-                    outcomes.get(round).add(loaded.reduceLast(partition, source, part, resources));
+                    PartSink sink = (folder, bytes, offset, length) -> (folder.isEmpty()
+                                    ? part
+                                    : folders.computeIfAbsent(folder, unused -> new ByteArrayOutputStream()))
+                            .write(bytes, offset, length);
+                    outcomes.get(round).add(loaded.reduceLast(partition, source, sink, resources));
                     parts.add(part.toByteArray());
                 }
             }
@@ -98,6 +107,14 @@ final class LocalRun {
 
     List<byte[]> parts() {
         return parts;
+    }
+
+    /** Each folder's lines, of all parts in order. */
+    Map<String, List<String>> folders() {
+        Map<String, List<String>> lines = new TreeMap<>();
+        folders.forEach((folder, bytes) ->
+                lines.put(folder, bytes.toString(UTF_8).lines().toList()));
+        return lines;
     }
 
     byte[] result() {

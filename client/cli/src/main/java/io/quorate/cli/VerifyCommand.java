@@ -3,20 +3,29 @@ package io.quorate.cli;
 import com.google.gson.JsonObject;
 import io.quorate.client.Client;
 import io.quorate.client.Outcome;
+import io.quorate.client.ResultFile;
 import io.quorate.client.ResultFolder;
+import io.quorate.client.Untrusted;
+import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.JobInputs;
-import io.quorate.protocol.wire.Part;
+import io.quorate.protocol.model.Notary;
+import io.quorate.protocol.wire.Specification;
 import io.quorate.transport.Units;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.ParentCommand;
 
 @Command(
         name = "verify",
         description = "Checks a downloaded result against its receipt and the federation's keys, offline.",
-        footer = {"%nExamples:", "  quorate verify result"})
+        footer = {"%nExamples:", "  quorate verify result", "  quorate verify mine --only bank=BK07DEFF"})
 final class VerifyCommand implements Runnable {
     @ParentCommand
     Main main;
@@ -24,17 +33,45 @@ final class VerifyCommand implements Runnable {
     @Parameters(paramLabel = "DIR")
     Path folder;
 
+    @Option(
+            names = "--only",
+            paramLabel = "FOLDER",
+            description = "Checks just this folder of the result, and that it is complete.")
+    Optional<String> only = Optional.empty();
+
     @Override
     public void run() {
-        Outcome outcome = ResultFolder.verify(Client.readFederation(main.home()).notary(), folder);
-        main.terminal().result(document(outcome), List.of(line(folder, outcome)));
+        Notary notary = Client.readFederation(main.home()).notary();
+        Outcome outcome = only.isPresent()
+                ? ResultFolder.verifyOnly(notary, folder, only.get())
+                : ResultFolder.verify(notary, folder);
+        Specification job = outcome.job().getSpecification();
+        List<String> lines = new ArrayList<>(List.of(
+                line(folder, outcome),
+                "job        " + outcome.job().getId(),
+                "dataset    " + JobInputs.describe(job),
+                "code       " + Untrusted.line(job.getClassName()) + ", in the jar with SHA-256 "
+                        + Digests.hex(job.getCodeDigest())));
+        parametersOf(job).forEach((name, value) -> lines.add("parameter  " + Untrusted.line(name + "=" + value)));
+        if (job.getParametersCount() == 0) {
+            lines.add("parameters none");
+        }
+        shippedFilesOf(job).forEach((name, digest) -> lines.add("file       " + name + ", with SHA-256 " + digest));
+        main.terminal().result(document(outcome), lines);
     }
 
     static JsonObject document(Outcome outcome) {
+        Specification job = outcome.job().getSpecification();
         return Json.object(
                 "id", outcome.job().getId(),
                 "verified", true,
-                "inputs", JobInputs.names(outcome.job().getSpecification()),
+                "inputs", JobInputs.names(job),
+                "class", job.getClassName(),
+                "codeDigest", Digests.hex(job.getCodeDigest()),
+                "parameters", parametersOf(job),
+                "shippedFiles", shippedFilesOf(job),
+                "folder", outcome.onlyFolder(),
+                "files", outcome.files().size(),
                 "supersedes", outcome.job().getSupersedesList(),
                 "resultDigest", outcome.resultDigest(),
                 "parts", outcome.parts().size(),
@@ -44,8 +81,12 @@ final class VerifyCommand implements Runnable {
 
     static String line(Path folder, Outcome outcome) {
         List<String> superseded = outcome.job().getSupersedesList();
-        return folder + " is verified: job " + outcome.job().getId() + ", "
-                + Units.count(outcome.parts().size(), "part") + ", " + Units.describeBytes(bytesOf(outcome))
+        return outcome.onlyFolder().map(folder::resolve).orElse(folder) + " is verified: job "
+                + outcome.job().getId() + ", "
+                + (outcome.hasFolders()
+                        ? Units.count(outcome.files().size(), "file")
+                        : Units.count(outcome.parts().size(), "part"))
+                + ", " + Units.describeBytes(bytesOf(outcome))
                 + ", certified by " + String.join(", ", outcome.witnesses()) + ", result "
                 + outcome.resultDigest().orElseThrow()
                 + " (input " + JobInputs.describe(outcome.job().getSpecification()) + ")"
@@ -53,6 +94,18 @@ final class VerifyCommand implements Runnable {
     }
 
     private static long bytesOf(Outcome outcome) {
-        return outcome.parts().stream().mapToLong(Part::getLengthBytes).sum();
+        return outcome.files().stream().mapToLong(ResultFile::lengthBytes).sum();
+    }
+
+    private static Map<String, String> parametersOf(Specification job) {
+        Map<String, String> values = new TreeMap<>();
+        job.getParametersList().forEach(each -> values.put(each.getName(), each.getValue()));
+        return values;
+    }
+
+    private static Map<String, String> shippedFilesOf(Specification job) {
+        Map<String, String> digests = new TreeMap<>();
+        job.getFilesList().forEach(each -> digests.put(each.getName(), Digests.hex(each.getDigest())));
+        return digests;
     }
 }

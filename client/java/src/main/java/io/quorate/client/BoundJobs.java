@@ -15,6 +15,7 @@ import io.quorate.protocol.wire.CancelJob;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.JobView;
 import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.Receipt;
 import io.quorate.protocol.wire.RemoveOutput;
 import io.quorate.protocol.wire.Request;
 import io.quorate.protocol.wire.SubmitJob;
@@ -269,17 +270,35 @@ final class BoundJobs {
         String id = outcome.job().getId();
         Future<Decision> stableBinding = sites.meanwhile(() -> register.stableCopy(result.binding()));
         Future<Decision> stableOutcome = sites.meanwhile(() -> register.stableCopy(result.proof()));
+        Supplier<Receipt> receipt = () -> Receipts.of(Sites.join(stableBinding), Sites.join(stableOutcome));
         try {
-            destination.fill(
-                    sites.notary(),
-                    outcome,
-                    parts -> new PartFetcher(sites, outcome, parts, timeout).fetchAll(),
-                    () -> Receipts.of(Sites.join(stableBinding), Sites.join(stableOutcome)));
+            if (outcome.hasFolders()) {
+                return fill(destination, new FolderReceipts(sites, timeout).ofWhole(receipt.get(), outcome), timeout);
+            }
+            destination.fill(sites.notary(), outcome, new PartFetcher(sites, outcome, timeout)::fetchAll, receipt);
+            return outcome;
         } catch (QuorateException e) {
             requireNotRemoved(id);
             throw e;
         }
-        return outcome;
+    }
+
+    Outcome getFolder(String id, String folder, boolean mayBeEmpty, Destination destination) {
+        FolderReceipts.Listed listed = new FolderReceipts(sites, Optional.empty()).ofFolder(id, folder);
+        if (!mayBeEmpty && listed.outcome().files().isEmpty()) {
+            throw QuorateException.refused("job " + id + " has written nothing into a folder " + folder
+                    + "; check the name, or add --allow-empty to get the receipt that proves it");
+        }
+        return fill(destination, listed, Optional.empty());
+    }
+
+    private Outcome fill(Destination destination, FolderReceipts.Listed listed, Optional<Deadline> timeout) {
+        destination.fill(
+                sites.notary(),
+                listed.outcome(),
+                new PartFetcher(sites, listed.outcome(), timeout)::fetchAll,
+                listed::receipt);
+        return listed.outcome();
     }
 
     @CanIgnoreReturnValue

@@ -315,6 +315,21 @@ public final class Client implements AutoCloseable {
     }
 
     /**
+     * The same for one folder of a job's result, with all beneath it. Neither the receipt nor any answer of a site shows what
+     * the other folders hold.
+     *
+     * @param mayBeEmpty otherwise a folder without files is refused, since its name may be mistyped
+     */
+    @CanIgnoreReturnValue
+    public Outcome getOnly(String id, String only, boolean mayBeEmpty, Path folder) {
+        return jobs.getFolder(
+                jobId(id),
+                ResultFolder.folderName(only),
+                mayBeEmpty,
+                new Destination(folder, Destination.Naming.OF_REDUCES));
+    }
+
+    /**
      * The same as a Hadoop driver expects it: without the receipt for now, and with the names {@code part-m-} if the job has
      * only maps.
      */

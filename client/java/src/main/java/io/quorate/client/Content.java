@@ -2,7 +2,6 @@ package io.quorate.client;
 
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Hasher;
-import io.quorate.protocol.wire.Part;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -13,10 +12,6 @@ import java.security.MessageDigest;
 record Content(ByteString sha256, long lengthBytes) {
 
     private static final int BUFFER_BYTES = 128 << 10;
-
-    static Content of(Part part) {
-        return new Content(part.getSha256(), part.getLengthBytes());
-    }
 
     static Content of(Path file) throws IOException {
         MessageDigest sha256 = Hasher.newSha256();

@@ -81,6 +81,11 @@ final class Datasets {
         LocalDataset local;
         try {
             BoundJobs.ProvenResult result = jobs.committed(jobId);
+            if (result.outcome().hasFolders()) {
+                throw QuorateException.refused(
+                        "job " + jobId
+                                + " has written into folders; `quorate get` those that you want, and make the dataset with `quorate dataset put`");
+            }
             local = result.outcome().parts().stream()
                                     .mapToLong(Part::getLengthBytes)
                                     .sum()

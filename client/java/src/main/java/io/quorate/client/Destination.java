@@ -13,13 +13,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /**
  * Where a {@link ResultFolder} is written. Others may be reading it, so no part is ever renamed, and a folder that is
@@ -35,16 +34,17 @@ record Destination(Path folder, Naming naming, Optional<WithheldReceipts> withhe
         AS_FOUND
     }
 
+    /** Puts the files, verified and synced, at these paths. */
+    interface Fetch {
+        void accept(Map<ResultFile, Path> targets) throws IOException;
+    }
+
     Destination(Path folder, Naming naming) {
         this(folder, naming, Optional.empty());
     }
 
-    /**
-     * Refuses to overwrite anything but this job's output.
-     *
-     * @param fetch puts the parts, verified and synced, at these paths
-     */
-    void fill(Notary notary, Outcome outcome, Consumer<List<Path>> fetch, Supplier<Receipt> receipt) {
+    /** Refuses to overwrite anything but this job's output. */
+    void fill(Notary notary, Outcome outcome, Fetch fetch, Supplier<Receipt> receipt) {
         // Also before the lock, whose file the driver would see.
         requireNoOtherDriver();
         try (FolderLock unused = FolderLock.take(folder)) {
@@ -55,36 +55,48 @@ record Destination(Path folder, Naming naming, Optional<WithheldReceipts> withhe
             boolean ofMaps = naming == Naming.AS_FOUND
                     ? marked && names.stream().anyMatch(name -> name.startsWith("part-m-"))
                     : naming == Naming.OF_MAPS;
-            List<Path> parts = IntStream.range(0, outcome.parts().size())
-                    .mapToObj(index -> ofMaps ? ResultFolder.nameOfMapsPart(index) : ResultFolder.partName(index))
-                    .map(folder::resolve)
-                    .toList();
-            List<Path> files = outcome.partsWithFiles().stream().map(parts::get).toList();
-            requireNoOtherFiles(names, files);
+            Map<ResultFile, Path> files = new LinkedHashMap<>();
+            for (ResultFile file : outcome.files()) {
+                files.put(
+                        file,
+                        folder.resolve(
+                                ofMaps && !outcome.hasFolders()
+                                        ? ResultFolder.nameOfMapsPart(file.part())
+                                        : file.path()));
+            }
+            FileTree tree = new FileTree(folder, files.values());
+            List<Path> strangers = tree.strangers();
+            requireNoOtherFiles(strangers);
             if (names.contains(RECEIPT)
                     && ResultFolder.findingIn(notary, folder) instanceof Receipts.Proven proven
-                    && !proven.job().equals(outcome.job())) {
+                    && !outcome.isProvenBy(proven)) {
                 throw occupied(RECEIPT);
             }
-            boolean complete = names.contains(SUCCESS) && holdsAll(parts, outcome);
+            boolean complete = names.contains(SUCCESS) && holdsAll(files);
             if (names.contains(SUCCESS) && !names.contains(RECEIPT) && !complete) {
                 throw occupied(SUCCESS);
             }
-            for (String name : names) {
-                if (name.startsWith(TEMPORARY)) {
-                    Files.deleteIfExists(folder.resolve(name));
+            for (Path stranger : strangers) {
+                if (stranger.getFileName().toString().startsWith(TEMPORARY)) {
+                    Files.deleteIfExists(stranger);
                 }
             }
             if (complete) {
                 // Whoever put them there may not have synced them.
-                for (Path part : files) {
+                for (Path part : files.values()) {
                     sync(part);
                 }
             } else {
                 // From here until the end, the folder must not look complete, even after a crash.
                 Files.deleteIfExists(folder.resolve(SUCCESS));
                 sync(folder);
-                fetch.accept(parts);
+                for (Path inner : tree.innerFolders()) {
+                    Files.createDirectories(inner);
+                }
+                fetch.accept(files);
+            }
+            for (Path inner : tree.innerFolders()) {
+                sync(inner);
             }
             finish(receipt.get());
         } catch (IOException e) {
@@ -104,12 +116,15 @@ record Destination(Path folder, Naming naming, Optional<WithheldReceipts> withhe
         }
     }
 
-    private void requireNoOtherFiles(Set<String> names, List<Path> parts) {
-        Set<String> ours = new HashSet<>(List.of(RECEIPT, SUCCESS));
-        parts.forEach(part -> ours.add(part.getFileName().toString()));
-        for (String name : names) {
-            if (!ours.contains(name) && !name.startsWith(TEMPORARY) && !name.startsWith(".")) {
-                throw occupied(name);
+    private void requireNoOtherFiles(List<Path> strangers) {
+        for (Path stranger : strangers) {
+            String name = stranger.getFileName().toString();
+            String path = folder.relativize(stranger).toString();
+            if (!path.equals(RECEIPT)
+                    && !path.equals(SUCCESS)
+                    && !name.startsWith(TEMPORARY)
+                    && !name.startsWith(".")) {
+                throw occupied(path);
             }
         }
     }
@@ -119,12 +134,11 @@ record Destination(Path folder, Naming naming, Optional<WithheldReceipts> withhe
                 folder + " holds other files, such as " + Untrusted.line(example) + "; name a new or empty folder");
     }
 
-    private static boolean holdsAll(List<Path> parts, Outcome outcome) {
-        return outcome.partsWithFiles().parallelStream().allMatch(index -> {
-            Path part = parts.get(index);
+    private static boolean holdsAll(Map<ResultFile, Path> files) {
+        return files.keySet().parallelStream().allMatch(file -> {
+            Path part = files.get(file);
             try {
-                return Files.isRegularFile(part)
-                        && Content.of(part).equals(Content.of(outcome.parts().get(index)));
+                return Files.isRegularFile(part) && Content.of(part).equals(file.content());
             } catch (IOException e) {
                 throw QuorateException.refused("read " + part, e);
             }

@@ -23,10 +23,17 @@ import java.util.zip.ZipException;
 public record JobCode(Path jar, String className) {
     static final String SETTLEMENT = "io.quorate.jobs.Settlement";
 
+    static final String STATEMENTS = "io.quorate.jobs.Statements";
+
     private static final SortedMap<String, String> BUILT_IN = ImmutableSortedMap.of(
-            "settlement", SETTLEMENT,
-            "sort", "io.quorate.jobs.Sort",
-            "wordcount", "io.quorate.jobs.WordCount");
+            "settlement",
+            SETTLEMENT,
+            "statements",
+            STATEMENTS,
+            "sort",
+            "io.quorate.jobs.Sort",
+            "wordcount",
+            "io.quorate.jobs.WordCount");
 
     private static final String STREAMING = "io.quorate.hadoop.streaming.StreamingJob";
     private static final String QUERY = "io.quorate.sql.job.QueryJob";

@@ -17,10 +17,11 @@ record JobCopy(BindDataset dataset, Manifest manifest, Outcome outcome, Receipt 
 
     /** Fetches the job's parts from the dataset's holders. */
     LocalDataset fetch(Sites sites, Destination destination, Deadline deadline) {
-        SortedMap<String, Long> lengths = new TreeMap<>();
-        for (int index : outcome.partsWithFiles()) {
-            lengths.put(ResultFolder.partName(index), outcome.parts().get(index).getLengthBytes());
+        if (outcome.hasFolders()) {
+            throw conflict();
         }
+        SortedMap<String, Long> lengths = new TreeMap<>();
+        outcome.files().forEach(file -> lengths.put(file.path(), file.lengthBytes()));
         if (!lengths.equals(Datasets.lengthsIn(manifest))) {
             throw conflict();
         }
@@ -30,13 +31,8 @@ record JobCopy(BindDataset dataset, Manifest manifest, Outcome outcome, Receipt 
             destination.fill(
                     sites.notary(),
                     outcome,
-                    parts -> new PartFetcher(
-                                    sites,
-                                    outcome,
-                                    parts,
-                                    Optional.of(deadline),
-                                    index -> request(positions.get(ResultFolder.partName(index))))
-                            .fetchAll(),
+                    new PartFetcher(sites, outcome, Optional.of(deadline), file -> request(positions.get(file.path())))
+                            ::fetchAll,
                     () -> receipt);
         } catch (QuorateException failure) {
             // A correct site is among those that served other bytes, and it serves only the manifest's.

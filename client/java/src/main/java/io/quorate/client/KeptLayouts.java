@@ -92,6 +92,7 @@ record KeptLayouts(List<Layout> layouts) {
                 .clearDataset()
                 .clearManifestDigest()
                 .clearMaps()
+                .clearFolderSalt()
                 .setSplitsPerMap(specification.getSplitsPerMap() == 1 ? 0 : specification.getSplitsPerMap())
                 .build();
     }

@@ -59,8 +59,8 @@ record LocalDataset(Path folder, Manifest manifest, ByteString manifestDigest, F
 
     /** The parts that {@code get} has left in the folder. */
     static LocalDataset ofResult(Path folder, Outcome outcome) {
-        List<Path> parts = outcome.partsWithFiles().stream()
-                .map(index -> folder.resolve(ResultFolder.partName(index)))
+        List<Path> parts = outcome.files().stream()
+                .map(file -> folder.resolve(file.path()))
                 .toList();
         if (parts.isEmpty()) {
             throw QuorateException.refused(

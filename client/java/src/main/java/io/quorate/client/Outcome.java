@@ -5,11 +5,13 @@ import com.google.protobuf.Message;
 import io.quorate.protocol.evidence.JobOutput;
 import io.quorate.protocol.evidence.Receipts;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Folders;
 import io.quorate.protocol.model.Notary;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.model.Unpadded;
 import io.quorate.protocol.wire.Counter;
 import io.quorate.protocol.wire.FailureStatement;
+import io.quorate.protocol.wire.FolderFile;
 import io.quorate.protocol.wire.JobView;
 import io.quorate.protocol.wire.Part;
 import io.quorate.protocol.wire.Proposal;
@@ -80,7 +82,7 @@ public final class Outcome {
         }
     }
 
-    /** The request that the job's ID is bound to. */
+    /** The request that the job's ID is bound to. With {@link #onlyFolder}, just the ID and what the job's outline shows. */
     public SubmitJob job() {
         return proven.job();
     }
@@ -89,21 +91,50 @@ public final class Outcome {
         return stateOf(proven.outcome());
     }
 
-    /** Empty unless the job is committed. */
+    /** As the sites store them. Empty unless the job is committed. */
     public List<Part> parts() {
         return output.parts();
     }
 
-    /** The numbers of the parts that are files in a folder or a dataset. */
-    List<Integer> partsWithFiles() {
+    /** The files of a download. Of a job in folders only {@link Client#get} and {@link ResultFolder#verify} learn them. */
+    public List<ResultFile> files() {
+        if (hasFolders()) {
+            List<List<FolderFile>> byPart = proven.listing()
+                    .orElseThrow(() -> new IllegalStateException("the job is in folders; get it to learn its files"))
+                    .byPart();
+            return IntStream.range(0, byPart.size())
+                    .boxed()
+                    .flatMap(part -> byPart.get(part).stream()
+                            .map(file ->
+                                    new ResultFile(file.getFolder(), part, file.getSha256(), file.getLengthBytes())))
+                    .toList();
+        }
         boolean omitsEmpty = job().getSpecification().getParametersList().stream()
                 .anyMatch(parameter -> parameter.getName().equals(ResultFolder.OMIT_EMPTY_PARTS)
                         && parameter.getValue().equals("true"));
         List<Part> parts = parts();
         return IntStream.range(0, parts.size())
                 .filter(index -> !omitsEmpty || parts.get(index).getLengthBytes() > 0)
-                .boxed()
+                .mapToObj(index -> new ResultFile(
+                        Folders.TOP,
+                        index,
+                        parts.get(index).getSha256(),
+                        parts.get(index).getLengthBytes()))
                 .toList();
+    }
+
+    /** The folder to which the receipt, and so {@link #files}, is confined, if it is. */
+    public Optional<String> onlyFolder() {
+        return proven.listing().map(Receipts.Listing::folder).filter(folder -> !folder.equals(Folders.TOP));
+    }
+
+    /** Whether the job has committed a result in named folders. */
+    public boolean hasFolders() {
+        return output.hasFolders();
+    }
+
+    boolean isProvenBy(Receipts.Proven other) {
+        return proven.outcome().equals(other.outcome());
     }
 
     /** In hex. Two jobs with the same output have the same one. */

@@ -1,10 +1,11 @@
 package io.quorate.client;
 
 import io.grpc.Deadline;
+import io.quorate.protocol.model.Folders;
 import io.quorate.transport.DurableFiles;
 import io.quorate.transport.wire.DownloadRequest;
-import io.quorate.transport.wire.PartOfJob;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,101 +13,118 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.IntFunction;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
-/** Fetches the parts of one committed job into a folder, several at a time, and spread over their holders. */
+/** Fetches files of one committed job, several at a time, and spread over the holders of their parts. */
 final class PartFetcher {
     /** Enough to hide the round trip before each small part. */
     private static final int PARALLEL_PARTS = 8;
 
-    private final Sites sites;
-    private final Outcome outcome;
-    private final List<Path> targets;
-    private final Optional<Deadline> deadline;
-    private final IntFunction<DownloadRequest> source;
-    private final Set<String> passedOver = ConcurrentHashMap.newKeySet();
-    private final SiteSpeeds speeds = new SiteSpeeds();
-    private final AtomicInteger nextPart = new AtomicInteger();
+    /** Each part may have a file in every folder, so most are so small that only the round trip counts. */
+    private static final int PARALLEL_FILES_IN_FOLDERS = 32;
 
-    PartFetcher(Sites sites, Outcome outcome, List<Path> targets, Optional<Deadline> deadline) {
-        this(
-                sites,
-                outcome,
-                targets,
-                deadline,
-                index -> DownloadRequest.newBuilder()
-                        .setPart(PartOfJob.newBuilder()
-                                .setJobId(outcome.job().getId())
-                                .setIndex(index))
-                        .build());
+    /** Fetches one of several things. */
+    interface Errand {
+        void run(int index) throws IOException;
     }
 
-    /** @param source where the sites keep each part. Wherever that is, the receipt says what its bytes must be */
+    private final Sites sites;
+    private final int workers;
+    private final SortedMap<String, BitSet> stored;
+    private final Optional<Deadline> deadline;
+    private final Function<ResultFile, DownloadRequest> source;
+    private final Set<String> passedOver = ConcurrentHashMap.newKeySet();
+    private final SiteSpeeds speeds = new SiteSpeeds();
+
+    PartFetcher(Sites sites, Outcome outcome, Optional<Deadline> deadline) {
+        this(sites, outcome, deadline, file -> requestFor(outcome, file));
+    }
+
+    /** @param source where the sites keep each file. Wherever that is, the receipt says what its bytes must be */
     PartFetcher(
-            Sites sites,
-            Outcome outcome,
-            List<Path> targets,
-            Optional<Deadline> deadline,
-            IntFunction<DownloadRequest> source) {
+            Sites sites, Outcome outcome, Optional<Deadline> deadline, Function<ResultFile, DownloadRequest> source) {
         this.source = source;
         this.sites = sites;
-        this.outcome = outcome;
-        this.targets = targets;
+        this.workers = outcome.hasFolders() ? PARALLEL_FILES_IN_FOLDERS : PARALLEL_PARTS;
+        this.stored = outcome.storedParts();
         this.deadline = deadline;
     }
 
-    void fetchAll() {
-        SortedMap<String, BitSet> stored = outcome.storedParts();
-        Sites.join(CompletableFuture.allOf(IntStream.range(0, PARALLEL_PARTS)
-                .mapToObj(unused -> CompletableFuture.runAsync(() -> work(stored), sites.threads()))
-                .toArray(CompletableFuture<?>[]::new)));
+    private static DownloadRequest requestFor(Outcome outcome, ResultFile file) {
+        DownloadRequest.Builder request = DownloadRequest.newBuilder();
+        String id = outcome.job().getId();
+        if (outcome.hasFolders()) {
+            request.getFolderFileBuilder().setJobId(id).setFolder(file.folder()).setPart(file.part());
+        } else {
+            request.getPartBuilder().setJobId(id).setIndex(file.part());
+        }
+        return request.build();
     }
 
-    private void work(SortedMap<String, BitSet> stored) {
-        List<Integer> parts = outcome.partsWithFiles();
-        try {
-            for (int next = nextPart.getAndIncrement(); next < parts.size(); next = nextPart.getAndIncrement()) {
-                fetch(parts.get(next), targets.get(parts.get(next)), stored);
+    /** Puts each file, verified and synced, at its path. */
+    void fetchAll(Map<ResultFile, Path> targets) throws IOException {
+        List<ResultFile> files = List.copyOf(targets.keySet());
+        inParallel(files.size(), index -> fetchOne(files.get(index), targets.get(files.get(index))));
+    }
+
+    void inParallel(int count, Errand errand) throws IOException {
+        AtomicInteger next = new AtomicInteger();
+        Runnable worker = () -> {
+            try {
+                for (int index = next.getAndIncrement(); index < count; index = next.getAndIncrement()) {
+                    errand.run(index);
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            } finally {
+                // After a failure the other workers stop too.
+                next.set(count);
             }
-        } catch (IOException e) {
-            throw QuorateException.refused("write to " + targets.get(0).getParent(), e);
-        } finally {
-            // After a failure the other workers stop too.
-            nextPart.set(parts.size());
+        };
+        try {
+            Sites.join(CompletableFuture.allOf(IntStream.range(0, workers)
+                    .mapToObj(unused -> CompletableFuture.runAsync(worker, sites.threads()))
+                    .toArray(CompletableFuture<?>[]::new)));
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
         }
     }
 
-    void fetchOne(int index, Path target) throws IOException {
-        fetch(index, target, outcome.storedParts());
-    }
-
-    private void fetch(int index, Path target, SortedMap<String, BitSet> stored) throws IOException {
-        Content content = Content.of(outcome.parts().get(index));
-        if (content.lengthBytes() == 0) {
+    void fetchOne(ResultFile file, Path target) throws IOException {
+        if (file.lengthBytes() == 0) {
             Files.write(target, new byte[0]);
         }
-        if (Files.isRegularFile(target) && Content.of(target).equals(content)) {
+        if (Files.isRegularFile(target) && Content.of(target).equals(file.content())) {
             // Whoever put it there may not have synced it.
             DurableFiles.sync(target);
             return;
         }
         Files.deleteIfExists(target);
-        Transfer.Wanted wanted = new Transfer.Wanted(source.apply(index), content.sha256(), content.lengthBytes());
+        download(
+                file.part(),
+                new Transfer.Wanted(source.apply(file), file.sha256(), file.lengthBytes()),
+                target,
+                Folders.prefix(file.folder()) + target.getFileName());
+    }
+
+    /** Fetches something that the holders of this part can serve. */
+    void download(int part, Transfer.Wanted wanted, Path target, String subject) throws IOException {
         try (Download download =
                 new Download(sites, speeds, wanted, target, passedOver::add, Download.lastTurn(sites))) {
-            download.run(order(index, stored), 1, target.getFileName().toString(), deadline);
+            download.run(order(part), 1, subject, deadline);
         }
     }
 
     /** Holders first. The others come next, since copies are restored and spread after the receipt is made. */
-    private List<String> order(int index, SortedMap<String, BitSet> stored) {
+    private List<String> order(int index) {
         List<String> holders = new ArrayList<>(stored.keySet());
         holders.removeIf(site -> !stored.get(site).get(index));
         Collections.rotate(holders, index);

@@ -6,6 +6,7 @@ import com.google.common.math.IntMath;
 import com.google.protobuf.ByteString;
 import io.quorate.api.Plan;
 import io.quorate.api.RejectLimit;
+import io.quorate.api.Round;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Layouts;
 import io.quorate.protocol.model.Manifests;
@@ -82,8 +83,10 @@ final class Program {
 
     /** Whoever names the number of parts gets exactly so many. */
     private boolean allowsStripes(int count) {
+        Round last = Iterables.getLast(plan.get().rounds());
         return request.partitions.isEmpty()
-                || Iterables.getLast(plan.get().rounds()).fixedPartitions().isPresent()
+                || last.fixedPartitions().isPresent()
+                || last.fanIn() > 0
                 || request.partitions.getAsInt() % count == 0;
     }
 
@@ -130,6 +133,10 @@ final class Program {
                         request.partitions.isPresent()
                                 ? IntMath.divide(request.partitions.getAsInt(), stripes, RoundingMode.CEILING)
                                 : Defaults.partitionsInEachStripe(totalBytes, stripes));
+    }
+
+    boolean hasFolders() {
+        return plan.get().hasFolders();
     }
 
     boolean judgesFiles() {

@@ -2,16 +2,22 @@ package io.quorate.client;
 
 import static io.quorate.transport.DurableFiles.sync;
 
+import com.google.common.base.CharMatcher;
 import com.google.protobuf.ByteString;
+import io.quorate.api.FolderNames;
+import io.quorate.api.HiddenFiles;
 import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.evidence.Receipts;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Folders;
 import io.quorate.protocol.model.Notary;
-import io.quorate.protocol.wire.Part;
+import io.quorate.protocol.wire.Receipt;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -22,7 +28,7 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** A job's output on the client's disk: {@code part-r-00000} and so on, {@code _RECEIPT} and {@code _SUCCESS}. */
+/** A job's output on the client's disk: {@code part-r-00000} and so on, in the job's folders if it has any, {@code _RECEIPT} and {@code _SUCCESS}. */
 public final class ResultFolder {
     public static final String RECEIPT = "_RECEIPT";
     public static final String SUCCESS = "_SUCCESS";
@@ -32,6 +38,9 @@ public final class ResultFolder {
 
     /** Readers of such folders skip names that start with an underscore. */
     static final String TEMPORARY = "_temporary-";
+
+    /** It lists every file: some four million. */
+    private static final int MAX_FOLDERS_RECEIPT_BYTES = 256 << 20;
 
     private ResultFolder() {}
 
@@ -69,28 +78,50 @@ public final class ResultFolder {
 
     /** Checks the receipt against the federation's keys, and every byte against the receipt. Uses no network. */
     public static Outcome verify(Notary notary, Path folder) {
+        return verifyWithin(notary, folder, Folders.TOP);
+    }
+
+    /** The same for one of the result's folders: it holds all that the job wrote there, and nothing else. */
+    public static Outcome verifyOnly(Notary notary, Path folder, String only) {
+        return verifyWithin(notary, folder, folderName(only));
+    }
+
+    /** Without the slash that a shell adds. */
+    static String folderName(String typed) {
+        String name = CharMatcher.is('/').trimTrailingFrom(typed);
+        if (!FolderNames.isValid(name)) {
+            throw QuorateException.refused(
+                    "'" + Untrusted.line(typed) + "' cannot be a folder of a result: use " + FolderNames.RULE);
+        }
+        return name;
+    }
+
+    private static Outcome verifyWithin(Notary notary, Path folder, String only) {
         if (!Files.isDirectory(folder)) {
             throw QuorateException.refused(folder + " is not a folder; name one that `quorate get` wrote");
         }
         try {
-            Outcome outcome = readReceipt(notary, folder);
-            if (outcome.state() != JobState.COMMITTED) {
-                throw unverified(folder, "its receipt is that of a job without a result");
-            }
-            Set<String> extra = names(folder);
-            List<Part> parts = outcome.parts();
+            Outcome outcome = readReceipt(notary, folder, only);
             Map<String, Content> expected = new LinkedHashMap<>();
-            for (int index : outcome.partsWithFiles()) {
-                String name = extra.contains(nameOfMapsPart(index)) ? nameOfMapsPart(index) : partName(index);
-                if (!extra.remove(name) || !Files.isRegularFile(folder.resolve(name))) {
-                    throw unverified(folder, name + " is missing");
+            for (ResultFile file : outcome.files()) {
+                String ofMap = nameOfMapsPart(file.part());
+                String path = !outcome.hasFolders() && Files.exists(folder.resolve(ofMap)) ? ofMap : file.path();
+                if (!Files.isRegularFile(folder.resolve(path))) {
+                    throw unverified(folder, path + " is missing");
                 }
-                expected.put(name, Content.of(parts.get(index)));
+                expected.put(path, file.content());
             }
             requireContents(folder, expected);
-            extra.removeIf(name -> name.startsWith("_") || name.startsWith("."));
-            if (!extra.isEmpty()) {
-                throw unverified(folder, Untrusted.line(extra.iterator().next()) + " is not part of the result");
+            for (Path stranger : new FileTree(
+                            folder.resolve(only),
+                            expected.keySet().stream().map(folder::resolve).toList())
+                    .strangers()) {
+                String name = stranger.getFileName().toString();
+                if (!(outcome.hasFolders()
+                        ? HiddenFiles.isHidden(name)
+                        : name.startsWith("_") || name.startsWith("."))) {
+                    throw unverified(folder, folder.relativize(stranger) + " is not part of the result");
+                }
             }
             return outcome;
         } catch (IOException e) {
@@ -99,18 +130,33 @@ public final class ResultFolder {
     }
 
     static void requireParts(Path folder, Outcome outcome) {
-        List<Part> parts = outcome.parts();
         Map<String, Content> expected = new LinkedHashMap<>();
-        outcome.partsWithFiles().forEach(index -> expected.put(partName(index), Content.of(parts.get(index))));
+        outcome.files().forEach(file -> expected.put(file.path(), file.content()));
         requireContents(folder, expected);
     }
 
-    private static Outcome readReceipt(Notary notary, Path folder) throws IOException {
+    private static Outcome readReceipt(Notary notary, Path folder, String only) throws IOException {
         Receipts.Finding finding = findingIn(notary, folder);
         if (finding instanceof Receipts.Rejected rejected) {
             throw unverified(folder, RECEIPT + " is rejected: " + rejected.reason());
         }
-        return new Outcome((Receipts.Proven) finding);
+        Receipts.Proven proven = (Receipts.Proven) finding;
+        Outcome outcome = new Outcome(proven);
+        if (outcome.state() != JobState.COMMITTED) {
+            throw unverified(folder, "its receipt is that of a job without a result");
+        }
+        if (!outcome.hasFolders()) {
+            if (!only.equals(Folders.TOP)) {
+                throw unverified(folder, "its receipt is that of a job without folders");
+            }
+            return outcome;
+        }
+        Receipts.Listing listing =
+                proven.listing().orElseThrow(() -> unverified(folder, "its receipt does not list the job's folders"));
+        if (!Folders.isWithin(only, listing.folder())) {
+            throw unverified(folder, "its receipt covers just one folder; check that with --only " + listing.folder());
+        }
+        return new Outcome(new Receipts.Proven(proven.job(), proven.outcome(), Optional.of(listing.within(only))));
     }
 
     static Receipts.Finding findingIn(Notary notary, Path folder) throws IOException {
@@ -118,10 +164,20 @@ public final class ResultFolder {
         if (!Files.isRegularFile(file)) {
             return new Receipts.Rejected("it is missing");
         }
-        if (Files.size(file) > 3L * Limits.MAX_PROPOSAL_BYTES) {
+        if (Files.size(file) > (listsFolders(file) ? MAX_FOLDERS_RECEIPT_BYTES : 3L * Limits.MAX_PROPOSAL_BYTES)) {
             return new Receipts.Rejected("it is larger than any receipt");
         }
         return Receipts.verify(notary, ByteString.copyFrom(Files.readAllBytes(file)));
+    }
+
+    private static boolean listsFolders(Path receipt) throws IOException {
+        byte[] start = Receipt.newBuilder()
+                .setVersion(Receipts.VERSION_WITH_FOLDERS)
+                .build()
+                .toByteArray();
+        try (InputStream in = Files.newInputStream(receipt)) {
+            return Arrays.equals(in.readNBytes(start.length), start);
+        }
     }
 
     /** Hashes on all cores, and reports the first bad file in the order given. */
@@ -157,6 +213,7 @@ public final class ResultFolder {
     }
 
     private static QuorateException unverified(Path folder, String reason) {
-        return new QuorateException(QuorateException.Kind.UNVERIFIED, folder + " does not verify: " + reason);
+        return new QuorateException(
+                QuorateException.Kind.UNVERIFIED, folder + " does not verify: " + Untrusted.line(reason));
     }
 }

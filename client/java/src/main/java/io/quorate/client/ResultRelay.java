@@ -22,16 +22,16 @@ import java.util.function.Consumer;
  * once for the manifest, and again for each site that lacks it.
  */
 final class ResultRelay implements LocalDataset.FileSource {
-    private final Outcome outcome;
+
     private final Path folder;
     private final PartFetcher fetcher;
-    private final Map<String, Integer> partsByName;
+    private final Map<String, ResultFile> partsByName;
 
     ResultRelay(Sites sites, Outcome outcome, Path folder, Deadline deadline) {
-        this.outcome = outcome;
+
         this.folder = folder;
-        fetcher = new PartFetcher(sites, outcome, List.of(), Optional.of(deadline));
-        partsByName = Maps.uniqueIndex(outcome.partsWithFiles(), ResultFolder::partName);
+        fetcher = new PartFetcher(sites, outcome, Optional.of(deadline));
+        partsByName = Maps.uniqueIndex(outcome.files(), ResultFile::path);
     }
 
     LocalDataset describe() {
@@ -48,12 +48,12 @@ final class ResultRelay implements LocalDataset.FileSource {
         try {
             Path own = Files.createTempDirectory(folder, "part");
             try {
-                int index = partsByName.get(path);
+                ResultFile part = partsByName.get(path);
                 Path file = own.resolve(path);
-                fetcher.fetchOne(index, file);
+                fetcher.fetchOne(part, file);
                 use.accept(file);
                 // Checked afterwards, so that the receipt vouches for the bytes that were used.
-                if (!Content.of(file).equals(Content.of(outcome.parts().get(index)))) {
+                if (!Content.of(file).equals(part.content())) {
                     throw new IOException("it has changed on this machine's disk");
                 }
             } finally {

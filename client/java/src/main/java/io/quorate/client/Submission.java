@@ -8,6 +8,7 @@ import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.model.JobInputs;
 import io.quorate.protocol.model.MapPacking;
 import io.quorate.protocol.model.Names;
@@ -17,6 +18,7 @@ import io.quorate.protocol.wire.BindDataset;
 import io.quorate.protocol.wire.JobBinding;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Request;
+import io.quorate.protocol.wire.SaltSeed;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.SiteView;
 import io.quorate.protocol.wire.Specification;
@@ -158,7 +160,7 @@ final class Submission {
             UnreadFiles.refuseIfPayments(request.code.className(), lengths);
         }
         SubmitJob job = reusing(program, views, soon, input)
-                .orElseGet(() -> describe(program.layoutFor(input.totalBytes(), input.files()), input))
+                .orElseGet(() -> describe(program, program.layoutFor(input.totalBytes(), input.files()), input))
                 .build();
         RequestRules.objectionTo(job, sites.federation()).ifPresent(reason -> {
             throw QuorateException.refused(reason);
@@ -174,7 +176,7 @@ final class Submission {
         if (failure.kind() != QuorateException.Kind.REFUSED) {
             throw failure;
         }
-        SubmitJob plain = describe(program.layoutFor(input.totalBytes(), input.files()), input)
+        SubmitJob plain = describe(program, program.layoutFor(input.totalBytes(), input.files()), input)
                 .build();
         if (RequestRules.objectionTo(plain, sites.federation()).isPresent()
                 || new Stripes(plain.getSpecification()).tasks() >= new Stripes(job.getSpecification()).tasks()) {
@@ -207,7 +209,7 @@ final class Submission {
                     + " `quorate prepare` the option --expect-size");
             return Optional.empty();
         }
-        SubmitJob.Builder job = describe(layout, input);
+        SubmitJob.Builder job = describe(program, layout, input);
         found.get().assignment().ifPresent(kept -> {
             if (Assignments.agrees(kept, request.options)) {
                 job.setAssignment(kept);
@@ -220,12 +222,22 @@ final class Submission {
         return Optional.of(job);
     }
 
-    private SubmitJob.Builder describe(Specification layout, JoinedInput input) {
+    private SubmitJob.Builder describe(Program program, Specification layout, JoinedInput input) {
         long maps = MapPacking.countMaps(input.files(), layout);
-        return request.options
-                .clone()
-                .setId(request.id)
-                .setSpecification(input.namedIn(layout).setMaps(Ints.saturatedCast(maps)));
+        Specification.Builder job = input.namedIn(layout).setMaps(Ints.saturatedCast(maps));
+        if (program.hasFolders()) {
+            job.setFolderSalt(saltOf(job.build()));
+        }
+        return request.options.clone().setId(request.id).setSpecification(job);
+    }
+
+    /** It takes this client's key to work it out. Unlike a random salt, it leaves a rerun with the same result digest. */
+    private ByteString saltOf(Specification job) {
+        Hasher seed = new Hasher("quorate salt").add(job.getClassName());
+        JobInputs.manifests(job).forEach(seed::add);
+        return Digests.sha256(
+                signer.sign(SaltSeed.newBuilder().setDigest(seed.finish()).build())
+                        .getSignature());
     }
 
     /** A job on nothing but hidden files would commit an empty result, so it is refused. */

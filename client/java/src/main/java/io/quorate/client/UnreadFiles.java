@@ -22,7 +22,7 @@ final class UnreadFiles {
     private UnreadFiles() {}
 
     static void refuseIfPayments(String className, Map<String, Long> lengthsByPath) {
-        if (!className.equals(JobCode.SETTLEMENT)) {
+        if (!className.equals(JobCode.SETTLEMENT) && !className.equals(JobCode.STATEMENTS)) {
             return;
         }
         Map<String, Long> unread =

@@ -34,7 +34,9 @@ final class Regrouping {
     static List<Integer> partitions(Plan plan, int requested) {
         List<Integer> usual = plan.partitions(requested);
         List<Integer> sizes = new ArrayList<>(plan.partitions(requested + 1));
-        sizes.set(sizes.size() - 1, usual.get(usual.size() - 1));
+        if (plan.rounds().get(plan.rounds().size() - 1).fanIn() == 0) {
+            sizes.set(sizes.size() - 1, usual.get(usual.size() - 1));
+        }
         return sizes;
     }
 }

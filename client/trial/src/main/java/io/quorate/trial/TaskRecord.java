@@ -7,6 +7,7 @@ import io.quorate.api.Plan;
 import io.quorate.api.Round;
 import io.quorate.kernel.JobFailure;
 import io.quorate.kernel.LoadedJob;
+import io.quorate.kernel.PartSink;
 import io.quorate.kernel.Piece;
 import io.quorate.kernel.PieceSource;
 import io.quorate.kernel.Resources;
@@ -18,14 +19,16 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.stream.Stream;
 
 /**
  * All that one task gave.
  *
  * @param pieces by partition; none in the last round
- * @param part empty except in the last round
+ * @param part its files by folder; none except in the last round
  */
-record TaskRecord(String name, TaskOutcome outcome, SortedMap<Integer, List<Piece>> pieces, Bytes part) {
+record TaskRecord(
+        String name, TaskOutcome outcome, SortedMap<Integer, List<Piece>> pieces, SortedMap<String, Bytes> part) {
     /** A line of a terminal or two. */
     private static final int SHOWN_CHARACTERS = 200;
 
@@ -54,9 +57,8 @@ record TaskRecord(String name, TaskOutcome outcome, SortedMap<Integer, List<Piec
     /** With one character for each byte. */
     private List<String> records(Resources resources) throws IOException {
         List<String> records = new ArrayList<>();
-        if (part.length() > 0) {
-            records.addAll(List.of(text(part).split("\n", -1)));
-        }
+        part.forEach((folder, file) -> Stream.of(text(file).split("\n", -1))
+                .forEach(line -> records.add(folder.equals(PartSink.TOP) ? line : "in " + folder + ": " + line)));
         for (Map.Entry<Integer, List<Piece>> segment : pieces.entrySet()) {
             int partition = segment.getKey();
             Plan reader = Plan.map(() -> (line, context) -> {}).reduce(Round.of(() -> (key, values, context) -> {

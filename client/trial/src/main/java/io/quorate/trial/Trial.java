@@ -14,6 +14,7 @@ import io.quorate.api.Parameters;
 import io.quorate.api.Plan;
 import io.quorate.api.Round;
 import io.quorate.kernel.JobFailure;
+import io.quorate.kernel.PartSink;
 import io.quorate.kernel.Resources;
 import io.quorate.kernel.Split;
 import io.quorate.kernel.Tamper;
@@ -433,25 +434,36 @@ public final class Trial {
         }
     }
 
-    /** The parts' lines in order. They are sorted first if the job deals its keys out to parts by their hash. */
+    /** Each folder's lines in order. They are sorted first if the job deals its keys out to parts by their hash. */
     private static TaskRecord joinedParts(Ending run) {
-        BytesBuilder joined = new BytesBuilder();
-        run.tasks().stream().skip(run.tasks().size() - run.parts()).forEach(task -> joined.append(task.part()));
+        SortedMap<String, BytesBuilder> joined = new TreeMap<>();
+        run.tasks()
+                .forEach(task -> task.part()
+                        .forEach((folder, file) -> joined.computeIfAbsent(folder, unused -> new BytesBuilder())
+                                .append(file)));
         Round last = run.plan().rounds().get(run.plan().rounds().size() - 1);
-        Stream<String> lines = Stream.of(new String(joined.toArray(), ISO_8859_1).split("\n", -1));
-        String text =
-                (last.sorted() || last.fixedPartitions().isPresent() ? lines : lines.sorted()).collect(joining("\n"));
-        return new TaskRecord(
-                "the result", run.tasks().get(0).outcome(), new TreeMap<>(), Bytes.of(text.getBytes(ISO_8859_1)));
+        SortedMap<String, Bytes> texts = new TreeMap<>();
+        joined.forEach((folder, bytes) -> {
+            Stream<String> lines = Stream.of(new String(bytes.toArray(), ISO_8859_1).split("\n", -1));
+            String text = (last.sorted() || last.fixedPartitions().isPresent() ? lines : lines.sorted())
+                    .collect(joining("\n"));
+            texts.put(folder, Bytes.of(text.getBytes(ISO_8859_1)));
+        });
+        return new TaskRecord("the result", run.tasks().get(0).outcome(), new TreeMap<>(), texts);
     }
 
     private static void writeParts(Ending run, Path folder) throws IOException {
         Files.createDirectories(folder);
         for (int part = 0; part < run.parts(); part++) {
             TaskRecord task = run.tasks().get(run.tasks().size() - run.parts() + part);
-            Files.write(
-                    folder.resolve(String.format(Locale.ROOT, "part-r-%05d", part)),
-                    task.part().toArray());
+            Map<String, Bytes> files =
+                    task.part().isEmpty() && !run.plan().hasFolders() ? Map.of(PartSink.TOP, new Bytes()) : task.part();
+            for (Map.Entry<String, Bytes> file : files.entrySet()) {
+                Files.write(
+                        Files.createDirectories(folder.resolve(file.getKey()))
+                                .resolve(String.format(Locale.ROOT, "part-r-%05d", part)),
+                        file.getValue().toArray());
+            }
         }
     }
 }

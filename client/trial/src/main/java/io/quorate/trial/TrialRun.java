@@ -1,16 +1,16 @@
 package io.quorate.trial;
 
-import io.quorate.api.Bytes;
+import io.quorate.api.BytesBuilder;
 import io.quorate.api.Plan;
 import io.quorate.kernel.JobFailure;
 import io.quorate.kernel.LoadedJob;
+import io.quorate.kernel.PartSink;
 import io.quorate.kernel.Piece;
 import io.quorate.kernel.PieceSource;
 import io.quorate.kernel.Resources;
 import io.quorate.kernel.Split;
 import io.quorate.kernel.TaskOutcome;
 import io.quorate.kernel.TaskOutput;
-import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -88,9 +88,11 @@ final class TrialRun {
             if (round < partitions.size()) {
                 return drain(job.reduce(done.size() + partition, round, partition, input, sample, resources));
             }
-            ByteArrayOutputStream part = new ByteArrayOutputStream();
+            SortedMap<String, BytesBuilder> files = new TreeMap<>();
+            PartSink part = (folder, bytes, offset, length) ->
+                    files.computeIfAbsent(folder, unused -> new BytesBuilder()).append(bytes, offset, length);
             TaskOutcome outcome = job.reduceLast(partition, input, part, resources);
-            return new TaskRecord(current, outcome, new TreeMap<>(), Bytes.of(part.toByteArray()));
+            return new TaskRecord(current, outcome, new TreeMap<>(), new TreeMap<>(files));
         });
     }
 
@@ -114,7 +116,7 @@ final class TrialRun {
                 pieces.computeIfAbsent(piece.partition(), unused -> new ArrayList<>())
                         .add(new Piece(piece.task(), piece.partition(), piece.toArray(), 0, piece.length()));
             }
-            return new TaskRecord(current, output.outcome(), pieces, new Bytes());
+            return new TaskRecord(current, output.outcome(), pieces, new TreeMap<>());
         }
     }
 }

@@ -63,6 +63,7 @@ final class JobRunner {
                 context.task.position = new InputPosition(
                         dataset.datasetName(number),
                         dataset.pathInDataset(number),
+                        dataset.path(number),
                         mapper instanceof SplitMapper ? split::offsetBytes : lines::lineOffsetBytes);
                 if (mapper instanceof SplitMapper whole) {
                     RawSplit stored = rawSplits.open(file, split.offsetBytes(), split.lengthBytes());

@@ -305,13 +305,24 @@ public final class LoadedJob {
     /** Writes all of the part's bytes to the stream, and neither flushes nor closes it. */
     public TaskOutcome reduceLast(int partition, PieceSource input, OutputStream part, Resources resources)
             throws IOException, JobFailure {
+        if (plan.hasFolders()) {
+            throw new JobFailure(
+                    new IllegalArgumentException("the job is in folders, and was submitted as one without"), "");
+        }
+        return reduceLast(
+                partition, input, (top, bytes, offset, length) -> part.write(bytes, offset, length), resources);
+    }
+
+    /** The same for any job, with or without folders. */
+    public TaskOutcome reduceLast(int partition, PieceSource input, PartSink part, Resources resources)
+            throws IOException, JobFailure {
         int last = partitions.size() - 1;
         checkIndex(partition, stripes * partitions.get(last));
         Supplier<? extends Reducer> reducers = plan.rounds().get(last).reducer();
         try (Task task = new Task(resources, files)) {
             task.rejectLimit = plan.rounds().get(last).rejectLimit();
             SegmentReader reader = new SegmentReader(task, partition, input, inputBytes(last + 1, resources));
-            PartWriter writer = new PartWriter(task, plan.format(), part);
+            PartWriter writer = new PartWriter(task, plan, part);
             JobRunner.reduce(
                     plan.stripeKey().isPresent() ? () -> new ReducerPerKey(reducers, writer) : reducers,
                     reader.open(),

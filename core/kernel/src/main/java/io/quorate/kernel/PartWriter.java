@@ -1,7 +1,9 @@
 package io.quorate.kernel;
 
 import io.quorate.api.Bytes;
+import io.quorate.api.BytesBuilder;
 import io.quorate.api.Format;
+import io.quorate.api.Plan;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -16,16 +18,24 @@ final class PartWriter extends TaskContext {
     private static final int BUFFER_BYTES = 64 * 1024;
 
     private final Format format;
-    private final OutputStream part;
+    private final PartSink part;
+    /** Null unless the job is in folders. */
+    private final FolderBuffers folders;
+
     private final Buffer buffer = new Buffer();
     private final MessageDigest hash = CanonicalDigests.sha256();
+    /** Covers each change of folder, and where among the bytes it came. */
+    private final MessageDigest changes = CanonicalDigests.sha256();
+
+    private String folder = PartSink.TOP;
     private long lengthBytes;
     private boolean acceptsPairs = true;
 
-    PartWriter(Task task, Format format, OutputStream part) {
+    PartWriter(Task task, Plan plan, PartSink sink) {
         super(task);
-        this.format = format;
-        this.part = part;
+        this.format = plan.format();
+        this.folders = plan.hasFolders() ? new FolderBuffers(sink) : null;
+        this.part = plan.hasFolders() ? folders : sink;
     }
 
     /** See {@link ReducerPerKey}. */
@@ -35,6 +45,36 @@ final class PartWriter extends TaskContext {
 
     @Override
     public void emit(Bytes key, Bytes value) {
+        if (!folder.isEmpty()) {
+            turnTo(PartSink.TOP);
+        }
+        write(key, value);
+    }
+
+    @Override
+    public void emitTo(String name, Bytes key, Bytes value) {
+        if (folders == null) {
+            super.emitTo(name, key, value);
+        }
+        if (!name.equals(folder)) {
+            turnTo(name);
+        }
+        write(key, value);
+    }
+
+    private void turnTo(String name) {
+        try {
+            folders.admit(name);
+        } catch (IllegalArgumentException e) {
+            throw task.blame().insistOn(e);
+        }
+        buffer.makeRoom();
+        changes.update(
+                new BytesBuilder().appendLong(lengthBytes).appendText(name).toArray());
+        folder = name;
+    }
+
+    private void write(Bytes key, Bytes value) {
         if (!acceptsPairs) {
             throw task.blame()
                     .insistOn(
@@ -51,6 +91,10 @@ final class PartWriter extends TaskContext {
 
     TaskOutcome finish() throws IOException {
         buffer.drain();
+        if (folders != null) {
+            folders.flush();
+            hash.update(changes.digest());
+        }
         Digest sha256 = Digest.of(hash.digest(), 0);
         SortedMap<String, Long> counters = counters();
         return new TaskOutcome(
@@ -99,7 +143,9 @@ final class PartWriter extends TaskContext {
         void drain() throws IOException {
             task.tampering().offerBytes(Tamper.Point.REDUCE_OUTPUT, bytes, length);
             hash.update(bytes, 0, length);
-            part.write(bytes, 0, length);
+            if (length > 0) {
+                part.write(folder, bytes, 0, length);
+            }
             lengthBytes += length;
             length = 0;
         }

@@ -95,6 +95,11 @@ abstract class TaskContext implements Context {
     }
 
     @Override
+    public final String inputName() {
+        return position().name();
+    }
+
+    @Override
     public final long inputOffset() {
         requireCurrentLine();
         return position().offsetBytes().getAsLong();

@@ -9,7 +9,7 @@ import java.util.SortedMap;
  * @param digest covers all output and the counters
  * @param outputBytes the canonical, uncompressed length of all segments, or the length of the part
  * @param segments the digests of the segments that are not empty, by partition; none in the last round
- * @param partSha256 in the last round only
+ * @param partSha256 in the last round only. For a job in folders it covers their names too
  */
 public record TaskOutcome(
         Digest digest,

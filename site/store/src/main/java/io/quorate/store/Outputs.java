@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.model.PartArchive;
 import io.quorate.protocol.wire.Part;
 import java.io.IOException;
 import java.io.InputStream;
@@ -88,6 +89,11 @@ public final class Outputs {
     /** Trust nothing that was read until the stream has ended: a damaged copy throws in place of its end. */
     public InputStream open(Copy copy) throws IOException {
         return new VerifiedStream(volume, copy.path(), copy.sha256());
+    }
+
+    /** The same for one file of a copy that is an archive. */
+    public InputStream open(Copy copy, PartArchive.Entry file) throws IOException {
+        return new VerifiedStream(volume, copy.path(), file);
     }
 
     /** Only for a receiver that verifies the whole part itself. */

@@ -50,6 +50,7 @@ record CallRule(ClientRole role, int requestBytes, int atOnce, int unseenBytes) 
             Map.entry("Examine", QUESTION),
             Map.entry("List", new CallRule(READ, NAME_BYTES, READS, WORK_BYTES)),
             Map.entry("Download", new CallRule(READ, NAME_BYTES, READS, WORK_BYTES)),
+            Map.entry("DescribeFolder", new CallRule(READ, NAME_BYTES, READS, WORK_BYTES)),
             Map.entry("CheckOffer", new CallRule(SUBMIT, NAME_BYTES, QUESTIONS, CALL_BYTES)),
             Map.entry("Offer", new CallRule(SUBMIT, OFFER_BYTES, QUESTIONS, CALL_BYTES)),
             Map.entry("MissingBlobs", new CallRule(SUBMIT, PIECE_BYTES, READS, WORK_BYTES)),

@@ -2,6 +2,7 @@ package io.quorate.protocol.custody;
 
 import com.google.common.collect.Iterables;
 import io.quorate.protocol.evidence.JobOutput;
+import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.EngineCommand;
@@ -227,7 +228,7 @@ final class Recomputer {
             }
             // A receipt has one digest for a whole round, so a bad machine upstream is found by leaving each out in
             // turn.
-            boolean inputWasRight = attempt.getConsumed()
+            boolean inputWasRight = Digests.salted(job.specification(), attempt.getConsumed())
                     .equals(result.result(stripes.stripeOf(attempt.getTask()))
                             .getRoundDigests(stripes.layout().lastRound() - 1));
             shunned.clear();

@@ -57,11 +57,13 @@ public final class MessageLimits {
             .put("OwnPledge.secret", 0)
             .put("TaskResult.digest", Digests.BYTES)
             .put("TaskResult.part_sha256", Digests.BYTES)
+            .put("TaskResult.folders_root", Digests.BYTES)
             .put("JobResult.job_id", NAME)
             .put("JobResult.specification_digest", Digests.BYTES)
             .put("JobResult.round_digests", Digests.BYTES)
             .put("Counter.name", Limits.MAX_COUNTER_BYTES)
             .put("Part.sha256", Digests.BYTES)
+            .put("Part.folders_root", Digests.BYTES)
             // A job has fewer ranges than tasks.
             .put("Resend.tasks", 2 * Limits.MAX_TASKS_IN_ALL_STRIPES / Byte.SIZE)
             .put("Standing.name", NAME)

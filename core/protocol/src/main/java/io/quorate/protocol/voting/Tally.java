@@ -478,7 +478,9 @@ final class Tally {
 
     /** Only when all results are known. */
     JobResult result() {
-        return resultWith(Arrays.asList(lineages));
+        return resultWith(Arrays.stream(lineages)
+                .map(lineage -> Digests.salted(job.specification(), lineage))
+                .toList());
     }
 
     /** Only when every task is agreed. */
@@ -492,6 +494,7 @@ final class Tally {
         for (int task = layout.first(layout.lastRound()); task < layout.tasks(); task++) {
             result.addParts(Part.newBuilder()
                     .setSha256(agreed[task].getPartSha256())
+                    .setFoldersRoot(agreed[task].getFoldersRoot())
                     .setLengthBytes(agreed[task].getOutputBytes()));
         }
         return result.build();

@@ -163,6 +163,7 @@ final class VoteIntake {
             if (job.ranges().contains(reveal.getTask())
                     && result.getDigest().size() <= Digests.BYTES
                     && result.getPartSha256().size() <= Digests.BYTES
+                    && result.getFoldersRoot().size() <= Digests.BYTES
                     && result.getFailure() != FailureKind.UNRECOGNIZED
                     && result.getUnknownFields().isEmpty()) {
                 reveals.put(reveal.getTask(), result);

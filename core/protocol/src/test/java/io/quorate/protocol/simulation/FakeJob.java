@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.quorate.protocol.evidence.Statements;
 import io.quorate.protocol.model.CounterChecksums;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Folders;
 import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.model.TaskLayout;
@@ -315,6 +316,9 @@ final class FakeJob {
         TaskResult.Builder result = TaskResult.newBuilder().setDigest(digest).setOutputBytes(segmentBytes);
         if (isLast(task)) {
             result.setOutputBytes(partBytes).setPartSha256(Digests.sha256(digest));
+            if (Folders.areUsedBy(specification)) {
+                result.setFoldersRoot(Digests.salted(specification, digest));
+            }
         }
         return CounterChecksums.addTo(result.build(), counters(task, error));
     }
@@ -364,10 +368,11 @@ final class FakeJob {
                 if (isLast(task)) {
                     result.addParts(Part.newBuilder()
                             .setSha256(truth(task).getPartSha256())
+                            .setFoldersRoot(truth(task).getFoldersRoot())
                             .setLengthBytes(partBytes));
                 }
             }
-            result.addRoundDigests(Digests.lineage(digests));
+            result.addRoundDigests(Digests.salted(specification, Digests.lineage(digests)));
         }
         return result.build();
     }

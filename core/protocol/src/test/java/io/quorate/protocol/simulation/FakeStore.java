@@ -74,7 +74,10 @@ final class FakeStore {
         return StoredPart.newBuilder()
                 .setJobId(job.id())
                 .setIndex(job.stripes().jobPart(job.stripes().stripeOf(task), job.indexOf(task)))
-                .setPart(Part.newBuilder().setSha256(result.getPartSha256()).setLengthBytes(result.getOutputBytes()))
+                .setPart(Part.newBuilder()
+                        .setSha256(result.getPartSha256())
+                        .setLengthBytes(result.getOutputBytes())
+                        .setFoldersRoot(result.getFoldersRoot()))
                 .build();
     }
 

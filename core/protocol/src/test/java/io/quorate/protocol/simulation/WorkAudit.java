@@ -94,6 +94,9 @@ final class WorkAudit {
                 .add(result.getOutputBytes())
                 .add(result.getPartSha256())
                 .add(result.getFailureValue());
+        if (!result.getFoldersRoot().isEmpty()) {
+            fields.add(result.getFoldersRoot());
+        }
         return (result.hasCountersChecksum() ? fields.add(result.getCountersChecksum()) : fields).finish();
     }
 
@@ -432,7 +435,8 @@ final class WorkAudit {
     private boolean readRightInput(Attempt attempt) {
         int round = job.roundOf(attempt.getTask());
         JobResult truth = truths.get(stripes.stripeOf(attempt.getTask()));
-        return round == 0 || attempt.getConsumed().equals(truth.getRoundDigests(round - 1));
+        return round == 0
+                || Digests.salted(job.specification(), attempt.getConsumed()).equals(truth.getRoundDigests(round - 1));
     }
 
     private List<Attempt> attemptsOf(Node node, int task) {

@@ -40,6 +40,7 @@ class SealTest {
                 result.toBuilder().setDigest(Fixtures.digest("other")),
                 result.toBuilder().setOutputBytes(1),
                 result.toBuilder().setPartSha256(Fixtures.digest("other")),
+                result.toBuilder().setFoldersRoot(Fixtures.digest("other")),
                 result.toBuilder().setFailure(FailureKind.FAILURE_KIND_EXCEPTION),
                 result.toBuilder().setCountersChecksum(0));
 

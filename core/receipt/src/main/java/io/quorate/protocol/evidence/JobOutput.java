@@ -42,6 +42,11 @@ public final class JobOutput {
         return parts;
     }
 
+    /** Whether each part is an archive of files in folders. */
+    public boolean hasFolders() {
+        return !parts.isEmpty() && !parts.get(0).getFoldersRoot().isEmpty();
+    }
+
     /** The result digest that users see. It does not depend on how the parts are grouped into stripes. */
     public ByteString digest() {
         return Digests.ofParts(parts);

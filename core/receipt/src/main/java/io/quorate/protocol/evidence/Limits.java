@@ -35,6 +35,9 @@ public final class Limits {
     /** For one round of all stripes together. A result lists each part in at most 47 bytes, so this many take 1.5 MiB. */
     public static final int MAX_PARTITIONS = 32_768;
 
+    /** Each is listed with a second digest. */
+    public static final int MAX_PARTS_IN_FOLDERS = MAX_PARTITIONS / 2;
+
     /** Room for a Hadoop job's whole configuration. Larger things travel as shipped files. */
     public static final int MAX_SPECIFICATION_BYTES = 256 << 10;
 

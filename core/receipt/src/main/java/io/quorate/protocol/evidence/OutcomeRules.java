@@ -7,6 +7,7 @@ import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Folders;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Notary;
 import io.quorate.protocol.model.Stripes;
@@ -30,8 +31,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** What it takes to end one bound job. */
-record OutcomeRules(Notary notary, SubmitJob job) {
+/**
+ * What it takes to end one bound job.
+ *
+ * @param job its specification may be only what an outline shows, which is enough to judge a result
+ */
+record OutcomeRules(Notary notary, SubmitJob job, ByteString specificationDigest, boolean hasFolders) {
+    OutcomeRules(Notary notary, SubmitJob job) {
+        this(notary, job, Digests.of(job.getSpecification()), Folders.areUsedBy(job.getSpecification()));
+    }
 
     void check(Proposal outcome) throws Flaw {
         require(outcome.getName().equals(Names.OUTCOME + job.getId()), "the outcome is another job's");
@@ -60,7 +68,7 @@ record OutcomeRules(Notary notary, SubmitJob job) {
                     statements.put(statement.getStripe(), signed.getSigner(), statement) == null,
                     "one site's signature appears twice");
         }
-        ByteString specificationDigest = Digests.of(job.getSpecification());
+
         for (int stripe = 0; stripe < stripes.count(); stripe++) {
             JobResult result = committed.getResults(stripe);
             require(
@@ -128,7 +136,7 @@ record OutcomeRules(Notary notary, SubmitJob job) {
         }
     }
 
-    private static void checkShape(JobResult result, TaskLayout layout) throws Flaw {
+    private void checkShape(JobResult result, TaskLayout layout) throws Flaw {
         require(
                 result.getRoundDigestsCount() == layout.lastRound() + 1
                         && result.getRoundDigestsList().stream().allMatch(digest -> digest.size() == Digests.BYTES),
@@ -136,8 +144,9 @@ record OutcomeRules(Notary notary, SubmitJob job) {
         require(
                 result.getPartsCount() == layout.size(layout.lastRound())
                         && result.getPartsList().stream()
-                                .allMatch(
-                                        part -> part.getSha256().size() == Digests.BYTES && part.getLengthBytes() >= 0),
+                                .allMatch(part -> part.getSha256().size() == Digests.BYTES
+                                        && part.getLengthBytes() >= 0
+                                        && part.getFoldersRoot().size() == (hasFolders ? Digests.BYTES : 0)),
                 "the result must have one part for each partition of the last round");
     }
 
@@ -167,7 +176,7 @@ record OutcomeRules(Notary notary, SubmitJob job) {
                 .getCancelJob();
         require(
                 cancel.getId().equals(job.getId())
-                        && cancel.getSpecificationDigest().equals(Digests.of(job.getSpecification())),
+                        && cancel.getSpecificationDigest().equals(specificationDigest),
                 "the request cancels another job");
     }
 }

@@ -7,8 +7,10 @@ import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.Folders;
 import io.quorate.protocol.model.JobInputs;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.wire.BindDataset;
 import io.quorate.protocol.wire.JobInput;
 import io.quorate.protocol.wire.Parameter;
@@ -228,6 +230,13 @@ public final class RequestRules {
             require(file.getDigest().size() == Digests.BYTES, "a shipped file's digest is malformed");
         }
         checkTasks(specification);
+        if (Folders.areUsedBy(specification)) {
+            require(specification.getFolderSalt().size() == Digests.BYTES, "the specification has a malformed salt");
+            require(
+                    new Stripes(specification).parts() <= Limits.MAX_PARTS_IN_FOLDERS,
+                    "the last round of a job in folders has at most %s partitions",
+                    Limits.MAX_PARTS_IN_FOLDERS);
+        }
     }
 
     private static void checkInputs(List<JobInput> inputs) throws Flaw {

@@ -2,6 +2,7 @@ package io.quorate.protocol.model;
 
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.wire.Counter;
+import io.quorate.protocol.wire.JobOutline;
 import io.quorate.protocol.wire.JobResult;
 import io.quorate.protocol.wire.Part;
 import io.quorate.protocol.wire.Specification;
@@ -20,6 +21,28 @@ public final class Digests {
     }
 
     public static ByteString of(Specification specification) {
+        return Folders.areUsedBy(specification) ? of(Outlines.of(specification)) : withoutSalt(specification);
+    }
+
+    /** The same as that of the specification which it outlines. */
+    public static ByteString of(JobOutline outline) {
+        return new Hasher("quorate outline")
+                .add(withoutSalt(outline.getShown()))
+                .add(outline.getHidden())
+                .finish();
+    }
+
+    /** For a job in folders: a digest against which no guess can be tested without the salt. For any other, the digest itself. */
+    public static ByteString salted(Specification job, ByteString digest) {
+        return Folders.areUsedBy(job)
+                ? new Hasher("quorate salted")
+                        .add(job.getFolderSalt())
+                        .add(digest)
+                        .finish()
+                : digest;
+    }
+
+    static ByteString withoutSalt(Specification specification) {
         Hasher hasher = new Hasher("quorate specification")
                 .add(specification.getDataset())
                 .add(specification.getManifestDigest())
@@ -71,6 +94,9 @@ public final class Digests {
     public static ByteString ofParts(List<Part> parts) {
         Hasher hasher = new Hasher("quorate parts").add(parts.size());
         parts.forEach(part -> hasher.add(part.getSha256()).add(part.getLengthBytes()));
+        if (parts.stream().anyMatch(part -> !part.getFoldersRoot().isEmpty())) {
+            parts.forEach(part -> hasher.add(part.getFoldersRoot()));
+        }
         return hasher.finish();
     }
 
@@ -89,6 +115,9 @@ public final class Digests {
                 .add(result.getOutputBytes())
                 .add(result.getPartSha256())
                 .add(result.getFailureValue());
+        if (!result.getFoldersRoot().isEmpty()) {
+            hasher.add(result.getFoldersRoot());
+        }
         return (result.hasCountersChecksum() ? hasher.add(result.getCountersChecksum()) : hasher).finish();
     }
 

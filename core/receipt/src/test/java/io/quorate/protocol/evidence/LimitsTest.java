@@ -14,7 +14,8 @@ import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.ResultStatement;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.StripeCounters;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LimitsTest {
     private static final String LONGEST_ID = "j".repeat(128);
@@ -22,12 +23,13 @@ class LimitsTest {
     private static final int PARTS_PER_STRIPE = Limits.MAX_PARTITIONS / Limits.MAX_STRIPES;
 
     /** Every limit is reached at once, the output is a petabyte, and all seven sites sign for every stripe. */
-    @Test
-    void theLargestOutcomeOfSevenSitesCanBeProposed() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theLargestOutcomeOfSevenSitesCanBeProposed(boolean inFolders) {
         Committed.Builder committed = Committed.newBuilder();
         for (int stripe = 0; stripe < Limits.MAX_STRIPES; stripe++) {
             committed
-                    .addResults(largestResult(stripe))
+                    .addResults(largestResult(stripe, inFolders))
                     .addAllStatements(nCopies(7, largestStatement(stripe)))
                     .addCounters(largestCounters(stripe));
         }
@@ -39,15 +41,19 @@ class LimitsTest {
         assertThat(outcome.getSerializedSize()).isLessThanOrEqualTo(Limits.MAX_PROPOSAL_BYTES);
     }
 
-    private static JobResult largestResult(int stripe) {
-        Part part =
-                Part.newBuilder().setSha256(DIGEST).setLengthBytes(31L << 30).build();
+    private static JobResult largestResult(int stripe, boolean inFolders) {
+        Part part = Part.newBuilder()
+                .setSha256(DIGEST)
+                .setLengthBytes(31L << 30)
+                .setFoldersRoot(inFolders ? DIGEST : ByteString.EMPTY)
+                .build();
         return JobResult.newBuilder()
                 .setJobId(LONGEST_ID)
                 .setStripe(stripe)
                 .setSpecificationDigest(DIGEST)
                 .addAllRoundDigests(nCopies(Limits.MAX_ROUNDS + 1, DIGEST))
-                .addAllParts(nCopies(PARTS_PER_STRIPE, part))
+                .addAllParts(
+                        nCopies(inFolders ? Limits.MAX_PARTS_IN_FOLDERS / Limits.MAX_STRIPES : PARTS_PER_STRIPE, part))
                 .setIntermediateBytes(Long.MAX_VALUE)
                 .build();
     }

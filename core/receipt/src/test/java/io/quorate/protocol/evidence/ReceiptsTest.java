@@ -110,6 +110,7 @@ class ReceiptsTest {
     @Test
     void rejectsAnUnknownVersion() {
         assertRejected(valid.toBuilder().setVersion(2), "version");
+        assertRejected(valid.toBuilder().setVersion(3), "version");
     }
 
     private Receipt.Builder decidedAs(Proposal value) {

@@ -26,6 +26,8 @@ import io.quorate.transport.wire.DownloadPiece;
 import io.quorate.transport.wire.DownloadRequest;
 import io.quorate.transport.wire.FileSample;
 import io.quorate.transport.wire.FileServiceGrpc;
+import io.quorate.transport.wire.FolderOfJob;
+import io.quorate.transport.wire.FolderView;
 import io.quorate.transport.wire.MissingFilesReply;
 import io.quorate.transport.wire.MissingFilesRequest;
 import io.quorate.transport.wire.Nothing;
@@ -172,6 +174,11 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
     @Override
     public void prepare(PrepareFiles request, StreamObserver<SurveyReply> reply) {
         answer(reply, () -> preparations.prepare(request));
+    }
+
+    @Override
+    public void describeFolder(FolderOfJob request, StreamObserver<FolderView> reply) {
+        answer(reply, () -> CompletableFuture.completedFuture(new FolderViews(host).describe(request)));
     }
 
     private interface Work<T> {

@@ -129,7 +129,11 @@ public final class KeptMaps {
     }
 
     static Specification.Builder withoutDataset(Specification specification) {
-        return specification.toBuilder().clearDataset().clearManifestDigest().clearMaps();
+        return specification.toBuilder()
+                .clearDataset()
+                .clearManifestDigest()
+                .clearMaps()
+                .clearFolderSalt();
     }
 
     /** A line may cross into any later split, and the first bytes give the format, so the whole file counts. */

@@ -22,11 +22,15 @@ import io.quorate.kernel.Resources;
 import io.quorate.kernel.SetAside;
 import io.quorate.kernel.TaskOutcome;
 import io.quorate.kernel.TaskOutput;
+import io.quorate.protocol.model.Folders;
 import io.quorate.protocol.model.JobInputs;
+import io.quorate.protocol.model.PartArchive;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.Counter;
 import io.quorate.protocol.wire.FailureKind;
 import io.quorate.protocol.wire.Manifest;
+import io.quorate.protocol.wire.Part;
+import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.TaskResult;
 import io.quorate.protocol.wire.Trouble;
 import io.quorate.store.ChunksRead;
@@ -262,11 +266,29 @@ final class KernelTaskExecutor implements TaskExecutor {
             progress.waitForSite();
             store.startPart(spec);
             progress.returnToJob();
-            TaskOutcome outcome = job.reduceLast(spec.partition(), input, watchedPart(), resources);
+            Specification specification = spec.job().specification();
+            TaskOutcome outcome;
+            Part part;
+            if (Folders.areUsedBy(specification)) {
+                PartArchive.Writer archive = new PartArchive.Writer(watchedPart());
+                outcome = job.reduceLast(spec.partition(), input, archive::write, resources);
+                part = archive.finish(specification, spec.partition());
+            } else {
+                outcome = job.reduceLast(spec.partition(), input, watchedPart(), resources);
+                part = Part.newBuilder()
+                        .setSha256(bytesOf(outcome.partSha256().orElseThrow()))
+                        .setLengthBytes(outcome.outputBytes())
+                        .build();
+            }
             progress.waitForSite();
-            store.finishPart(bytesOf(outcome.partSha256().orElseThrow()));
+            store.finishPart(part.getSha256());
             progress.returnToJob();
-            return success(List.of(outcome), List.of(attemptOf(outcome)), MapBasis.NONE);
+            Attempt.Builder attempt = attemptOf(outcome);
+            attempt.getResultBuilder()
+                    .setPartSha256(part.getSha256())
+                    .setOutputBytes(part.getLengthBytes())
+                    .setFoldersRoot(part.getFoldersRoot());
+            return success(List.of(outcome), List.of(attempt), MapBasis.NONE);
         }
 
         private OutputStream watchedPart() {
@@ -309,7 +331,7 @@ final class KernelTaskExecutor implements TaskExecutor {
         private Attempt.Builder attemptOf(TaskOutcome outcome) {
             TaskResult.Builder result =
                     TaskResult.newBuilder().setDigest(bytesOf(outcome.digest())).setOutputBytes(outcome.outputBytes());
-            outcome.partSha256().ifPresent(sha256 -> result.setPartSha256(bytesOf(sha256)));
+
             Attempt.Builder attempt = spec.attempt().setResult(result);
             outcome.counters()
                     .forEach((name, value) -> attempt.addCounters(

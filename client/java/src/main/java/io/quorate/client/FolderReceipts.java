@@ -1,0 +1,179 @@
+package io.quorate.client;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.protobuf.ByteString;
+import io.grpc.Deadline;
+import io.quorate.protocol.evidence.Receipts;
+import io.quorate.protocol.model.FolderTree;
+import io.quorate.protocol.wire.FolderProof;
+import io.quorate.protocol.wire.Receipt;
+import io.quorate.transport.GuardedParser;
+import io.quorate.transport.wire.DownloadRequest;
+import io.quorate.transport.wire.FolderOfJob;
+import io.quorate.transport.wire.FolderView;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** Puts together the receipt of a job in folders, which lists the files that are then fetched. */
+final class FolderReceipts {
+    private final Sites sites;
+    private final Optional<Deadline> deadline;
+
+    /** A verified receipt, and what it says. */
+    record Listed(Receipt receipt, Outcome outcome) {}
+
+    FolderReceipts(Sites sites, Optional<Deadline> deadline) {
+        this.sites = sites;
+        this.deadline = deadline;
+    }
+
+    /** Adds all files to the receipt that has proven this outcome. */
+    Listed ofWhole(Receipt receipt, Outcome outcome) {
+        return withProofs(receipt.toBuilder(), outcome);
+    }
+
+    /** Every call that this makes names the job and the folder, so a client that is confined to that folder can make it. */
+    Listed ofFolder(String id, String folder) {
+        FolderView view =
+                describe(FolderOfJob.newBuilder().setJobId(id).setFolder(folder).build());
+        return withProofs(
+                Receipt.newBuilder()
+                        .setOutcome(view.getOutcome())
+                        .setOutline(view.getOutline())
+                        .setFolder(folder),
+                outcomeIn(view, id).orElseThrow());
+    }
+
+    /** One proven result is enough. That there is none takes the word of f+1 sites. */
+    private FolderView describe(FolderOfJob wanted) {
+        String id = wanted.getJobId();
+        Deadline soon = Patience.after(sites.patience().answer());
+        try (Canvass<FolderView> canvass = sites.canvass(site -> {
+            FolderView view = site.files().withDeadline(soon).describeFolder(wanted);
+            if (view.hasOutcome() && outcomeIn(view, id).isEmpty()) {
+                throw Site.trouble(Replies.UNVERIFIABLE);
+            }
+            return view;
+        })) {
+            Predicate<Replies<FolderView>> proven =
+                    so -> so.answers().values().stream().anyMatch(FolderView::hasOutcome);
+            canvass.await(proven.or(so -> so.answers().size() + so.refusals().size() >= sites.allButFaulty()), soon);
+            Replies<FolderView> replies =
+                    canvass.await(proven.or(Replies::allHeard), canvass.grace().minimum(soon));
+            return replies.answers().values().stream()
+                    .filter(FolderView::hasOutcome)
+                    .findFirst()
+                    .orElseThrow(() -> noResult(id, replies));
+        }
+    }
+
+    private Optional<Outcome> outcomeIn(FolderView view, String id) {
+        return Receipts.verify(sites.notary(), view.getOutline(), view.getOutcome()) instanceof Receipts.Proven proven
+                        && proven.job().getId().equals(id)
+                ? Optional.of(new Outcome(proven))
+                : Optional.empty();
+    }
+
+    private QuorateException noResult(String id, Replies<FolderView> replies) {
+        int witnesses = sites.federation().witnesses();
+        if (replies.answers().values().stream()
+                        .filter(FolderView::getHasNoResult)
+                        .count()
+                >= witnesses) {
+            return new QuorateException(
+                    QuorateException.Kind.NO_RESULT, "job " + id + " has no result: it failed or was cancelled");
+        }
+        return replies.answers().size() >= witnesses
+                ? QuorateException.noAnswer("job " + id + " has no result yet; repeat this later")
+                : replies.shortfall("the folder of job " + id, sites.allButFaulty(), sites.federation());
+    }
+
+    private Listed withProofs(Receipt.Builder unlisted, Outcome outcome) {
+        Receipt receipt = unlisted.setVersion(Receipts.VERSION_WITH_FOLDERS)
+                .addAllProofs(fetchProofs(outcome, unlisted.getFolder()))
+                .build();
+        Receipts.Finding finding = Receipts.verify(sites.notary(), receipt);
+        if (finding instanceof Receipts.Rejected rejected) {
+            throw new QuorateException(
+                    QuorateException.Kind.UNVERIFIED,
+                    "the receipt of job " + outcome.job().getId() + " is rejected: " + rejected.reason());
+        }
+        return new Listed(receipt, new Outcome((Receipts.Proven) finding));
+    }
+
+    /** A proof can be megabytes long, so it is downloaded like a file, past sites that lie or trickle. */
+    private List<FolderProof> fetchProofs(Outcome outcome, String folder) {
+        PartFetcher fetcher = new PartFetcher(sites, outcome, deadline);
+        FolderProof[] proofs = new FolderProof[outcome.parts().size()];
+        try {
+            Path scratch = Files.createTempDirectory("quorate-proofs");
+            try {
+                fetcher.inParallel(proofs.length, part -> {
+                    DownloadRequest.Builder request = DownloadRequest.newBuilder();
+                    request.getFolderProofBuilder()
+                            .setJobId(outcome.job().getId())
+                            .setFolder(folder)
+                            .setPart(part);
+                    Transfer.Wanted wanted = new Transfer.Wanted(
+                            request.build(),
+                            outcome.parts().get(part).getFoldersRoot(),
+                            FolderTree.MAX_PROOF_BYTES,
+                            () -> new ProvenRoot(folder));
+                    Path file = scratch.resolve(ResultFolder.partName(part));
+                    fetcher.download(part, wanted, file, "the list of the files of part " + part);
+                    proofs[part] = FolderProof.parseFrom(Files.readAllBytes(file));
+                });
+            } finally {
+                MoreFiles.deleteRecursively(scratch, RecursiveDeleteOption.ALLOW_INSECURE);
+            }
+        } catch (IOException e) {
+            throw QuorateException.refused("keep the list of the result's files in a temporary folder", e);
+        }
+        return List.of(proofs);
+    }
+
+    /** The digest of an encoded proof is the root that it leads to. That of any other bytes is empty. */
+    private static final class ProvenRoot extends MessageDigest {
+        private static final GuardedParser<FolderProof> PARSER =
+                new GuardedParser<>(FolderProof.getDefaultInstance(), 5 * FolderTree.MAX_FILES);
+
+        private final ByteString.Output bytes = ByteString.newOutput();
+        private final String folder;
+
+        ProvenRoot(String folder) {
+            super("folder proof");
+            this.folder = folder;
+        }
+
+        @Override
+        protected void engineUpdate(byte input) {
+            bytes.write(input);
+        }
+
+        @Override
+        protected void engineUpdate(byte[] input, int offset, int length) {
+            bytes.write(input, offset, length);
+        }
+
+        @Override
+        protected byte[] engineDigest() {
+            return PARSER.parse(new ByteArrayInputStream(bytes.toByteString().toByteArray()))
+                    .filter(proof -> proof.getSerializedSize() == bytes.size())
+                    .flatMap(proof -> FolderTree.rootOf(proof, folder))
+                    .orElse(ByteString.EMPTY)
+                    .toByteArray();
+        }
+
+        @Override
+        protected void engineReset() {
+            bytes.reset();
+        }
+    }
+}
