@@ -1,5 +1,6 @@
 package io.quorate.transport;
 
+import static io.quorate.protocol.model.ClientRole.CONFINED;
 import static io.quorate.protocol.model.ClientRole.OPERATE;
 import static io.quorate.protocol.model.ClientRole.READ;
 import static io.quorate.protocol.model.ClientRole.SUBMIT;
@@ -50,8 +51,8 @@ record CallRule(ClientRole role, int requestBytes, int atOnce, int unseenBytes) 
             Map.entry("DescribeSite", QUESTION),
             Map.entry("Examine", QUESTION),
             Map.entry("List", new CallRule(READ, NAME_BYTES, READS, WORK_BYTES)),
-            Map.entry("Download", new CallRule(READ, NAME_BYTES, READS, WORK_BYTES)),
-            Map.entry("DescribeFolder", new CallRule(READ, NAME_BYTES, READS, WORK_BYTES)),
+            Map.entry("Download", new CallRule(CONFINED, NAME_BYTES, READS, WORK_BYTES)),
+            Map.entry("DescribeFolder", new CallRule(CONFINED, NAME_BYTES, READS, WORK_BYTES)),
             Map.entry("CheckOffer", new CallRule(SUBMIT, NAME_BYTES, QUESTIONS, CALL_BYTES)),
             Map.entry("Offer", new CallRule(SUBMIT, OFFER_BYTES, QUESTIONS, CALL_BYTES)),
             Map.entry("MissingBlobs", new CallRule(SUBMIT, PIECE_BYTES, READS, WORK_BYTES)),
