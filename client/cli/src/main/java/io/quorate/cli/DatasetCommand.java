@@ -31,6 +31,7 @@ import picocli.CommandLine.Parameters;
             DatasetCommand.Adopt.class,
             DatasetCommand.Derive.class,
             DatasetCommand.FromJob.class,
+            RefillCommand.class,
             DatasetCommand.ListAll.class,
             DatasetCommand.Show.class,
             DatasetCommand.ListFiles.class,

@@ -149,7 +149,7 @@ final class Diagnosis {
                 .ifPresent(dataset -> add(
                         "store",
                         "site " + site + " does not hold dataset " + dataset.getName() + ": " + dataset.getProblem(),
-                        "do as that says; `quorate sites` lists all that is missing"));
+                        "do as that says, or run `quorate dataset refill " + site + "` for all that is missing"));
     }
 
     private void peers(String site, SiteView view, Predicate<String> answered) {

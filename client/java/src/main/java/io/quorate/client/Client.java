@@ -194,6 +194,14 @@ public final class Client implements AutoCloseable {
         return datasets.fromJob(datasetName(name), jobId(jobId), jobs, folder, roomBytes, Patience.after(timeout));
     }
 
+    /**
+     * Carries the dataset's uploaded files from the other sites to this one, and has it hash them and any delivered ones.
+     * Returns why it still lacks the dataset, or nothing once it holds it.
+     */
+    public Optional<String> refill(String name, String site, Duration timeout) {
+        return datasets.refill(datasetName(name), site, Patience.after(timeout));
+    }
+
     /** In order of name, without the removed ones. */
     public List<Dataset> datasets() {
         return datasets.list(soon());
@@ -385,6 +393,14 @@ public final class Client implements AutoCloseable {
             Deadline deadline = Patience.after(sites.patience().report());
             canvass.await(so -> so.allHeard() || so.answers().size() >= sites.allButFaulty(), deadline);
             return SitesReport.of(sites.federation(), canvass.await(Replies::allHeard, canvass.grace()));
+        }
+    }
+
+    /** One site's word alone, which {@link #sites} may not wait for. */
+    public SitesReport site(String name) {
+        try (Canvass<SiteView> canvass =
+                sites.canvass(List.of(name), site -> site.ask().describeSite(Nothing.getDefaultInstance()))) {
+            return SitesReport.of(sites.federation(), canvass.await(Replies::isFinal, soon()));
         }
     }
 

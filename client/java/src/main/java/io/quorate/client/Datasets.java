@@ -221,6 +221,11 @@ final class Datasets {
                 manifestOf(dataset, deadline), subject, new SiteChecksums(sites, dataset.getRoot(), deadline)::of);
     }
 
+    Optional<String> refill(String name, String site, Deadline deadline) {
+        BindDataset dataset = Requests.datasetOf(find(name, deadline).getDataset());
+        return new Refill(sites, dataset, manifestOf(dataset, deadline)).at(site, deadline);
+    }
+
     Hashing hash(String path, Deadline deadline) {
         return new Surveys(sites, rootAt(path), Surveys.Reading.NEW_FILES).hashEverywhere(deadline);
     }

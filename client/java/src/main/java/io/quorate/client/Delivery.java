@@ -45,10 +45,10 @@ final class Delivery {
         if (inherited.isEmpty()) {
             return to(site);
         }
-        Relay relay = new Relay(sites, dataset, local.manifest(), sentBytes::addAndGet);
+        Relay relay = new Relay(sites, site, dataset, local.manifest(), sentBytes::addAndGet);
         BitSet missing = missingAt(site);
         missing.and(inherited);
-        relay.to(site, missing);
+        relay.carry(missing);
         inherited.andNot(missing);
         try {
             return to(site);
@@ -58,7 +58,7 @@ final class Delivery {
             }
         }
         // One of those that have the right length may have other bytes.
-        relay.to(site, inherited);
+        relay.carry(inherited);
         return to(site);
     }
 

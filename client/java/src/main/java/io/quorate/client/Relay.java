@@ -16,60 +16,81 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
  * Carries files of a bound dataset from the sites that have them to one that does not. They pass through a temporary
  * folder one at a time, and are checked against the manifest here and there.
- *
- * @param progress is told of the bytes that move either way
  */
-record Relay(Sites sites, String dataset, Manifest manifest, LongConsumer progress) {
+final class Relay {
     /** What a link carries during the round trips for one file, so that small files count as progress too. */
     private static final long BYTES_PER_TURN = 4 << 20;
 
-    /** Fails as a site's call does, so that the other sites still count. */
-    void to(Site target, BitSet files) {
+    private final Sites sites;
+    private final Site target;
+    private final String dataset;
+    private final Manifest manifest;
+    private final LongConsumer progress;
+    private final SiteSpeeds speeds = new SiteSpeeds();
+    private final Set<String> passedOver = new HashSet<>();
+
+    /** @param progress is told of the bytes that move either way */
+    Relay(Sites sites, Site target, String dataset, Manifest manifest, LongConsumer progress) {
+        this.sites = sites;
+        this.target = target;
+        this.dataset = dataset;
+        this.manifest = manifest;
+        this.progress = progress;
+        passedOver.add(target.name());
+    }
+
+    void carry(BitSet files) {
         if (files.isEmpty()) {
             return;
         }
+        try (Upload upload = new Upload(target, progress)) {
+            files.stream()
+                    .forEach(index -> lend(
+                            index, copy -> upload.send(UploadPiece.newBuilder().setBoundFile(nameOf(index)), copy)));
+            upload.finish();
+        }
+    }
+
+    /** The file is on the disk until {@code use} returns. Fails as a site's call does, so that the other sites still count. */
+    void lend(int index, Consumer<Path> use) {
         try {
             Path folder = Files.createTempDirectory("quorate-refill");
-            try (Upload upload = new Upload(target, progress)) {
-                carry(target, files, folder.resolve("file"), upload);
-                upload.finish();
+            try {
+                fetch(index, folder.resolve("file"));
+                use.accept(folder.resolve("file"));
+                progress.accept(BYTES_PER_TURN);
             } finally {
                 MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
             }
         } catch (IOException | QuorateException failure) {
             throw Status.NOT_FOUND
-                    .withDescription("lacks files of the base, which could not be fetched: " + failure.getMessage())
+                    .withDescription("lacks files which could not be fetched: " + failure.getMessage())
                     .asRuntimeException();
         }
     }
 
-    private void carry(Site target, BitSet files, Path copy, Upload upload) throws IOException {
-        SiteSpeeds speeds = new SiteSpeeds();
-        Set<String> passedOver = new HashSet<>(Set.of(target.name()));
-        for (int index : files.stream().toArray()) {
-            ManifestFile file = manifest.getFiles(index);
-            BoundFile name =
-                    BoundFile.newBuilder().setDataset(dataset).setFile(index).build();
-            Transfer.Wanted wanted = new Transfer.Wanted(
-                    DownloadRequest.newBuilder().setBoundFile(name).build(),
-                    file.getDigest(),
-                    file.getLengthBytes(),
-                    () -> new FileDigest(progress));
-            List<String> order = sites.federation().sites().stream()
-                    .sorted(Comparator.comparing(passedOver::contains))
-                    .toList();
-            try (Download download =
-                    new Download(sites, speeds, wanted, copy, passedOver::add, Download.lastTurn(sites))) {
-                download.run(order, 1, "file " + Untrusted.line(file.getPath()) + " of dataset " + dataset);
-            }
-            upload.send(UploadPiece.newBuilder().setBoundFile(name), copy);
-            Files.delete(copy);
-            progress.accept(BYTES_PER_TURN);
+    private void fetch(int index, Path copy) throws IOException {
+        ManifestFile file = manifest.getFiles(index);
+        Transfer.Wanted wanted = new Transfer.Wanted(
+                DownloadRequest.newBuilder().setBoundFile(nameOf(index)).build(),
+                file.getDigest(),
+                file.getLengthBytes(),
+                () -> new FileDigest(progress));
+        List<String> order = sites.federation().sites().stream()
+                .sorted(Comparator.comparing(passedOver::contains))
+                .toList();
+        try (Download download = new Download(sites, speeds, wanted, copy, passedOver::add, Download.lastTurn(sites))) {
+            download.run(order, 1, "file " + Untrusted.line(file.getPath()) + " of dataset " + dataset);
         }
+    }
+
+    private BoundFile nameOf(int index) {
+        return BoundFile.newBuilder().setDataset(dataset).setFile(index).build();
     }
 }

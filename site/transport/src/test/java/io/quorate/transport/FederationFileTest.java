@@ -52,6 +52,39 @@ class FederationFileTest {
         assertThat(read.clients()).isEqualTo(written.clients());
     }
 
+    @Test
+    void aConfinedClientsFoldersAreReadBackAndGoWithItsRole() {
+        Member bank = Identity.create(folder.resolve("bank"), "bank").member();
+        written.withClient(bank, ClientRole.CONFINED, List.of("rejected/\"é\".csv", "bank=A"))
+                .write(path);
+        FederationFile read = FederationFile.read(path);
+
+        assertThat(read.foldersOf("bank")).containsExactly("bank=A", "rejected/\"é\".csv");
+        assertThat(read.withClient(bank, ClientRole.REVOKED).foldersOf("bank")).isEmpty();
+        for (List<String> folders : List.of(List.<String>of(), List.of(""), List.of("bank=A/.."))) {
+            assertThatThrownBy(() -> read.withClient(bank, ClientRole.CONFINED, folders))
+                    .hasMessageContaining("folder");
+        }
+        assertThatThrownBy(() -> read.withClient(bank, ClientRole.READ, List.of("bank=A")))
+                .hasMessageContaining("'confined'");
+    }
+
+    @Test
+    void aRunningSiteFollowsNewClientsButNeitherForgetsOneNorTakesARevocationBack() {
+        Member bank = Identity.create(folder.resolve("bank"), "bank").member();
+        FederationFile admitted = written.withClient(bank, ClientRole.READ);
+        FederationFile revoked = admitted.withClient(bank, ClientRole.REVOKED);
+        SiteEntry newKeys = new SiteEntry(
+                Identity.create(folder.resolve("new"), site.name()).member(), ADDRESS);
+
+        assertThat(Succession.changesOnlyClients(admitted, written)).isTrue();
+        assertThat(Succession.changesOnlyClients(revoked, admitted)).isTrue();
+        assertThat(Succession.changesOnlyClients(written, admitted)).isFalse();
+        assertThat(Succession.changesOnlyClients(admitted, revoked)).isFalse();
+        assertThat(Succession.changesOnlyClients(written.withNewKeys(newKeys, Set.of()), written))
+                .isFalse();
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             version = 1     | version = 2             | version is 2, and release

@@ -256,7 +256,8 @@ class SecurityIT {
 
     @Test
     void everyCallRefusesWhoeverHasNoRightToIt() {
-        Set<String> reading = Set.of("Lookup", "List", "Dates", "DescribeJob", "DescribeSite", "Examine", "Download");
+        Set<String> reading = Set.of(
+                "Lookup", "List", "Dates", "DescribeJob", "DescribeSite", "Examine", "Download", "DescribeFolder");
         assertThat(refusedTo(stranger, UNAVAILABLE)).containsAll(CLIENTS_CALLS);
         assertThat(refusedTo(revoked, PERMISSION_DENIED)).containsAll(CLIENTS_CALLS);
         assertThat(refusedTo(Identity.load(lab.home().resolve("sites/b/identity")), PERMISSION_DENIED))
