@@ -12,10 +12,10 @@ import java.util.Map;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 
-/** The commands that work on all of a federation's datasets, so they have a lab of their own. */
+/** The commands that work on all of a federation's datasets and results. */
 @Order(48)
 class UpkeepIT {
-    private final Lab lab = Lab.shared("--cores 1 --heap 700M");
+    private final Lab lab = Lab.shared(Labs.EMBEDDED);
 
     @Test
     void aWipedSiteIsRefilledByOneCommandAndWhatIsOldIsPruned() throws IOException {
