@@ -21,8 +21,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Consumer;
 
@@ -190,6 +194,14 @@ public final class Client implements AutoCloseable {
         return datasets.fromJob(datasetName(name), jobId(jobId), jobs, folder, roomBytes, Patience.after(timeout));
     }
 
+    /**
+     * Carries the dataset's uploaded files from the other sites to this one, and has it hash them and any delivered ones.
+     * Returns why it still lacks the dataset, or nothing once it holds it.
+     */
+    public Optional<String> refill(String name, String site, Duration timeout) {
+        return datasets.refill(datasetName(name), site, Patience.after(timeout));
+    }
+
     /** In order of name, without the removed ones. */
     public List<Dataset> datasets() {
         return datasets.list(soon());
@@ -299,7 +311,22 @@ public final class Client implements AutoCloseable {
 
     /** In order of ID. */
     public List<JobSummary> jobs() {
-        return jobs.list(soon());
+        List<JobSummary> all = jobs.list(soon());
+        Map<String, Instant> dates = new DecisionDates(sites)
+                .of(all.stream().flatMap(JobSummary::registerNames).toList());
+        return all.stream().map(job -> job.dated(dates)).toList();
+    }
+
+    /** What has not been made or used since the cutoff, for {@link #removeOutput} and {@link #remove}. It changes nothing. */
+    public Expired expiredBefore(Instant cutoff) {
+        Map<String, Instant> bound = new HashMap<>();
+        new DecisionDates(sites)
+                .of(datasets().stream()
+                        .map(dataset -> Names.DATASET + dataset.name())
+                        .toList())
+                .forEach((name, date) -> bound.put(Names.subjectOf(name), date));
+        Set<String> removals = register.list(Names.OUTPUT_REMOVAL, soon()).keySet();
+        return Expired.before(cutoff, jobs(), id -> removals.contains(Names.OUTPUT_REMOVAL + id), bound);
     }
 
     /** The job's outcome, which is a cancellation unless the job had ended first. */
@@ -312,6 +339,21 @@ public final class Client implements AutoCloseable {
     @CanIgnoreReturnValue
     public Outcome get(String id, Path folder) {
         return jobs.get(jobId(id), new Destination(folder, Destination.Naming.AS_FOUND), Optional.empty());
+    }
+
+    /**
+     * The same for one folder of a job's result, with all beneath it. Neither the receipt nor any answer of a site shows what
+     * the other folders hold.
+     *
+     * @param mayBeEmpty otherwise a folder without files is refused, since its name may be mistyped
+     */
+    @CanIgnoreReturnValue
+    public Outcome getOnly(String id, String only, boolean mayBeEmpty, Path folder) {
+        return jobs.getFolder(
+                jobId(id),
+                ResultFolder.folderName(only),
+                mayBeEmpty,
+                new Destination(folder, Destination.Naming.OF_REDUCES));
     }
 
     /**
@@ -351,6 +393,14 @@ public final class Client implements AutoCloseable {
             Deadline deadline = Patience.after(sites.patience().report());
             canvass.await(so -> so.allHeard() || so.answers().size() >= sites.allButFaulty(), deadline);
             return SitesReport.of(sites.federation(), canvass.await(Replies::allHeard, canvass.grace()));
+        }
+    }
+
+    /** One site's word alone, which {@link #sites} may not wait for. */
+    public SitesReport site(String name) {
+        try (Canvass<SiteView> canvass =
+                sites.canvass(List.of(name), site -> site.ask().describeSite(Nothing.getDefaultInstance()))) {
+            return SitesReport.of(sites.federation(), canvass.await(Replies::isFinal, soon()));
         }
     }
 
