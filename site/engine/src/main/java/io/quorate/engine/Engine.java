@@ -81,6 +81,7 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
         planner.kept().setTime(System.currentTimeMillis());
         planner.setHashing(spark.isHashing());
         planner.tick();
+        spark.giveUpSilentExecutors();
         spark.keepOnly(planner.keptShuffles());
         planner.takeStaleShuffles().forEach(spark::delete);
         planner.takeStrandedStages().forEach(spark::submitAgain);

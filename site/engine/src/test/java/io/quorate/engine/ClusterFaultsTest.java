@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults that strike Spark's own scheduler and shuffle, on a real standalone cluster with one core a machine. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -240,9 +239,6 @@ class ClusterFaultsTest {
 
     /** The executors wake two seconds after the driver, so none is silent for longer while the driver listens. */
     @Test
-    @ExpectedToFail(
-            value = "Spark counts the time of its driver's pause as the executors' silence",
-            withExceptions = AssertionError.class)
     @Order(LAST)
     void keepsItsExecutorsWhenTheWholeSiteWasPaused() throws Exception {
         TestJob job = new TestJob(rig, "site", 4, TestJob.ordinaryFiles(4));

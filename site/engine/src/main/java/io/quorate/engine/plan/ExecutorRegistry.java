@@ -21,6 +21,7 @@ final class ExecutorRegistry {
     private Set<String> quarantined = Set.of();
     private Set<String> barred = Set.of();
     private int mostCores = 1;
+    private int losses;
 
     void add(MachineInfo machine) {
         if (alive.put(machine.executor(), machine) == null) {
@@ -30,7 +31,12 @@ final class ExecutorRegistry {
     }
 
     void remove(String executor) {
-        alive.remove(executor);
+        losses += alive.remove(executor) == null ? 0 : 1;
+    }
+
+    /** How many executors have been removed so far. */
+    int losses() {
+        return losses;
     }
 
     /** Spark has given this idle executor back, so its machine can probably be had again. */

@@ -29,9 +29,10 @@ public record Heartbeat(
      * @param admitted whether the executor may start runs, which is once its first probes have been judged
      * @param probe whether it should run a probe now
      * @param restart whether it should end, so that the cluster starts another
+     * @param lostExecutors how many the engine has lost since it started
      * @param stoppedRuns the runs, at any executor, that should give up their running task
      */
     public record Reply(
-            DriverStatus driverStatus, boolean admitted, boolean probe, boolean restart, List<Long> stoppedRuns)
+            DriverStatus driverStatus, boolean admitted, boolean probe, boolean restart, int lostExecutors, List<Long> stoppedRuns)
             implements Serializable {}
 }

@@ -59,6 +59,7 @@ public final class JobStages {
     private final Batching batching;
     private final IsolatedRetries isolatedRetries = new IsolatedRetries();
     private final ReadFailures readFailures;
+    private final LostOutputs lostOutputs;
     private final Placement placement;
     private final SetAsideTable setAside;
     private final DeferredMaps deferred;
@@ -83,6 +84,7 @@ public final class JobStages {
         Set<String> overtaken = new HashSet<>();
         this.readFailures = new ReadFailures(job, effects);
         this.rounds = reuse.rounds();
+        this.lostOutputs = new LostOutputs(rounds, layout.lastRound());
         this.setAside = new SetAsideTable(reuse, placement, overtaken);
         this.deferred = new DeferredMaps(rounds, setAside, layout.maps());
         this.stages =
@@ -178,8 +180,12 @@ public final class JobStages {
             shrinkBatches(slow.stage, 1);
             return;
         }
-        while (slow.tasks.size() > 1) {
-            stages.roundOf(slow.stage).putBackFirst(slow.tasks.removeLast());
+        putBackUnstarted(slow);
+    }
+
+    private void putBackUnstarted(RunState run) {
+        while (run.tasks.size() > 1) {
+            stages.roundOf(run.stage).putBackFirst(run.tasks.removeLast());
         }
     }
 
@@ -326,8 +332,10 @@ public final class JobStages {
     }
 
     private void replaceRun(long earlierId, Stage stage) {
-        // A run that never said that it had ended may have killed its JVM.
-        removeRun(earlierId).map(run -> run.tasks.peek()).ifPresent(isolatedRetries::suspect);
+        // A run that never said that it had ended has lost its JVM, unless Spark repeats the stage for its lost input.
+        removeRun(earlierId)
+                .filter(run -> stages.inputIsCurrent(stage) || !executors.isAlive(run.machine))
+                .ifPresent(run -> isolatedRetries.lostItsJvm(run, executors.size()));
         RoundState state = stages.roundOf(stage);
         // The last round's outputs are in the store, whatever becomes of the run.
         for (int task : stage.writesShuffle() ? state.tasksOf(earlierId) : List.<Integer>of()) {
@@ -424,6 +432,57 @@ public final class JobStages {
                 state.avoid(task, Set.of(run.machine.name()));
             }
         }
+    }
+
+    /** The executor is gone, and its files with it. Spark's retry of a run there is left only the task that was running. */
+    void executorLost(MachineInfo lost) {
+        List<RoundState> incomplete = lostOutputs.add(lost);
+        for (RunState run : List.copyOf(runs.values())) {
+            if (run.machine.equals(lost)) {
+                putBackUnstarted(run);
+                isolatedRetries.lostItsJvm(run, executors.size());
+                removeRun(run.id);
+            } else if (run.stage.round() > 0) {
+                run.inputLost |= incomplete.contains(rounds.before(stages.roundOf(run.stage)));
+            }
+        }
+        stages.all().stream().filter(Stage::readsSetAside).forEach(this::putBackMapsWithoutRecords);
+        lostOutputs.makeNeededAgain(this::hasTaskToStart);
+    }
+
+    /** They now read their input, which takes longer, so they must not wait for the end of their stage. */
+    private void putBackMapsWithoutRecords(Stage stage) {
+        RoundState scan = stages.roundOf(stage);
+        Set<Integer> running = tasksOfRuns(scan);
+        stage.batches().stream()
+                .flatMap(List::stream)
+                .filter(map -> scan.isAssigned(map, stage) && !running.contains(map))
+                .filter(map -> setAside.find(scan, map, stage.request()).isEmpty())
+                .forEach(scan::putBackFirst);
+    }
+
+    private Set<Integer> tasksOfRuns(RoundState round) {
+        return runs.values().stream()
+                .filter(run -> stages.roundOf(run.stage).equals(round))
+                .flatMap(run -> run.tasks.stream())
+                .collect(Collectors.toSet());
+    }
+
+    private boolean hasTaskToStart(RoundState round) {
+        return round.pendingCount() > tasksOfRuns(round).size();
+    }
+
+    /** A reduce that is still fetching has heard of a lost executor. Returns whether it is stopped, for lack of input. */
+    public boolean stopIfInputIsLost(long runId) {
+        RunState run = runs.get(runId);
+        if (run == null || !run.inputLost) {
+            return false;
+        }
+        RoundState round = stages.roundOf(run.stage);
+        run.tasks.stream().filter(task -> round.isAssigned(task, run.stage)).forEach(round::putBack);
+        run.stop();
+        lostOutputs.makeNeededAgain(this::hasTaskToStart);
+        return true;
     }
 
     /** Spark could not fetch what this run wrote. If its executor has died, Spark's recomputation is all that is needed. */

@@ -55,6 +55,10 @@ final class Placement {
         }
     }
 
+    void avoidFor(String machine, long durationTicks) {
+        failing.merge(machine, ticks + durationTicks, Math::max);
+    }
+
     /** Returns whether the machine was not avoided before. */
     boolean avoid(String machine) {
         return failing.put(machine, ticks + FAILING_TICKS) == null;

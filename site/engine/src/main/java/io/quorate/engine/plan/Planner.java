@@ -48,6 +48,7 @@ public final class Planner {
     private final Optional<ExecutorDemand> demand;
     private final int machinesPerSpeculation;
     private final KeptMaps kept;
+    private final boolean hasShuffleService;
     private List<Long> stoppedRuns = List.of();
 
     private List<String> quarantined = List.of();
@@ -76,6 +77,7 @@ public final class Planner {
         this.kept = new KeptMaps(keeping, executors);
         this.machinesPerSpeculation = machinesPerSpeculation;
         this.demand = demand;
+        this.hasShuffleService = keeping.outliveExecutors();
     }
 
     /**
@@ -236,14 +238,17 @@ public final class Planner {
                 health.isJudged(machine),
                 !due.probes().isEmpty(),
                 !due.restarts().isEmpty(),
+                executors.losses(),
                 stoppedRuns);
     }
 
     public void executorRemoved(String executor) {
         health.executorRemoved(executor);
         scheduler.executorRemoved(executor);
+        Optional<MachineInfo> lost = executors.find(executor).filter(any -> !hasShuffleService);
         executors.remove(executor);
         kept.dropUnsound();
+        lost.ifPresent(machine -> jobs.values().forEach(job -> job.executorLost(machine)));
         announceChanges();
     }
 

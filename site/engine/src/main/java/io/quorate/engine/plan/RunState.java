@@ -30,6 +30,8 @@ final class RunState {
     boolean stopped;
 
     boolean setsAside;
+    /** An executor that held part of its input is gone. It may have fetched that part before. */
+    boolean inputLost;
 
     RunState(
             long id,

@@ -1,4 +1,6 @@
 package io.quorate.engine.plan;
+import java.util.HashMap;
+import java.util.Map;
 
 import java.util.Collection;
 import java.util.HashSet;
@@ -16,13 +18,19 @@ final class Speculation {
     private static final double LATE_FACTOR = 1.5;
     private static final int LATE_TICKS = 2;
 
+    /**
+     * An overtaken machine would hold up every later round too. So it is avoided, for so many times as long as its task had
+     * run: seconds after a stutter, and minutes if a large map was late.
+     */
+    private static final int AVOIDED_FACTOR = 10;
+
     private final RoundState round;
     private final ExecutorRegistry executors;
     private final Placement placement;
     private final int machinesPerAttempt;
 
-    /** The tasks that have two attempts. None gets a third, or a task that hangs would go from machine to machine. */
-    private final Set<Integer> doubled = new HashSet<>();
+    /** The tasks that have two attempts, each with its late machine. None gets a third, or a task that hangs would go from machine to machine. */
+    private final Map<Integer, String> doubled = new HashMap<>();
 
     /** The machines that a speculative attempt has overtaken, in any round of the job. */
     private final Set<String> overtaken;
@@ -53,16 +61,22 @@ final class Speculation {
         int task = run.tasks.element();
         Set<String> avoided = new HashSet<>(run.stage.request().avoided());
         avoided.add(run.machine.name());
-        if (!doubled.contains(task)
+        if (!doubled.containsKey(task)
                 && round.isAssigned(task, run.stage)
                 && round.pendingCount() < executors.cores()
-                && doubled.size() < executors.names().size() / machinesPerAttempt
+                && mayDoubleTasksOf(run.machine.name())
                 && placement.acceptable(new Stage.Request(false, avoided)).stream()
                         .anyMatch(other -> !avoided.contains(other.name()))) {
-            doubled.add(task);
+            doubled.put(task, run.machine.name());
             round.putBack(task);
             round.avoid(task, avoided);
         }
+    }
+
+    /** The limit is on machines, since a slow one is late on all its cores at once. */
+    private boolean mayDoubleTasksOf(String machine) {
+        return doubled.containsValue(machine)
+                || Set.copyOf(doubled.values()).size() < executors.names().size() / machinesPerAttempt;
     }
 
     /** How long the round's tasks have taken. Empty until one has ended. */
@@ -87,13 +101,14 @@ final class Speculation {
             computedTicks += run.taskTicks;
         }
         run.taskTicks = 0;
-        if (doubled.remove(task)) {
+        if (doubled.remove(task) != null) {
             round.assign(task, run.stage);
             for (RunState other : runs) {
                 if (other.tasks.contains(task) && other.stage.stripes().equals(run.stage.stripes())) {
                     other.stop();
                     if (other.id < run.id) {
                         overtaken.add(other.machine.name());
+                        placement.avoidFor(other.machine.name(), (long) AVOIDED_FACTOR * other.taskTicks);
                     }
                 }
             }

@@ -1,4 +1,6 @@
 package io.quorate.engine.spark;
+import io.quorate.engine.model.DriverStatus;
+import java.util.concurrent.atomic.AtomicInteger;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.AbstractIterator;
@@ -49,11 +51,18 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
     /** A message to the driver costs as much as a tiny map, so maps that end within this time share one. */
     private static final long REPORT_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+    /** Time for the driver to learn that an executor is gone, and for a heartbeat to bring the news. */
+    private static final long NEWS_MILLIS = 3 * DriverStatus.HEARTBEAT_MILLIS;
+
     private static final WaitingOutputs WAITING = new WaitingOutputs();
 
     private final ExecutorAgent.Services services = ExecutorAgent.services();
     private final PiecePipe input = new PiecePipe();
     private final PiecePipe output = new PiecePipe();
+    private final FetchingThread fetching = new FetchingThread();
+    /** The driver knew of these when it gave the run its input, or last confirmed it. */
+    private final AtomicInteger lostExecutors = new AtomicInteger(services.lostExecutors().get());
+
     private final int job;
     private final ShuffleId stage;
     private final long run;
@@ -126,9 +135,13 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
             return Collections.emptyIterator();
         }
         self.launch(assignment, taskBatch);
-        if (taskBatch.round() > 0) {
-            int partition = self.layout.indexOf(taskBatch.tasks().get(0));
-            self.feed(ImmutableList.copyOf(shuffled.get()), wanted, partition, context);
+        try {
+            if (taskBatch.round() > 0) {
+                int partition = self.layout.indexOf(taskBatch.tasks().get(0));
+                self.feed(ImmutableList.copyOf(shuffled.get()), wanted, partition, context);
+            }
+        } finally {
+            self.fetching.done();
         }
         self.input.end();
         return self;
@@ -166,6 +179,7 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
                 } else {
                     output.breakOff();
                 }
+                fetching.interruptUntilDone();
             }
         });
     }
@@ -175,12 +189,20 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
         synchronized (reporting) {
             try {
                 // This is asked ten times a second, so no report waits for a long task.
-                stopped = !sendReports() || services.stoppedRuns().get().contains(run);
+                stopped = !sendReports() || services.stoppedRuns().get().contains(run) || lacksInput();
             } catch (IOException e) {
                 LOG.warn("Run {} cannot report to the driver", run, e);
             }
             return stopped;
         }
+    }
+
+    /** A reduce that has fetched all of its input goes on, whichever executor is lost. */
+    private boolean lacksInput() throws IOException {
+        int lost = services.lostExecutors().get();
+        return fetching.isFetching()
+                && lostExecutors.getAndSet(lost) != lost
+                && Boolean.TRUE.equals(services.ask(new Messages.StillFetching(job, run)));
     }
 
     /**
@@ -228,6 +250,11 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
                 }
             }
         } catch (Exception e) {
+            // If the holder is gone, the driver stops this run. Spark must not hear of the failure then, or it would
+            // start the whole stage again, with the reduces that have their input.
+            if (!context.isInterrupted() && input.awaitBreak(services.isLocalMode() ? 0 : NEWS_MILLIS)) {
+                return;
+            }
             // Spark recomputes what it cannot fetch, and retries after any other error. When its retries have not
             // helped, the driver has all that is missing made again. In local mode that happens at once, because a
             // failed fetch would make Spark give up its only executor for good.

@@ -1,4 +1,5 @@
 package io.quorate.engine.spark;
+import org.apache.spark.scheduler.SparkListenerExecutorMetricsUpdate;
 
 import io.quorate.engine.EngineProperties;
 import io.quorate.engine.model.Assignment;
@@ -26,6 +27,7 @@ final class DriverEndpoint extends SparkListener implements DriverPlugin {
     private static final Logger LOG = LoggerFactory.getLogger(DriverEndpoint.class);
 
     private final Map<String, Messages.Welcome> executors = new ConcurrentHashMap<>();
+    private final SilentExecutors silent = new SilentExecutors();
     private final EngineProperties settings;
     private final SparkDriver.Owner owner;
     private final DynamicAllocation allocation;
@@ -48,6 +50,10 @@ final class DriverEndpoint extends SparkListener implements DriverPlugin {
         return shareBytes;
     }
 
+    SilentExecutors silent() {
+        return silent;
+    }
+
     @Override
     public Map<String, String> init(SparkContext starting, PluginContext unused) {
         executorHeapBytes = starting.getConf().getSizeAsMb("spark.executor.memory") << 20;
@@ -64,15 +70,23 @@ final class DriverEndpoint extends SparkListener implements DriverPlugin {
         shareBytes = MachineSettings.shareBytes(heapBytes, cores);
         int warmUpJobs = allocation.keepsExecutors() ? settings.warmUpJobs() : 0;
         warmUp.executorJoined(warmUpJobs);
+        silent.add(added.executorId());
         executors.put(
                 added.executorId(),
                 new Messages.Welcome(host, cores, warmUpJobs, settings.keyProbe(), settings.machineSettings()));
+    }
+
+    /** Spark's own heartbeat, which does not queue behind the messages of runs. */
+    @Override
+    public void onExecutorMetricsUpdate(SparkListenerExecutorMetricsUpdate heartbeat) {
+        silent.heardFrom(heartbeat.execId());
     }
 
     @Override
     public void onExecutorRemoved(SparkListenerExecutorRemoved removed) {
         LOG.info("Executor {} is gone: {}", removed.executorId(), removed.reason());
         executors.remove(removed.executorId());
+        silent.remove(removed.executorId());
         if (allocation.isRelease(removed)) {
             owner.tell(planner -> planner.executorReleased(removed.executorId()));
         } else {
@@ -128,6 +142,11 @@ final class DriverEndpoint extends SparkListener implements DriverPlugin {
                     .map(job -> job.startsWriting(writing.run()))
                     .orElse(List.of()));
         }
+        if (message instanceof Messages.StillFetching fetching) {
+            return planner.find(fetching.job())
+                    .map(job -> job.stopIfInputIsLost(fetching.run()))
+                    .orElse(false);
+        }
         if (message instanceof Messages.DiskFailed failure) {
             planner.diskFailed(failure.job(), failure.run(), failure.description());
             return true;
@@ -136,6 +155,7 @@ final class DriverEndpoint extends SparkListener implements DriverPlugin {
             return planner.awaitsExecutor();
         }
         if (message instanceof Heartbeat beat) {
+            silent.heardFrom(beat.machine().executor());
             // An executor that Spark has given up may wake once more.
             return executors.containsKey(beat.machine().executor()) ? planner.heartbeat(beat) : new Messages.Refused();
         }

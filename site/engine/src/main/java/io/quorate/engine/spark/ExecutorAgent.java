@@ -1,4 +1,5 @@
 package io.quorate.engine.spark;
+import java.util.concurrent.atomic.AtomicInteger;
 
 import static com.google.common.base.Preconditions.checkState;
 
@@ -52,6 +53,7 @@ final class ExecutorAgent implements ExecutorPlugin {
             ScratchDisk scratch,
             ExecutorService threads,
             AtomicBoolean taskFailed,
+            AtomicInteger lostExecutors,
             AtomicReference<List<Long>> stoppedRuns) {
         boolean isLocalMode() {
             return machine.executor().equals("driver");
@@ -133,6 +135,7 @@ final class ExecutorAgent implements ExecutorPlugin {
                 new ScratchDisk(scratch),
                 threads,
                 new AtomicBoolean(),
+                new AtomicInteger(),
                 new AtomicReference<>(List.of()));
         while (!stopped && !taskRunner.needsRestart()) {
             if (heartbeat(services) instanceof Heartbeat.Reply reply) {
@@ -140,6 +143,7 @@ final class ExecutorAgent implements ExecutorPlugin {
                     return;
                 }
                 taskRunner.handle(reply.driverStatus());
+                services.lostExecutors().set(reply.lostExecutors());
                 services.stoppedRuns().set(reply.stoppedRuns());
                 served.deleteIfUnused(reply.driverStatus(), threads);
                 if (reply.probe()) {

@@ -1,4 +1,7 @@
 package io.quorate.engine.spark;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
 
 import io.quorate.kernel.Piece;
 import java.io.InterruptedIOException;
@@ -44,7 +47,7 @@ final class PiecePipe {
 
     private Group crossing = new Group();
     private boolean ended;
-    private volatile boolean broken;
+    private final CountDownLatch broken = new CountDownLatch(1);
 
     /** The piece's bytes are only borrowed. */
     void write(Piece piece) throws InterruptedIOException {
@@ -56,7 +59,7 @@ final class PiecePipe {
 
     /** A pipe that is broken or has ended drops what is written to it, as by a task that was stopped but runs on. */
     synchronized void flush() throws InterruptedIOException {
-        while (!crossing.pieces.isEmpty() && !broken) {
+        while (!crossing.pieces.isEmpty() && !isBroken()) {
             await();
         }
         if (!ended) {
@@ -77,12 +80,17 @@ final class PiecePipe {
 
     /** Frees both threads. The reader gets an exception, so that it never takes a part for the whole. */
     synchronized void breakOff() {
-        broken = true;
+        broken.countDown();
         notifyAll();
     }
 
+    /** Returns whether the pipe is broken, or breaks within this time. */
+    boolean awaitBreak(long millis) {
+        return Uninterruptibles.awaitUninterruptibly(broken, Duration.ofMillis(millis));
+    }
+
     boolean isBroken() {
-        return broken;
+        return broken.getCount() == 0;
     }
 
     /** Null at the end. The piece's bytes are valid until the reader's next call. */
@@ -100,10 +108,10 @@ final class PiecePipe {
     }
 
     private synchronized void takeGroup() throws InterruptedIOException {
-        while (crossing.pieces.isEmpty() && !ended && !broken) {
+        while (crossing.pieces.isEmpty() && !ended && !isBroken()) {
             await();
         }
-        if (broken) {
+        if (isBroken()) {
             throw new InterruptedIOException("the run was stopped");
         }
         Group empty = draining;

@@ -134,6 +134,15 @@ public final class SparkDriver {
         }
     }
 
+    /** To be called at each tick. Returns at once. Spark could not replace the embedded executor. */
+    public void giveUpSilentExecutors() {
+        if (!settings.isEmbedded()) {
+            endpoint.silent()
+                    .tick(SparkSettings.silenceMillis(spark.getConf()))
+                    .forEach(executor -> threads.execute(() -> SilentExecutors.giveUp(spark.sc(), executor)));
+        }
+    }
+
     /** Gives Spark an empty task that may run anywhere, unless it has one. Returns at once. */
     public void probeScheduler() {
         if (probingScheduler.compareAndSet(false, true)) {

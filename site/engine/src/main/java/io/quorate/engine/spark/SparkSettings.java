@@ -16,7 +16,7 @@ final class SparkSettings {
     /** The name of the embedded engine's one machine. */
     static final String MACHINE_NAME = "spark.quorate.machine";
 
-    /** Time for a long collection of garbage. Spark then ends the executor, and makes its outputs again. */
+    /** Time for a long collection of garbage. The executor is then ended, and its outputs are made again. */
     private static final String SILENCE = "8s";
 
     private SparkSettings() {}
@@ -43,6 +43,11 @@ final class SparkSettings {
         }
         setRequired(conf, settings);
         return conf;
+    }
+
+    /** For {@link SilentExecutors}. An operator who sets Spark's own limit means this one too. */
+    static long silenceMillis(SparkConf conf) {
+        return conf.getTimeAsMs("spark.storage.blockManagerHeartbeatTimeoutMs", SILENCE);
     }
 
     static boolean showsStages(SparkConf conf) {
@@ -149,7 +154,6 @@ final class SparkSettings {
         conf.set("spark.executor.heartbeatInterval", "1s");
         conf.set("spark.executor.heartbeat.maxFailures", "600");
         conf.set("spark.network.timeoutInterval", "1s");
-        conf.set("spark.storage.blockManagerHeartbeatTimeoutMs", SILENCE);
         conf.set("spark.shuffle.io.connectionTimeout", SILENCE);
         conf.set("spark.shuffle.io.connectionCreationTimeout", SILENCE);
         conf.set("spark.shuffle.sasl.timeout", SILENCE);

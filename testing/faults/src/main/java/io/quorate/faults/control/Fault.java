@@ -23,6 +23,9 @@ public sealed interface Fault {
     /** Stretches every task to its own time divided by the speed. */
     record Slow(Optional<String> machine, double speed) implements Fault {}
 
+    /** Makes every task wait before it begins. Maps are round 0, and a round beyond the list does not wait. */
+    record Delay(Optional<String> machine, List<Long> millisByRound) implements Fault {}
+
     /**
      * An attack with the site's own key.
      *

@@ -1,4 +1,5 @@
 package io.quorate.faults.engine;
+import java.util.List;
 
 import io.quorate.engine.TaskHook;
 import io.quorate.faults.control.Fault;
@@ -29,6 +30,20 @@ final class FaultyTask implements TaskHook.Session {
     FaultyTask(Node node, TaskPlace place) {
         this.node = node;
         this.place = place;
+        waitIfDelayed();
+    }
+
+    private void waitIfDelayed() {
+        try {
+            for (Order<Fault.Delay> order : node.orders(Fault.Delay.class)) {
+                List<Long> millis = order.fault().millisByRound();
+                if (place.round() < millis.size()) {
+                    Thread.sleep(millis.get(place.round()));
+                }
+            }
+        } catch (InterruptedException cancelled) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     @Override

@@ -24,6 +24,7 @@ class FaultFolderTest {
                 new Fault.Corrupt(Optional.empty(), Fault.Stage.MAP, Long.MAX_VALUE, 0.25, TaskFilter.ANY),
                 new Fault.Fill(Optional.empty(), List.of(Disk.STORE, Disk.JOURNAL)),
                 new Fault.Slow(Optional.of("a1"), 0.8),
+                new Fault.Delay(Optional.empty(), List.of(500L, 3_000L)),
                 new Fault.Lie(Fault.Trick.FALSE_STORE, List.of("b", "c"), List.of(Fault.Withheld.VOTES), 2, lastMap));
         FaultFolder lab = new FaultFolder(root);
         FaultFolder node = new FaultFolder(root);

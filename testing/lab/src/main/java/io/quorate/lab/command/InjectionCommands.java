@@ -1,5 +1,6 @@
 package io.quorate.lab.command;
 
+import io.quorate.transport.Units;
 import io.quorate.faults.control.Fault;
 import io.quorate.faults.control.TaskFilter;
 import io.quorate.lab.LabException;
@@ -68,6 +69,19 @@ final class InjectionCommands {
                     double speed)
             throws IOException {
         home.orders().toMachines(target, machine -> new Fault.Slow(machine, fraction("--speed", speed)));
+    }
+
+    @Command(
+            description = "Make each of the target's tasks wait before it begins, until heal.",
+            footer = {"%nExamples:", "  quorate lab delay a 500ms 3s"})
+    static void delay(
+            @Mixin Home home,
+            @Parameters(index = "0", paramLabel = "TARGET", description = TARGET) String target,
+            @Parameters(index = "1..*", arity = "1..*", paramLabel = "TIME", description = "For a map, then for each round of reduces.")
+                    List<String> times)
+            throws IOException {
+        List<Long> millis = times.stream().map(Units::millis).toList();
+        home.orders().toMachines(target, machine -> new Fault.Delay(machine, millis));
     }
 
     @Command(

@@ -1,0 +1,47 @@
+package io.quorate.engine.plan;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import io.quorate.engine.model.MachineInfo;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * The outputs of one job that went with their executors. Those that are needed are made again at once, in a stage that is
+ * cut for all cores. Spark would wait until a reduce misses them, and then repeat each old batch on one core.
+ *
+ * <p>The others keep their place, since their attempts can still be reported.
+ */
+final class LostOutputs {
+    private final JobRounds rounds;
+    private final int lastRound;
+    private final ListMultimap<RoundState, Long> runs = ArrayListMultimap.create();
+
+    LostOutputs(JobRounds rounds, int lastRound) {
+        this.rounds = rounds;
+        this.lastRound = lastRound;
+    }
+
+    /** Returns the rounds that had an output there. Those of the last round are in the store. */
+    List<RoundState> add(MachineInfo holder) {
+        for (RoundState round : rounds.all()) {
+            if (round.round() < lastRound) {
+                runs.putAll(round, round.runs().stream()
+                        .filter(run -> round.holderOf(run).orElseThrow().equals(holder))
+                        .toList());
+            }
+        }
+        return List.copyOf(runs.keySet());
+    }
+
+    /** Goes from the last round to the first, since a reduce that is made again needs its own input. */
+    void makeNeededAgain(Predicate<RoundState> hasTaskToStart) {
+        for (RoundState round : Lists.reverse(rounds.all())) {
+            if (round.round() > 0 && runs.containsKey(rounds.before(round)) && hasTaskToStart.test(round)) {
+                RoundState input = rounds.before(round);
+                runs.removeAll(input).forEach(run -> input.makeAgain(run, Stage.Request.PLAIN));
+            }
+        }
+    }
+}
