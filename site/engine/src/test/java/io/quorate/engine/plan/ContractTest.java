@@ -235,7 +235,7 @@ class ContractTest {
             spark.tick(1);
             spark.startAll();
         }
-        return List.copyOf(spark.running);
+        return spark.running.stream().filter(run -> run.taskBatch.tasks().contains(0)).toList();
     }
 
     @Test

@@ -69,6 +69,7 @@ final class FakeSpark {
 
         private final Deque<Integer> tasks = new ArrayDeque<>();
         private final Map<Integer, BitSet> written = new HashMap<>();
+        private final Map<Long, SparkTask> delivered = new HashMap<>();
         /** Spark has given it up, and may start another attempt though this one goes on. */
         boolean givenUp;
         /** A heartbeat has told its executor that another run has ended its task first. */
@@ -113,9 +114,13 @@ final class FakeSpark {
             }
         }
 
+        /** Otherwise a reduce fetches its input at the moment that it ends. */
+        void fetchAll() {
+            inputOf(stage).stream().map(stored::get).forEach(writer -> delivered.put(writer.id, writer));
+        }
+
         private void reduce() {
-            Map<Long, SparkTask> delivered = new HashMap<>();
-            for (BatchId each : inputOf(stage)) {
+            for (BatchId each : delivered.isEmpty() ? inputOf(stage) : List.<BatchId>of()) {
                 SparkTask writer = stored.get(each);
                 if (writer == null || !machines.containsValue(writer.machine)) {
                     failToFetch(each);
@@ -230,6 +235,12 @@ final class FakeSpark {
             if (writer != null) {
                 messages.add(() -> planner.fetchFailed(writer.id));
             }
+        }
+
+        /** As a reduce does that hears of a lost executor before it has fetched all of its input. */
+        void sayThatItStillFetches() {
+            heardOfStop |= job.stopIfInputIsLost(id);
+            step();
         }
 
         void failToFetchFirstBlock() {

@@ -62,6 +62,12 @@ class PlannerPropertiesTest {
         history.check(history::passTimeOrChangeExecutors);
     }
 
+    @Property(tries = 300, shrinking = ShrinkingMode.OFF)
+    void soItIsWhereReducesAreStoppedForLostInput(@ForAll long seed) {
+        History history = new History(new FakeSpark(new Planner(Optional.empty(), 1)), seed, 12, "a1", "a2", "a3");
+        history.check(history::hearOfLostExecutors);
+    }
+
     private static final class History {
         private final FakeSpark spark;
         private final Random random;
@@ -141,6 +147,12 @@ class PlannerPropertiesTest {
             spark.finishAll();
             spark.tick(TICKS_TO_RETRY);
             spark.finishAll();
+        }
+
+        void hearOfLostExecutors() {
+            if (!spark.running.isEmpty()) {
+                any(spark.running).sayThatItStillFetches();
+            }
         }
 
         void passTimeOrChangeExecutors() {

@@ -1,0 +1,40 @@
+package io.quorate.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A real cluster in which no fetch ever times out, so that only the engine can free a reduce from a silent machine. */
+class SilentMachineTest {
+    @Test
+    void reducesThatWaitForAPausedMachineStartAgainWithoutAFailureThatSparkSees(@TempDir Path folder) throws Exception {
+        try (StandaloneCluster cluster = new StandaloneCluster(folder.resolve("spark"))) {
+            cluster.start(3, "a1", "a2");
+            try (Rig rig = cluster.startEngine(
+                    folder,
+                    "spark.shuffle.io.connectionTimeout=1h",
+                    "spark.shuffle.io.connectionCreationTimeout=1h",
+                    "spark.shuffle.sasl.timeout=1h")) {
+                rig.awaitMachines("a1", "a2");
+                TestJob job = new TestJob(rig, "paused", 3, TestJob.ordinaryFiles(4));
+                job.ask(job.round(0), false, "a1");
+                job.await(job.round(0));
+                // An executor tells Spark of an output just after it has told the engine. A reduce shows that both know.
+                job.run(job.layout.first(1), false, "a1");
+
+                String pause = "kill -STOP %d %d".formatted(cluster.workerOf("a2").pid(), cluster.executorOf("a2").pid());
+                assertThat(new ProcessBuilder("sh", "-c", pause).start().waitFor()).isZero();
+                job.ask(job.round(1), true, "a2");
+                job.await(job.round(1));
+                job.run(job.round(2));
+
+                job.assertRightAndNeverFailed();
+                assertThat(job.computed()).filteredOn(job.round(0)::contains).hasSize(2 * 4);
+                assertThat(Files.readString(folder.resolve("engine.log"))).doesNotContain("FetchFailed");
+            }
+        }
+    }
+}
