@@ -37,7 +37,7 @@ Names cannot simply move to disk either. They are in memory so that [a failed re
 
 A machine on which no child JVM starts passes its probes, so its site stays ready. Streaming and Hadoop tasks cannot run there, and have to go to another machine or site.
 Nor does a probe pass through a shuffle service. A probe in a child would start a JVM on every idle machine every 10 s, and would take a machine that can still run built-in jobs away from those too.
-Test: `UnprobedChildTest`.
+[Since mended](../bad-machines.md#a-machine-on-which-no-child-jvm-starts) for child JVMs. Test: `ChildProbeTest`.
 
 ### A disputed reduce is run again and again during a takeover
 

@@ -22,11 +22,16 @@ class SilentMachineTest {
                 TestJob job = new TestJob(rig, "paused", 3, TestJob.ordinaryFiles(4));
                 job.ask(job.round(0), false, "a1");
                 job.await(job.round(0));
-                // An executor tells Spark of an output just after it has told the engine. A reduce shows that both know.
+                // An executor tells Spark of an output just after it has told the engine. A reduce shows that both
+                // know.
                 job.run(job.layout.first(1), false, "a1");
 
-                String pause = "kill -STOP %d %d".formatted(cluster.workerOf("a2").pid(), cluster.executorOf("a2").pid());
-                assertThat(new ProcessBuilder("sh", "-c", pause).start().waitFor()).isZero();
+                String pause = "kill -STOP %d %d"
+                        .formatted(
+                                cluster.workerOf("a2").pid(),
+                                cluster.executorOf("a2").pid());
+                assertThat(new ProcessBuilder("sh", "-c", pause).start().waitFor())
+                        .isZero();
                 job.ask(job.round(1), true, "a2");
                 job.await(job.round(1));
                 job.run(job.round(2));

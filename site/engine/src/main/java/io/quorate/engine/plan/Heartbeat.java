@@ -33,6 +33,11 @@ public record Heartbeat(
      * @param stoppedRuns the runs, at any executor, that should give up their running task
      */
     public record Reply(
-            DriverStatus driverStatus, boolean admitted, boolean probe, boolean restart, int lostExecutors, List<Long> stoppedRuns)
+            DriverStatus driverStatus,
+            boolean admitted,
+            boolean probe,
+            boolean restart,
+            int lostExecutors,
+            List<Long> stoppedRuns)
             implements Serializable {}
 }

@@ -1,11 +1,11 @@
 package io.quorate.engine.plan;
-import java.util.HashSet;
-import java.util.Set;
 
 import io.quorate.protocol.wire.FailureKind;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /** The tasks of one job that get a fresh JVM: they may harm the one that they run in, or their failure is unconfirmed. */
 public final class IsolatedRetries {

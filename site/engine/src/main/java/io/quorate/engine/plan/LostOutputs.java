@@ -27,9 +27,11 @@ final class LostOutputs {
     List<RoundState> add(MachineInfo holder) {
         for (RoundState round : rounds.all()) {
             if (round.round() < lastRound) {
-                runs.putAll(round, round.runs().stream()
-                        .filter(run -> round.holderOf(run).orElseThrow().equals(holder))
-                        .toList());
+                runs.putAll(
+                        round,
+                        round.runs().stream()
+                                .filter(run -> round.holderOf(run).orElseThrow().equals(holder))
+                                .toList());
             }
         }
         return List.copyOf(runs.keySet());

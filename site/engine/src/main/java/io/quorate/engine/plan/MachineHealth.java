@@ -101,7 +101,7 @@ public final class MachineHealth {
     /** To be called every {@link DriverStatus#HEARTBEAT_MILLIS}. */
     public void tick() {
         ticksUntilRestart = Math.max(0, ticksUntilRestart - 1);
-        // Spark ends a silent executor much sooner, unless it is the embedded one or Spark's own heartbeats go on.
+        // A silent executor is ended much sooner, unless it is the embedded one or Spark's own heartbeats go on.
         for (State state : executors.values()) {
             if (++state.silentTicks == UNANSWERED_HEARTBEATS) {
                 state.doubted = true;

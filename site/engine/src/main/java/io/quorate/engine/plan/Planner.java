@@ -71,7 +71,7 @@ public final class Planner {
 
     /**
      * @param demand present under dynamic allocation
-     * @param machinesPerSpeculation a round may have one speculative attempt at a time for so many machines
+     * @param machinesPerSpeculation a round may speculate on the tasks of one machine in so many
      */
     public Planner(Optional<ExecutorDemand> demand, int machinesPerSpeculation, KeptMaps.Settings keeping) {
         this.kept = new KeptMaps(keeping, executors);

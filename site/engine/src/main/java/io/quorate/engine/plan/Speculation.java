@@ -1,9 +1,9 @@
 package io.quorate.engine.plan;
-import java.util.HashMap;
-import java.util.Map;
 
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 

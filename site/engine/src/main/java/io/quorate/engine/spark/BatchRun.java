@@ -1,6 +1,4 @@
 package io.quorate.engine.spark;
-import io.quorate.engine.model.DriverStatus;
-import java.util.concurrent.atomic.AtomicInteger;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.AbstractIterator;
@@ -8,6 +6,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import io.quorate.engine.model.Assignment;
 import io.quorate.engine.model.AttemptOutcome;
+import io.quorate.engine.model.DriverStatus;
 import io.quorate.engine.model.HeldOutput;
 import io.quorate.engine.model.OutputSnapshot;
 import io.quorate.engine.model.ShuffleId;
@@ -27,6 +26,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.spark.TaskContext;
@@ -61,7 +61,8 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
     private final PiecePipe output = new PiecePipe();
     private final FetchingThread fetching = new FetchingThread();
     /** The driver knew of these when it gave the run its input, or last confirmed it. */
-    private final AtomicInteger lostExecutors = new AtomicInteger(services.lostExecutors().get());
+    private final AtomicInteger lostExecutors =
+            new AtomicInteger(services.lostExecutors().get());
 
     private final int job;
     private final ShuffleId stage;

@@ -1,5 +1,4 @@
 package io.quorate.engine.spark;
-import org.apache.spark.scheduler.SparkListenerExecutorMetricsUpdate;
 
 import io.quorate.engine.EngineProperties;
 import io.quorate.engine.model.Assignment;
@@ -18,6 +17,7 @@ import org.apache.spark.api.plugin.DriverPlugin;
 import org.apache.spark.api.plugin.PluginContext;
 import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerExecutorAdded;
+import org.apache.spark.scheduler.SparkListenerExecutorMetricsUpdate;
 import org.apache.spark.scheduler.SparkListenerExecutorRemoved;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

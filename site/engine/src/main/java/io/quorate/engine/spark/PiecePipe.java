@@ -1,12 +1,12 @@
 package io.quorate.engine.spark;
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.time.Duration;
-import java.util.concurrent.CountDownLatch;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.quorate.kernel.Piece;
 import java.io.InterruptedIOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.CountDownLatch;
 
 /**
  * Hands pieces from one thread to another, in bounded memory. They cross in groups, since waking a thread costs more

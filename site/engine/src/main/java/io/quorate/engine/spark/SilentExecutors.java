@@ -35,7 +35,8 @@ final class SilentExecutors {
     /** To be called every {@link DriverStatus#HEARTBEAT_MILLIS}. Returns those that pass the limit, each only once. */
     synchronized List<String> tick(long limitMillis) {
         silentMillis.replaceAll((executor, millis) -> millis + DriverStatus.HEARTBEAT_MILLIS);
-        List<String> overdue = List.copyOf(Maps.filterValues(silentMillis, millis -> millis > limitMillis).keySet());
+        List<String> overdue = List.copyOf(
+                Maps.filterValues(silentMillis, millis -> millis > limitMillis).keySet());
         overdue.forEach(silentMillis::remove);
         return overdue;
     }

@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Puts a {@link HandshakeFilter} on each connection that Spark accepts. No setting and no public call does that, so this
- * class, and no other, uses Spark's internals. A Spark whose internals differ runs without the filter, and the log says so.
+ * class uses Spark's internals. A Spark whose internals differ runs without the filter, and the log says so.
  */
 final class SparkPorts {
     private static final Logger LOG = LoggerFactory.getLogger(SparkPorts.class);

@@ -44,6 +44,7 @@ final class ChildPool {
     private final Deque<Progress> waiting = new ArrayDeque<>();
 
     private long created;
+    private volatile boolean startHasFailed;
 
     ChildPool(LocalJobs jobs, Path scratch, boolean requiresSandbox) {
         this.jobs = jobs;
@@ -146,10 +147,24 @@ final class ChildPool {
 
     synchronized void giveBack(ChildTaskExecutor child) {
         busy.remove(child);
+        if (child.failedToStart()) {
+            startHasFailed = true;
+        }
         if (child.isAlive()) {
             idle.add(child);
         }
         notifyAll();
+    }
+
+    /** Starts and ends a child, from the time that one has failed to start until one does. That is too dear for every probe. */
+    void probe() throws IOException {
+        if (startHasFailed) {
+            Path folder = scratch.resolve("child-probe");
+            try (ChildTaskExecutor child = new ChildTaskExecutor(jobs, folder, 0, LEAST_HEAP_BYTES, 0, false)) {
+                child.startEmpty();
+            }
+            startHasFailed = false;
+        }
     }
 
     /** Ends the idle children of closed jobs. A busy one ends when its task is cancelled. */

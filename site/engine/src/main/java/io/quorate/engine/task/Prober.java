@@ -27,11 +27,13 @@ final class Prober {
     private static final int MAX_CAUSE_CHARACTERS = 300;
 
     private final Store store;
+    private final ChildPool children;
     private final Path folder;
     /** Null until its files have been written. */
     private BuiltInJob job;
 
-    Prober(Store store, Path folder) {
+    Prober(Store store, ChildPool children, Path folder) {
+        this.children = children;
         this.store = store;
         this.folder = folder;
     }
@@ -58,6 +60,11 @@ final class Prober {
             runJob(machine);
         } catch (IOException | RuntimeException | LinkageError e) {
             return failure(Finding.FAILED, "a test job failed", e);
+        }
+        try {
+            children.probe();
+        } catch (IOException e) {
+            return failure(Finding.FAILED, "no child JVM starts; see the machine's log", e);
         }
         return new ProbeResult(Finding.PASSED, "");
     }

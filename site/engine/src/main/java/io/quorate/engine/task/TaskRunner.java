@@ -78,7 +78,7 @@ public final class TaskRunner {
                 scratch.resolve("set-aside"), scratch.getParent().toFile()::getUsableSpace);
         this.hasher = new DatasetHasher(store);
         this.warmUp = new JitWarmUp(scratch.resolve("warm-up"));
-        this.prober = new Prober(store, scratch.resolve("probe"));
+        this.prober = new Prober(store, children, scratch.resolve("probe"));
     }
 
     /**

@@ -115,7 +115,10 @@ class BadMachineTest {
         spark.kill("a1");
         spark.finishAll();
 
-        assertThat(spark.started).filteredOn(TaskBatch::isolated).flatMap(TaskBatch::tasks).containsExactly(second);
+        assertThat(spark.started)
+                .filteredOn(TaskBatch::isolated)
+                .flatMap(TaskBatch::tasks)
+                .containsExactly(second);
     }
 
     @Test
@@ -131,18 +134,27 @@ class BadMachineTest {
         assertThat(runsOf(0)).hasSize(2 * 4);
         runsOf(0).stream().filter(run -> !late.contains(run)).forEach(run -> spark.make(run::advance));
         spark.finishAll();
-        assertThat(spark.attempts()).hasSize(60).noneMatch(attempt -> attempt.getMachine().equals(BAD));
+        assertThat(spark.attempts())
+                .hasSize(60)
+                .noneMatch(attempt -> attempt.getMachine().equals(BAD));
     }
 
     @Test
     void aTakeoversMapsReadTheirInputAsSoonAsTheirRecordsAreLost() {
         PaperSite site = new PaperSite(
-                MACHINES, 1, Specification.newBuilder().setMaps(80).setSplitBytes(1 << 20).setStripes(6).addPartitions(2));
+                MACHINES,
+                1,
+                Specification.newBuilder()
+                        .setMaps(80)
+                        .setSplitBytes(1 << 20)
+                        .setStripes(6)
+                        .addPartitions(2));
         MachineInfo lost = site.machines.get(0);
         site.ask(site.mapsOf(0, 1, 2));
         site.finishAll();
-        List<Integer> scanned =
-                site.mapsOf(0).stream().filter(map -> site.reported.get(map).equals(lost.name())).toList();
+        List<Integer> scanned = site.mapsOf(0).stream()
+                .filter(map -> site.reported.get(map).equals(lost.name()))
+                .toList();
         site.splitsRead.clear();
         site.occupy(lost);
         site.ask(site.mapsOf(3));

@@ -235,7 +235,9 @@ class ContractTest {
             spark.tick(1);
             spark.startAll();
         }
-        return spark.running.stream().filter(run -> run.taskBatch.tasks().contains(0)).toList();
+        return spark.running.stream()
+                .filter(run -> run.taskBatch.tasks().contains(0))
+                .toList();
     }
 
     @Test

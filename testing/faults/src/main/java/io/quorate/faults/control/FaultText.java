@@ -29,7 +29,10 @@ public final class FaultText {
             append(line.append("slow speed=").append(slow.speed()), "machine", slow.machine());
         } else if (fault instanceof Fault.Delay delay) {
             append(line.append("delay"), "machine", delay.machine());
-            append(line, "millis", joined(delay.millisByRound().stream().map(String::valueOf).toList()));
+            append(
+                    line,
+                    "millis",
+                    joined(delay.millisByRound().stream().map(String::valueOf).toList()));
         } else if (fault instanceof Fault.Lie lie) {
             line.append("lie how=").append(Spelling.of(lie.trick()));
             append(line, "to", joined(lie.peers()));
@@ -56,7 +59,10 @@ public final class FaultText {
                         filter(values));
             case "fill" -> new Fault.Fill(machine, constants(values, "disks", Fault.Disk.class));
             case "slow" -> new Fault.Slow(machine, Double.parseDouble(values.get("speed")));
-            case "delay" -> new Fault.Delay(machine, list(values, "millis").stream().map(Long::valueOf).toList());
+            case "delay" ->
+                new Fault.Delay(
+                        machine,
+                        list(values, "millis").stream().map(Long::valueOf).toList());
             case "lie" ->
                 new Fault.Lie(
                         Spelling.parse(Fault.Trick.class, values.get("how")),

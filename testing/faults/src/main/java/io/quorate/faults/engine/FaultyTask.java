@@ -1,5 +1,4 @@
 package io.quorate.faults.engine;
-import java.util.List;
 
 import io.quorate.engine.TaskHook;
 import io.quorate.faults.control.Fault;
@@ -9,6 +8,7 @@ import io.quorate.faults.control.Spelling;
 import io.quorate.faults.control.TaskPlace;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;

@@ -1,9 +1,9 @@
 package io.quorate.lab.command;
 
-import io.quorate.transport.Units;
 import io.quorate.faults.control.Fault;
 import io.quorate.faults.control.TaskFilter;
 import io.quorate.lab.LabException;
+import io.quorate.transport.Units;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -77,7 +77,11 @@ final class InjectionCommands {
     static void delay(
             @Mixin Home home,
             @Parameters(index = "0", paramLabel = "TARGET", description = TARGET) String target,
-            @Parameters(index = "1..*", arity = "1..*", paramLabel = "TIME", description = "For a map, then for each round of reduces.")
+            @Parameters(
+                            index = "1..*",
+                            arity = "1..*",
+                            paramLabel = "TIME",
+                            description = "For a map, then for each round of reduces.")
                     List<String> times)
             throws IOException {
         List<Long> millis = times.stream().map(Units::millis).toList();
