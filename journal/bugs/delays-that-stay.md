@@ -23,7 +23,7 @@ Tests: `StandbyScenarioTest.aSiteThatHangsCostsTwoAndAHalfRunsWhereDisksSetThePa
 
 Spark measures an executor's silence by the clock, so a driver that wakes after over 8 s ends them all. A site that is paused so again and again may never finish, and a standby then replaces it.
 Spark reads its timeout once, so it cannot back off. A longer one delays the recovery from every dead machine. A cure must take that decision from Spark, through private parts of three of its versions.
-Test: `ClusterFaultsTest.keepsItsExecutorsWhenTheWholeSiteWasPaused`.
+[Since mended](../bad-machines.md#a-paused-driver) in that way. Test: `ClusterFaultsTest.keepsItsExecutorsWhenTheWholeSiteWasPaused`.
 
 ## One job's scan can starve another job's reduces
 

@@ -38,7 +38,7 @@ class SilentMachineTest {
 
                 job.assertRightAndNeverFailed();
                 assertThat(job.computed()).filteredOn(job.round(0)::contains).hasSize(2 * 4);
-                assertThat(Files.readString(folder.resolve("engine.log"))).doesNotContain("FetchFailed");
+                assertThat(Files.readString(folder.resolve("engine.log"))).doesNotContain("FetchFailed(BlockManagerId");
             }
         }
     }

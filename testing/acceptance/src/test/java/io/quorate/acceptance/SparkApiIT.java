@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tngtech.archunit.ArchConfiguration;
 import com.tngtech.archunit.core.domain.AccessTarget.CodeUnitAccessTarget;
 import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import io.quorate.acceptance.harness.Checkout;
@@ -49,6 +50,7 @@ class SparkApiIT {
             "rdd.ShuffledRDD",
             "scheduler.SparkListener",
             "scheduler.SparkListenerExecutorAdded",
+            "scheduler.SparkListenerExecutorMetricsUpdate",
             "scheduler.SparkListenerExecutorRemoved",
             "scheduler.cluster.ExecutorInfo",
             "serializer.DeserializationStream",
@@ -60,7 +62,7 @@ class SparkApiIT {
             "util.TaskFailureListener");
 
     /**
-     * The one exception: no public call keeps strangers from filling Spark's buffers. This class touches no job's data, and the
+     * One exception: no public call keeps strangers from filling Spark's buffers. This class touches no job's data, and the
      * engine runs without it where it does not fit. {@link SparkVersionsIT} shows that it works on each Spark.
      */
     private static final String PORT_GUARD = "io\\.quorate\\.engine\\.spark\\.SparkPorts(\\$.*)?";
@@ -68,15 +70,20 @@ class SparkApiIT {
     /** The guard puts these into Spark's channels, so they may use Spark's Netty. Every other rule holds for them. */
     private static final String FILTERS = "io\\.quorate\\.engine\\.spark\\.(HandshakeFilter|Strangers)(\\$.*)?";
 
+    /** The other: no public call gives a silent executor up. The engine runs without this class too. */
+    private static final String EVICTION = "io.quorate.engine.spark.ExecutorEviction";
+
     private static List<JavaClass> engine;
+    private static JavaClass eviction;
 
     @BeforeAll
     static void readTheEngine() {
         ArchConfiguration.get().setResolveMissingDependenciesFromClassPath(false);
-        engine = new ClassFileImporter()
-                .importPath(Checkout.ROOT.resolve("site/engine/target/classes")).stream()
-                        .filter(type -> !type.getName().matches(PORT_GUARD))
-                        .toList();
+        JavaClasses all = new ClassFileImporter().importPath(Checkout.ROOT.resolve("site/engine/target/classes"));
+        eviction = all.get(EVICTION);
+        engine = all.stream()
+                .filter(type -> !type.getName().matches(PORT_GUARD) && !type.equals(eviction))
+                .toList();
     }
 
     @Test
@@ -151,15 +158,16 @@ class SparkApiIT {
     }
 
     private static void expectOnlyPublicUses(String classpath) throws IOException, InterruptedException {
-        assertThat(refused(classpath, Stream.concat(ALLOWED.stream().map(name -> SPARK + name), callsOfSpark())))
+        assertThat(refused(classpath, Stream.concat(ALLOWED.stream().map(name -> SPARK + name), callsOfSpark(engine))))
                 .isEmpty();
         // A method that Spark's class lacks overrides nothing.
         assertThat(refused(classpath, possibleOverrides())).noneMatch(line -> line.startsWith("private"));
+        assertThat(refused(classpath, callsOfSpark(List.of(eviction)))).noneMatch(line -> line.startsWith("missing"));
     }
 
     /** A call of an inherited method names our own class as its owner. */
-    private static Stream<String> callsOfSpark() {
-        return engine.stream().flatMap(SparkApiIT::callsBy).flatMap(call -> {
+    private static Stream<String> callsOfSpark(List<JavaClass> callers) {
+        return callers.stream().flatMap(SparkApiIT::callsBy).flatMap(call -> {
             JavaClass owner = call.getOwner();
             Stream<JavaClass> declarer =
                     owner.getName().startsWith(SPARK) || call.resolveMember().isPresent()

@@ -139,7 +139,7 @@ public final class SparkDriver {
         if (!settings.isEmbedded()) {
             endpoint.silent()
                     .tick(SparkSettings.silenceMillis(spark.getConf()))
-                    .forEach(executor -> threads.execute(() -> SilentExecutors.giveUp(spark.sc(), executor)));
+                    .forEach(executor -> threads.execute(() -> ExecutorEviction.evict(spark.sc(), executor)));
         }
     }
 
