@@ -27,7 +27,15 @@ The lab showed the first and the fourth row. The others were read from the code.
 Sites a, b and c have ten machines of one core, and d is cut off. Settlement runs on 2.1 GB in 97 splits and six stripes. A map waits 0.5 s before it
 begins, and a reduce 3 s. One machine at each of the three sites is struck, and a slow one has a tenth of its speed. Every answer was checked.
 
-FIGURES
+Single runs on 32 cores under a load of 60 to 160, in seconds. No run had a takeover beyond the three for site d.
+
+| Machine | Before | Now |
+|---|---|---|
+| None is struck | 20.3 | 21.6, cold |
+| Slow from the middle of the maps | 29.4 | 21.3 |
+| Killed in the maps | | 20.1 |
+| Killed in the reduces | 29.1 | 23.6 |
+| Paused in the reduces | | 30.8 |
 
 The script first stretched all tasks with `lab slow`. That would also have stretched a cold JVM, a busy host and the wait for a paused machine, so the lab got `lab delay`.
 A delayed reduce fetches most of its input at its end. So the former engine noticed a loss up to 2 s later than it would with real reduces.

@@ -133,7 +133,7 @@ class KeptMapsEngineTest {
         Files.createDirectory(night.file("first"));
         Files.createDirectory(night.file("second"));
         night.deliver("first/b", lines("b", 100)).deliver("second/b", lines("B", 100));
-        Path corrected = Files.move(night.file("second"), night.file("../corrected"));
+        Path corrected = Files.move(night.file("second"), night.file("../correction-aside"));
         Files.createFile(night.faultOfPreparation(0, "HOLD"));
 
         night.startPreparing();
