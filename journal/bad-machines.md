@@ -18,6 +18,8 @@ Result: The planner repairs, and avoids a slow machine. A lost machine costs its
 | Lost in a takeover, with set-aside records | Their maps read their input only after all the others had ended | They go first |
 | Paused | A fetch waits 8 s from its last request, and each of a machine's tasks may then try to connect for as long | The fetching thread is interrupted |
 
+**A wrong guess:** at first every overtaken machine was avoided. On 50 separate machines without a fault, 20 of the last maps get a second attempt. So only one machine in 50 is avoided, and at least one.
+
 The lab showed the first and the fourth row. The others were read from the code. `BadMachineTest` and `SilentMachineTest` count what runs again.
 
 ## On one host
@@ -33,9 +35,9 @@ Single runs on 32 cores under a load of 60 to 160, in seconds. No run had a take
 |---|---|---|
 | None is struck | 20.3 | 21.6, cold |
 | Slow from the middle of the maps | 29.4 | 21.3 |
-| Killed in the maps | | 20.1 |
+| Killed in the maps | 21.7 | 20.1 |
 | Killed in the reduces | 29.1 | 23.6 |
-| Paused in the reduces | | 30.8 |
+| Paused in the reduces | 37.6 | 30.8 |
 
 The script first stretched all tasks with `lab slow`. That would also have stretched a cold JVM, a busy host and the wait for a paused machine, so the lab got `lab delay`.
 A delayed reduce fetches most of its input at its end. So the former engine noticed a loss up to 2 s later than it would with real reduces.

@@ -1,9 +1,12 @@
 package io.quorate.engine.plan;
 
+import com.google.common.collect.Sets;
 import io.quorate.engine.model.MachineInfo;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The machines that one job's stages may use, and whether a submitted stage still names the right ones.
@@ -25,6 +28,9 @@ final class Placement {
     /** With fewer, a pair would take so much of its machine's time and memory that a second wave is no slower. */
     private static final int LEAST_CORES_FOR_A_PAIR = 3;
 
+    /** A sound machine is overtaken too, if its map reads across the network. This bounds what such mistakes cost. */
+    private static final int MACHINES_PER_SLOW_MACHINE = 50;
+
     private final ExecutorRegistry executors;
 
     /** By batch, the machine that failed its latest run. */
@@ -32,6 +38,9 @@ final class Placement {
 
     /** By machine, the tick until which it is avoided. */
     private final Map<String, Long> failing = new HashMap<>();
+
+    private final Map<String, Long> slow = new HashMap<>();
+    private final Set<String> unfit = Sets.union(failing.keySet(), slow.keySet());
 
     private long ticks;
     private long nextWideningTick;
@@ -44,6 +53,7 @@ final class Placement {
     void tick() {
         ticks++;
         failing.values().removeIf(until -> until <= ticks);
+        slow.values().removeIf(until -> until <= ticks);
     }
 
     void runEnded(RunState run, boolean succeeded) {
@@ -55,8 +65,12 @@ final class Placement {
         }
     }
 
-    void avoidFor(String machine, long durationTicks) {
-        failing.merge(machine, ticks + durationTicks, Math::max);
+    /** If too many machines seem slow, those with the longest times left are avoided. */
+    void avoidAsSlow(String machine, long durationTicks) {
+        slow.merge(machine, ticks + durationTicks, Math::max);
+        if (slow.size() > Math.max(1, executors.size() / MACHINES_PER_SLOW_MACHINE)) {
+            slow.values().remove(Collections.min(slow.values()));
+        }
     }
 
     /** Returns whether the machine was not avoided before. */
@@ -65,16 +79,16 @@ final class Placement {
     }
 
     List<MachineInfo> acceptable(Stage.Request request) {
-        return executors.acceptable(failing.keySet(), request.avoided());
+        return executors.acceptable(unfit, request.avoided());
     }
 
     boolean accepts(Stage.Request request, MachineInfo machine) {
-        return executors.isAcceptable(machine, failing.keySet(), request.avoided());
+        return executors.isAcceptable(machine, unfit, request.avoided());
     }
 
     /** Whether such a task must wait, because only a released machine is fit for it. */
     boolean needsReleasedMachine(Stage.Request request) {
-        return executors.needsReleasedMachine(failing.keySet(), request.avoided());
+        return executors.needsReleasedMachine(unfit, request.avoided());
     }
 
     /** The only machines that may run such a task; empty if any may. */

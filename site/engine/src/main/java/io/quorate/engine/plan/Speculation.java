@@ -108,7 +108,7 @@ final class Speculation {
                     other.stop();
                     if (other.id < run.id) {
                         overtaken.add(other.machine.name());
-                        placement.avoidFor(other.machine.name(), (long) AVOIDED_FACTOR * other.taskTicks);
+                        placement.avoidAsSlow(other.machine.name(), (long) AVOIDED_FACTOR * other.taskTicks);
                     }
                 }
             }

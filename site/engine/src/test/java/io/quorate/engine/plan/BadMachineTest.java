@@ -140,6 +140,22 @@ class BadMachineTest {
     }
 
     @Test
+    void ofManyMachinesThatSeemSlowOnlyTheWorstIsAvoidedAndNotForEver() {
+        ExecutorRegistry executors = new ExecutorRegistry();
+        IntStream.range(0, MACHINES).forEach(index -> executors.add(new MachineInfo("e" + index, "a" + index, "", 1)));
+        Placement placement = new Placement(executors);
+
+        executors.names().forEach(name -> placement.avoidAsSlow(name, name.equals("a3") ? 20 : 10));
+
+        assertThat(placement.acceptable(Stage.Request.PLAIN))
+                .map(MachineInfo::name)
+                .hasSize(MACHINES - 1)
+                .doesNotContain("a3");
+        IntStream.range(0, 20).forEach(any -> placement.tick());
+        assertThat(placement.acceptable(Stage.Request.PLAIN)).hasSize(MACHINES);
+    }
+
+    @Test
     void aTakeoversMapsReadTheirInputAsSoonAsTheirRecordsAreLost() {
         PaperSite site = new PaperSite(
                 MACHINES,
