@@ -122,7 +122,7 @@ final class Placement {
     boolean widen(Stage stage) {
         List<MachineInfo> now = acceptable(stage.request());
         int usable = now.stream()
-                .filter(stage.machines()::contains)
+                .filter(Set.copyOf(stage.machines())::contains)
                 .mapToInt(MachineInfo::cores)
                 .sum();
         if (usable == 0) {
