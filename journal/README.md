@@ -77,6 +77,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [warming-up](warming-up.md) | What can be done for a standby that has never run a job? |
 | [the-second-job](the-second-job.md) | Why was the second job of every contest slow? |
 | [measurements-before-the-release](measurements-before-the-release.md) | What was measured up to the first release, against which bars and peers? |
+| [profiling-the-night](profiling-the-night.md) | Where does a site's CPU time really go, and which changes lessened it? |
 
 ## Scale
 
@@ -86,6 +87,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [many-machines](many-machines.md) | What broke between 8 and 250 machines a site? |
 | [many-blocks](many-blocks.md) | Why does a reduce cost more in 3,812 blocks than in 125? |
 | [slices](slices.md) | How does a reduce take five times its memory without spilling? |
+| [ten-times-the-night](ten-times-the-night.md) | What refuses or slows 900,000 maps on 1,000 machines, and what do ten sites send? |
 
 ## Operating
 
@@ -97,6 +99,8 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [security](security.md) | What did attacks on a running site find? |
 | [deploying](deploying.md) | What goes in the archive, and how does a site use a cluster that it does not own? |
 | [console](console.md) | How does one page say whether tonight will make it? |
+| [rights-of-a-bank](rights-of-a-bank.md) | How is a bank kept to its own folder? |
+| [removal-by-age](removal-by-age.md) | Whose clock says that a result is old? |
 
 ## Other people's jobs
 

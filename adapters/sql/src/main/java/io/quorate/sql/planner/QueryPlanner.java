@@ -140,7 +140,8 @@ public final class QueryPlanner implements AutoCloseable {
         } catch (RefusedQueryException e) {
             throw new RefusedQueryException(e.getMessage().strip()
                     + tables.stream()
-                            .map(table -> "\ntable " + table.describe())
+                            .map(table -> "\ntable " + table.describe()
+                                    + adviceOn(table.schema().unclear()))
                             .collect(Collectors.joining()));
         }
         bound.walk(node -> {
@@ -148,6 +149,12 @@ public final class QueryPlanner implements AutoCloseable {
                 AllowedFunctions.requireScalar(node.text("name"));
             }
         });
+    }
+
+    private static String adviceOn(List<String> unclear) {
+        return unclear.isEmpty()
+                ? ""
+                : "; the values of " + String.join(", ", unclear) + " show no clear type, so declare it with --columns";
     }
 
     private PlanNode logicalPlan(String query, boolean optimised) {

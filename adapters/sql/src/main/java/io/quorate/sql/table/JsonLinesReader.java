@@ -51,12 +51,19 @@ final class JsonLinesReader implements FormatReader {
         Map<String, String> types = new LinkedHashMap<>();
         for (List<String> row : db.rows("SELECT name, kind, " + TextTypes.typeOf("text") + " FROM (" + members
                 + ") GROUP BY ALL ORDER BY min([line, place])")) {
-            boolean staysText = row.get(1).equals("VARCHAR") && !row.get(2).matches("DATE|TIME.*|" + TextTypes.UNCLEAR);
-            types.merge(row.get(0), staysText ? TextTypes.TEXT : row.get(2), TextTypes::wider);
+            types.merge(
+                    row.get(0), row.get(1).equals("VARCHAR") ? typeOfString(row.get(2)) : row.get(2), TextTypes::wider);
         }
         return types.entrySet().stream()
                 .map(each -> new TableColumn(each.getKey(), each.getValue()))
                 .toList();
+    }
+
+    private static String typeOfString(String look) {
+        if (look.matches("BIGINT|DECIMAL.*|DOUBLE")) {
+            return TextTypes.QUOTED_NUMBER;
+        }
+        return look.matches("DATE|TIME.*|" + TextTypes.UNCLEAR) ? look : TextTypes.TEXT;
     }
 
     @Override

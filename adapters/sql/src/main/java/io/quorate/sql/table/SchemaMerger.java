@@ -126,7 +126,9 @@ public final class SchemaMerger {
 
     private static List<TableColumn> typed(Map<String, TableColumn> columns) {
         return columns.values().stream()
-                .map(column -> isUnclear(column) ? new TableColumn(column.name(), TextTypes.TEXT) : column)
+                .map(column -> isUnclear(column) || column.type().equals(TextTypes.QUOTED_NUMBER)
+                        ? new TableColumn(column.name(), TextTypes.TEXT)
+                        : column)
                 .toList();
     }
 }

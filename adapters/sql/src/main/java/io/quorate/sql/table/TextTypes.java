@@ -23,12 +23,16 @@ final class TextTypes {
     /** Of numbers such as 1.200, whose point may mark thousands. It is unclear unless another value shows a decimal point. */
     static final String MAYBE_THOUSANDS = "MAYBE_THOUSANDS";
 
+    /** Of JSON's strings that spell numbers. They are text, but beside numbers they are unclear. */
+    static final String QUOTED_NUMBER = "QUOTED_NUMBER";
+
     /** Types are found from so many rows of each file, as in DuckDB, or from those in {@link #SAMPLE_BYTES}. */
     static final int SAMPLE_ROWS = 20_480;
 
     static final int SAMPLE_BYTES = 4 << 20;
 
     private static final String ZONED = "TIMESTAMP WITH TIME ZONE";
+    private static final String THOUSANDS = "-?[1-9]\\d{0,2}\\.\\d{3}";
     private static final String DAY = "\\d{4}-\\d\\d?-\\d\\d?";
     private static final String TIME = "\\d\\d?:\\d\\d(:\\d\\d(\\.\\d+)?)?";
 
@@ -75,8 +79,8 @@ final class TextTypes {
 
     /** As {@link #typeOf}, for text that a spreadsheet of any language may have saved. */
     static String typeOfCell(String text) {
-        return "CASE WHEN " + matches(text, "-?[1-9]\\d{0,2}\\.\\d{3}") + " THEN " + literal(MAYBE_THOUSANDS) + " ELSE "
-                + typeOf(text) + " END";
+        return "CASE WHEN " + matches(text, THOUSANDS) + " THEN " + literal(MAYBE_THOUSANDS) + " ELSE " + typeOf(text)
+                + " END";
     }
 
     /** SQL for whether the text is NULL, or a value of the type with nothing rounded or cut off. */
@@ -100,7 +104,7 @@ final class TextTypes {
                 + losesDigits(text, type) + ")";
     }
 
-    /** SQL for whether a cast rounds an integer to a float, or cuts off a part of a second. */
+    /** SQL for whether a cast rounds an integer to a float, cuts off a part of a second, or may take 12.000 for 12. */
     private static String losesDigits(String text, String type) {
         return switch (type) {
             case "FLOAT", "DOUBLE" ->
@@ -109,7 +113,7 @@ final class TextTypes {
                         + ") AS HUGEINT) ELSE false END";
             case "TIME", "TIMESTAMP", ZONED -> matches(text, ".*\\.\\d{6,}[1-9].*");
             case "TIMESTAMP_NS" -> matches(text, ".*\\.\\d{9,}[1-9].*");
-            default -> "false";
+            default -> isInteger(type) ? matches(text, THOUSANDS) : "false";
         };
     }
 
@@ -117,7 +121,7 @@ final class TextTypes {
         if (type.startsWith("DECIMAL")) {
             return Optional.of("[+-]?\\d*(\\.\\d{0," + type.replaceAll(".*,|\\)", "") + "}0*)?");
         }
-        if (type.endsWith("INT") || type.endsWith("INTEGER")) {
+        if (isInteger(type)) {
             return Optional.of("[+-]?\\d+(\\.0*)?");
         }
         return switch (type) {
@@ -126,6 +130,10 @@ final class TextTypes {
             case "TIMESTAMP", "TIMESTAMP_NS" -> Optional.of(DAY + "([ T]" + TIME + "Z?)?");
             default -> Optional.empty();
         };
+    }
+
+    private static boolean isInteger(String type) {
+        return type.endsWith("INT") || type.endsWith("INTEGER");
     }
 
     private static String matches(String text, String form) {

@@ -280,6 +280,22 @@ class TableFilesTest {
     }
 
     @Test
+    void norAreThousandsTakenForUnits() throws Exception {
+        write("a.csv", "n;v\n1;12.000\n2;950\n");
+        assertFails("n int, v int", "SELECT sum(v) FROM t", "t/a.csv, line 2:", "12.000");
+    }
+
+    @Test
+    void numbersOfWhichSomeAreQuotedAreNotSortedAsText() throws Exception {
+        write("a.jsonl", "{\"v\": 1000}\n");
+        write("b.jsonl", "{\"v\": \"950\"}\n");
+        assertFails("", "SELECT max(v) FROM t", "column v, whose type is unclear");
+        assertThatThrownBy(() -> warehouse.csv("SELECT sum(v) FROM t", Cutting.USUAL))
+                .hasMessageContaining("the values of v show no clear type");
+        assertTable("v int", "v INTEGER", "950\n1000\n");
+    }
+
+    @Test
     void aValueInAnyFileCanShowThatThePointIsDecimal() throws Exception {
         write("a.csv", "v,e\n1.200,1e+05\n");
         write("b.csv", "v,e\n0.853,1.0E3\n");
