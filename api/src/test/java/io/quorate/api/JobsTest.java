@@ -20,11 +20,12 @@ class JobsTest {
         }
     }
 
-    public static final class GatheringLast implements Job {
+    public static final class Gathering implements Job {
         @Override
         public Plan plan(Parameters parameters) {
             Round round = Round.of(() -> (key, values, context) -> {});
-            return Plan.map(() -> (line, context) -> {}).reduce(round).reduce(round.gathering(2));
+            Plan map = Plan.map(() -> (line, context) -> {});
+            return (parameters.getLong("rounds", 0) == 1 ? map : map.reduce(round)).reduce(round.gathering(2));
         }
     }
 
@@ -56,11 +57,17 @@ class JobsTest {
     }
 
     @Test
+    void aLastRoundThatGathersIsNeverLeftOut() throws InvalidJobException {
+        assertThat(plan(Gathering.class.getName(), "2").partitions(64)).containsExactly(64, 32);
+        assertThat(plan(Gathering.class.getName(), "2").partitions(1)).containsExactly(1, 1);
+    }
+
+    @Test
     void aClassThatCannotRunIsRefusedWithTheReason() {
         assertRefused("no.such.Job", "1", "the jar has no class no.such.Job");
         assertRefused("java.lang.String", "1", "does not implement io.quorate.api.Job");
         assertRefused(Job.class.getName(), "1", "public constructor");
-        assertRefused(GatheringLast.class.getName(), "1", "only a round between two others");
+        assertRefused(Gathering.class.getName(), "1", "the first round cannot");
         assertRefused(Rounds.class.getName(), "0", "no reduce round");
         assertRefused(Rounds.class.getName(), "two", "parameter rounds must be a whole number");
     }

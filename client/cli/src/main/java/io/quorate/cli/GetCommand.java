@@ -1,5 +1,6 @@
 package io.quorate.cli;
 
+import com.google.gson.JsonObject;
 import io.quorate.client.Client;
 import io.quorate.client.Outcome;
 import io.quorate.client.QuorateException;
@@ -39,9 +40,7 @@ final class GetCommand extends Subcommand {
     @Override
     int run(Client client, Terminal terminal) {
         if (only.isPresent()) {
-            Outcome outcome = client.getOnly(id, only.get(), mayBeEmpty, folder);
-            terminal.result(VerifyCommand.document(outcome), List.of(VerifyCommand.line(folder, outcome)));
-            return DONE;
+            return getOnly(client, terminal, only.get());
         }
         if (mayBeEmpty) {
             throw QuorateException.refused("--allow-empty goes with --only FOLDER");
@@ -51,6 +50,22 @@ final class GetCommand extends Subcommand {
         StandingReport standing = StandingReport.ask(client, id);
         terminal.result(standing.addTo(VerifyCommand.document(outcome)), List.of(VerifyCommand.line(folder, outcome)));
         standing.warnUnlessCurrent(terminal);
+        return DONE;
+    }
+
+    private int getOnly(Client client, Terminal terminal, String name) {
+        Outcome outcome = client.getOnly(id, name, mayBeEmpty, folder);
+        JsonObject document = VerifyCommand.document(outcome);
+        try {
+            List<String> later = client.supersededBy(id, name);
+            document.add("supersededBy", Json.of(later));
+            if (!later.isEmpty()) {
+                terminal.err().println("warning: job " + id + ": superseded by " + String.join(", ", later));
+            }
+        } catch (QuorateException noAnswer) {
+            terminal.err().println("warning: " + StandingReport.doubtAfter(noAnswer));
+        }
+        terminal.result(document, List.of(VerifyCommand.line(folder, outcome)));
         return DONE;
     }
 }

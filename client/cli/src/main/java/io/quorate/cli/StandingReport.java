@@ -19,9 +19,12 @@ record StandingReport(String id, Corrections.Standing standing, Optional<String>
         try {
             return new StandingReport(id, client.standing(id), Optional.empty());
         } catch (QuorateException noAnswer) {
-            return new StandingReport(
-                    id, UNKNOWN, Optional.of("whether this result is current is unknown: " + noAnswer.getMessage()));
+            return new StandingReport(id, UNKNOWN, Optional.of(doubtAfter(noAnswer)));
         }
+    }
+
+    static String doubtAfter(QuorateException noAnswer) {
+        return "whether this result is current is unknown: " + noAnswer.getMessage();
     }
 
     /** Goes to stderr with {@code --json} too, since a script that predates the correction looks at no field for it. */

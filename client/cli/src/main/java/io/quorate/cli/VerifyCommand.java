@@ -63,20 +63,36 @@ final class VerifyCommand implements Runnable {
     static JsonObject document(Outcome outcome) {
         Specification job = outcome.job().getSpecification();
         return Json.object(
-                "id", outcome.job().getId(),
-                "verified", true,
-                "inputs", JobInputs.names(job),
-                "class", job.getClassName(),
-                "codeDigest", Digests.hex(job.getCodeDigest()),
-                "parameters", parametersOf(job),
-                "shippedFiles", shippedFilesOf(job),
-                "folder", outcome.onlyFolder(),
-                "files", outcome.files().size(),
-                "supersedes", outcome.job().getSupersedesList(),
-                "resultDigest", outcome.resultDigest(),
-                "parts", outcome.parts().size(),
-                "bytes", bytesOf(outcome),
-                "witnesses", outcome.witnesses());
+                "id",
+                outcome.job().getId(),
+                "verified",
+                true,
+                "inputs",
+                JobInputs.names(job),
+                "class",
+                job.getClassName(),
+                "codeDigest",
+                Digests.hex(job.getCodeDigest()),
+                "parameters",
+                parametersOf(job),
+                "shippedFiles",
+                shippedFilesOf(job),
+                "folder",
+                outcome.onlyFolder(),
+                "files",
+                outcome.files().size(),
+                // The receipt of one folder does not say.
+                "supersedes",
+                Optional.of(outcome.job().getSupersedesList())
+                        .filter(any -> outcome.onlyFolder().isEmpty()),
+                "resultDigest",
+                outcome.resultDigest(),
+                "parts",
+                outcome.parts().size(),
+                "bytes",
+                bytesOf(outcome),
+                "witnesses",
+                outcome.witnesses());
     }
 
     static String line(Path folder, Outcome outcome) {

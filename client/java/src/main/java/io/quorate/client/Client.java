@@ -287,6 +287,11 @@ public final class Client implements AutoCloseable {
         return jobs.standing(jobId(id));
     }
 
+    /** For a client that may see only this folder of the job: the current results that replace the job's, by the word of f+1 sites. */
+    public List<String> supersededBy(String id, String only) {
+        return new FolderReceipts(sites, Optional.empty()).supersededBy(jobId(id), ResultFolder.folderName(only));
+    }
+
     /** What went wrong during the job, and what was done about it, oldest first. */
     public List<Incident> incidents(String id) {
         return log(id).incidents();

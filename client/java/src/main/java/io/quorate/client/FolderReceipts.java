@@ -1,5 +1,7 @@
 package io.quorate.client;
 
+import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.protobuf.ByteString;
@@ -19,6 +21,7 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Puts together the receipt of a job in folders, which lists the files that are then fetched. */
@@ -49,6 +52,32 @@ final class FolderReceipts {
                         .setOutline(view.getOutline())
                         .setFolder(folder),
                 outcomeIn(view, id).orElseThrow());
+    }
+
+    /** Only bindings could prove a correction, so this goes by the word of f+1 sites, and throws if it is in doubt. */
+    List<String> supersededBy(String id, String folder) {
+        FolderOfJob wanted =
+                FolderOfJob.newBuilder().setJobId(id).setFolder(folder).build();
+        Deadline soon = Patience.after(sites.patience().answer());
+        Replies<FolderView> views;
+        try (Canvass<FolderView> canvass =
+                sites.canvass(site -> site.files().withDeadline(soon).describeFolder(wanted))) {
+            views = canvass.gather(sites.allButFaulty(), soon);
+        }
+        Multiset<String> named = TreeMultiset.create();
+        views.answers().values().forEach(view -> named.addAll(Set.copyOf(view.getSupersededByList())));
+        List<String> believed = named.elementSet().stream()
+                .filter(later -> named.count(later) >= sites.federation().witnesses())
+                .toList();
+        if (believed.isEmpty() && !named.isEmpty()) {
+            throw QuorateException.noAnswer("fewer than f+1 sites say that job "
+                    + Untrusted.line(named.iterator().next()) + " has superseded it");
+        }
+        if (believed.isEmpty() && views.answers().size() < sites.allButFaulty()) {
+            throw views.unproven(
+                    "the corrections of job " + id, sites.allButFaulty(), sites.federation(), views.missing());
+        }
+        return believed;
     }
 
     /** One proven result is enough. That there is none takes the word of f+1 sites. */

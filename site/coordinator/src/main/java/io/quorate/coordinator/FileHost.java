@@ -49,6 +49,11 @@ final class FileHost implements SiteFiles.Host {
     }
 
     @Override
+    public CompletableFuture<List<String>> supersededBy(String jobId) {
+        return loop.callIfCaughtUp(CoreLoop.OWN_CALLS, core -> core.supersededBy(jobId));
+    }
+
+    @Override
     public ClientRole callerRole() {
         return Caller.currentRole();
     }

@@ -268,6 +268,15 @@ class StatementsIT {
 
         assertThat(partsIn(lab.get("foldered"))).isEqualTo(expected);
         assertThat(partsIn(tried)).isEqualTo(expected);
+        assertThat(lab.run("get foldered %s --only a", lab.file("foldered-a"))
+                        .expect(0)
+                        .err())
+                .doesNotContain("superseded");
+        lab.commit("foldered-2", "--supersedes foldered --input foldered" + job);
+        assertThat(lab.run("get foldered %s --only a", lab.file("foldered-a"))
+                        .expect(0)
+                        .err())
+                .contains("superseded by foldered-2");
         assertThat(lab.run("dataset from-job foldered-again foldered").expect(2).err())
                 .contains("dataset put");
         lab.run("output rm foldered").expect(0);

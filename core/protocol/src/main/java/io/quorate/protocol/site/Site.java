@@ -316,6 +316,17 @@ public final class Site implements SiteCore {
     }
 
     @Override
+    public List<String> supersededBy(String jobId) {
+        return corrections
+                .standingOf(
+                        jobId,
+                        id -> register.value(Names.OUTCOME + id)
+                                .filter(Proposal::hasCommitted)
+                                .isPresent())
+                .supersededBy();
+    }
+
+    @Override
     public Optional<JobChart> jobChart(String jobId) {
         return jobs.chart(jobId);
     }

@@ -62,6 +62,9 @@ public interface SiteCore {
 
     Optional<JobView> jobView(String jobId, boolean withIncidents);
 
+    /** The current results that replace this job's, as far as this site knows. */
+    List<String> supersededBy(String jobId);
+
     /** Empty also for a job that began and ended while this site was away. */
     Optional<JobChart> jobChart(String jobId);
 

@@ -49,6 +49,7 @@ final class FolderViews {
         return FolderView.newBuilder()
                 .setOutcome(outcome.get())
                 .setOutline(Outlines.of(job))
+                .addAllSupersededBy(host.supersededBy(id).join())
                 .build();
     }
 }

@@ -37,6 +37,7 @@ import io.quorate.transport.wire.UploadPiece;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -60,6 +61,8 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
     /** The rest of the coordinator. A future that fails with a gRPC status passes it on to the client. */
     public interface Host {
         CompletableFuture<Optional<Decision>> decision(String name);
+
+        CompletableFuture<List<String>> supersededBy(String jobId);
 
         /** Of the client whose call is being handled on this thread. */
         ClientRole callerRole();

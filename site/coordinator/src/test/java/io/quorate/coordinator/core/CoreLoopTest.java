@@ -197,6 +197,11 @@ class CoreLoopTest {
         }
 
         @Override
+        public List<String> supersededBy(String jobId) {
+            return List.of();
+        }
+
+        @Override
         public Optional<JobChart> jobChart(String jobId) {
             return Optional.empty();
         }

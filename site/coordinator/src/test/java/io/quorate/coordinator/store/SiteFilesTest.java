@@ -597,6 +597,11 @@ class SiteFilesTest implements SiteFiles.Host {
     }
 
     @Override
+    public CompletableFuture<List<String>> supersededBy(String jobId) {
+        return CompletableFuture.completedFuture(List.of());
+    }
+
+    @Override
     public ClientRole callerRole() {
         return role;
     }
