@@ -112,7 +112,7 @@ final class Diagnosis {
             add(
                     "federation",
                     "site " + site + " runs with another federation's file: " + examination.getFederationFingerprint(),
-                    "agree on one file, hand it to every member, and restart the sites that had another");
+                    "agree on one file, and hand it to every member; a site says in its log if it needs a restart");
         }
         if (!examination.getRelease().equals(Versions.release())) {
             add(
@@ -149,7 +149,7 @@ final class Diagnosis {
                 .ifPresent(dataset -> add(
                         "store",
                         "site " + site + " does not hold dataset " + dataset.getName() + ": " + dataset.getProblem(),
-                        "do as that says; `quorate sites` lists all that is missing"));
+                        "do as that says, or run `quorate dataset refill " + site + "` for all that is missing"));
     }
 
     private void peers(String site, SiteView view, Predicate<String> answered) {
