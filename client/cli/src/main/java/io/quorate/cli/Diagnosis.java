@@ -87,7 +87,8 @@ final class Diagnosis {
         String finding = "site " + site + " at " + federation.site(site).address() + ": " + words;
         if (words.contains("of the protocol")) {
             add("versions", finding, "compare `quorate --version` here and there");
-        } else if (words.matches("(?i).*(not authorised|certificate|ssl|tls|handshake).*")) {
+        } else if (words.matches("(?i).*(not authorised|certificate|_alert_).*")) {
+// A handshake that times out or is cut off shows only a dark site behind a proxy.
             add(
                     "keys",
                     finding,

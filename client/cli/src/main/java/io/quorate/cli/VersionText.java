@@ -1,5 +1,11 @@
 package io.quorate.cli;
 
+import java.util.Comparator;
+import java.nio.file.DirectoryStream;
+import io.quorate.protocol.model.Hasher;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import com.google.protobuf.ByteString;
 import io.quorate.client.JobCode;
 import io.quorate.protocol.model.Digests;
@@ -16,7 +22,25 @@ final class VersionText implements IVersionProvider {
         Path jar = JobCode.builtIn("settlement").jar();
         return new String[] {
             "quorate " + Versions.release() + ", protocol " + Versions.PROTOCOL + ", Java " + Runtime.version(),
-            "built-in jobs " + Digests.hex(Digests.sha256(ByteString.copyFrom(Files.readAllBytes(jar))))
+            "built-in jobs " + Digests.hex(Digests.sha256(ByteString.copyFrom(Files.readAllBytes(jar)))),
+            "client build " + Digests.hex(digestOfBuild(jar.getParent())).substring(0, 12)
         };
+    }
+
+    /** Of Quorate's own jars. It tells builds between two releases apart, and needs no repository at the time of the build. */
+    private static ByteString digestOfBuild(Path libraries) throws IOException {
+        SortedSet<Path> jars = new TreeSet<>(Comparator.comparing(Path::getFileName));
+        try (DirectoryStream<Path> own = Files.newDirectoryStream(libraries, "quorate-*.jar")) {
+            own.forEach(jars::add);
+        }
+        Optional.of(JobCode.onClassPath(Main.class.getName()).jar()).filter(Files::isRegularFile).ifPresent(jars::add);
+        Hasher build = new Hasher("quorate build");
+        for (Path each : jars) {
+            // Their directories' checksums spare reading them.
+            try (ZipFile zip = new ZipFile(each.toFile())) {
+                zip.stream().forEach(entry -> build.add(entry.getName()).add(entry.getCrc()));
+            }
+        }
+        return build.finish();
     }
 }

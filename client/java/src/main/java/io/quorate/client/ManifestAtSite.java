@@ -1,5 +1,9 @@
 package io.quorate.client;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.CompletableFuture;
+import io.grpc.Deadline;
+import java.util.concurrent.TimeUnit;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
@@ -27,15 +31,20 @@ final class ManifestAtSite {
     /** A million files with short paths. It bounds the memory that a lying site can take. */
     private static final long MAX_BYTES = 128 << 20;
 
+    /** After a first patience. A manifest of a million files may so take minutes, and a trickle is still cut off. */
+    private static final long LEAST_BYTES_PER_MILLI = 256;
+
     private ManifestAtSite() {}
 
-    /** Empty if the site does not deliver it soon, or it is no list of files, or it is far larger than one of so many files. */
+    /** Empty if the site does not deliver it briskly, or it is no list of files, or it is far larger than one of so many files. */
     static Optional<Manifest> read(Site site, ByteString digest, long expectedFiles) {
         long maxBytes = Math.min(MAX_BYTES, SPARE_BYTES + Math.min(expectedFiles, MAX_BYTES) * MAX_BYTES_PER_FILE);
         try (Context.CancellableContext call = Context.current().withCancellation()) {
             Context outer = call.attach();
             try {
-                return download(site, digest, maxBytes);
+                AtomicLong received = new AtomicLong();
+                cancelWhenBehind(call, Patience.after(site.patience().answer()), received);
+                return download(site, digest, maxBytes, received);
             } finally {
                 call.detach(outer);
             }
@@ -44,13 +53,23 @@ final class ManifestAtSite {
         }
     }
 
-    private static Optional<Manifest> download(Site site, ByteString digest, long maxBytes) throws IOException {
+    private static void cancelWhenBehind(Context.CancellableContext call, Deadline first, AtomicLong received) {
+        long leftMillis = first.timeRemaining(TimeUnit.MILLISECONDS) + received.get() / LEAST_BYTES_PER_MILLI;
+        if (leftMillis <= 0 || call.isCancelled()) {
+            call.close();
+        } else {
+            CompletableFuture.delayedExecutor(leftMillis, TimeUnit.MILLISECONDS, Runnable::run).execute(() -> cancelWhenBehind(call, first, received));
+        }
+    }
+
+    private static Optional<Manifest> download(Site site, ByteString digest, long maxBytes, AtomicLong received) throws IOException {
         Iterator<DownloadPiece> pieces = site.files()
-                .withDeadline(Patience.after(site.patience().answer()))
+                
                 .download(DownloadRequest.newBuilder().setBlob(digest).build());
         ByteString bytes = ByteString.EMPTY;
         while (bytes.size() <= maxBytes && pieces.hasNext()) {
             bytes = bytes.concat(pieces.next().getData());
+received.set(bytes.size());
         }
         if (!Digests.sha256(bytes).equals(digest)) {
             return Optional.empty();

@@ -167,15 +167,32 @@ final class HadoopVolume implements Volume {
         if (!fileSystem.exists(resolve(from))) {
             throw new FileNotFoundException(from + " is gone, and may not have become " + to);
         }
-        if (fileSystem.delete(target, false) && rename(resolve(from), target)) {
+        // An object store's rename is a copy and a deletion. The copy may have succeeded, and someone may count on it by now.
+        // There a file replaces another at once when it is closed, so the name need never be free.
+        if (!fileSystem.hasPathCapability(target, CommonPathCapabilities.ABORTABLE_STREAM)
+                && fileSystem.delete(target, false) && rename(resolve(from), target)) {
             return;
         }
-        try (InputStream in = fileSystem.open(resolve(from));
-                Sink out = create(to)) {
-            in.transferTo(out);
-            out.sync();
-        }
+        copy(from, to);
         delete(from);
+    }
+
+    private void copy(String from, String to) throws IOException {
+        try (InputStream in = fileSystem.open(resolve(from))) {
+            Sink out = create(to);
+            boolean isWhole = false;
+            try {
+                in.transferTo(out);
+                out.sync();
+                isWhole = true;
+            } finally {
+                if (isWhole) {
+                    out.close();
+                } else {
+                    out.abandon();
+                }
+            }
+        }
     }
 
     private boolean rename(Path from, Path to) {
@@ -452,6 +469,16 @@ final class HadoopVolume implements Volume {
         void sync() throws IOException {
             if (out.hasCapability(StreamCapabilities.HSYNC)) {
                 out.hsync();
+            }
+        }
+
+        /** Closing would send an object store the rest, and give it the name. */
+        @Override
+        void abandon() throws IOException {
+            if (out.hasCapability(StreamCapabilities.ABORTABLE_STREAM)) {
+                out.abort();
+            } else {
+                close();
             }
         }
 

@@ -113,6 +113,11 @@ interface Volume extends Closeable {
     abstract class Sink extends OutputStream {
         abstract void sync() throws IOException;
 
+        /** Closes a file that is not wanted. It may or may not exist afterwards. */
+        void abandon() throws IOException {
+            close();
+        }
+
         @Override
         public final void write(int oneByte) throws IOException {
             write(new byte[] {(byte) oneByte}, 0, 1);

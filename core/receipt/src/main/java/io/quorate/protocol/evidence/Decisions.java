@@ -1,6 +1,6 @@
 package io.quorate.protocol.evidence;
 
-import static io.quorate.protocol.evidence.Flaw.present;
+import static io.quorate.protocol.evidence.Flaw.opened;
 import static io.quorate.protocol.evidence.Flaw.require;
 
 import com.google.protobuf.ByteString;
@@ -43,7 +43,7 @@ public final class Decisions {
         ByteString digest = Digests.sha256(decision.getProposal());
         List<Precommit> precommits = new ArrayList<>();
         for (Signed signed : decision.getPrecommitsList()) {
-            Precommit precommit = present(
+            Precommit precommit = opened(
                     notary.forValue(digest).openFromSite(signed, Precommit.getDefaultInstance()),
                     "a signature is not that of a site of this federation");
             require(precommit.getProposalSha256().equals(digest), "site %s signed something else", signed.getSigner());

@@ -1,6 +1,6 @@
 package io.quorate.protocol.evidence;
 
-import static io.quorate.protocol.evidence.Flaw.present;
+import static io.quorate.protocol.evidence.Flaw.opened;
 import static io.quorate.protocol.evidence.Flaw.require;
 
 import io.quorate.protocol.model.Federation;
@@ -76,7 +76,7 @@ public final class Evidence {
         requireName(proposal, Names.DATASET, dataset.getName());
         Statements.requireDistinctSigners(binding.getStatementsList());
         for (Signed signed : binding.getStatementsList()) {
-            HoldingStatement statement = present(
+            HoldingStatement statement = opened(
                     notary.openFromSite(signed, HoldingStatement.getDefaultInstance()),
                     "a statement is not a site's word on a dataset");
             require(
@@ -176,7 +176,7 @@ public final class Evidence {
     }
 
     static Request openRequest(Notary notary, Signed signed, Request.KindCase kind) throws Flaw {
-        Request request = present(
+        Request request = opened(
                 notary.openFromClient(signed, Request.getDefaultInstance()),
                 "the request is not signed by a client of this federation");
         require(request.getKindCase() == kind, "the client asked for something else");

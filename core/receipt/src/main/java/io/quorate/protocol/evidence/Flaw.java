@@ -7,8 +7,16 @@ import java.util.Optional;
 final class Flaw extends Exception {
     private static final long serialVersionUID = 1;
 
+    /** A signature did not open, as is also so if the key is newer than the federation's file. */
+    final boolean isOfSignature;
+
     Flaw(String reason) {
+        this(reason, false);
+    }
+
+    private Flaw(String reason, boolean isOfSignature) {
         super(reason, null, false, false);
+        this.isOfSignature = isOfSignature;
     }
 
     static void require(boolean holds, String reason, Object... arguments) throws Flaw {
@@ -17,7 +25,7 @@ final class Flaw extends Exception {
         }
     }
 
-    static <T> T present(Optional<T> value, String reason) throws Flaw {
-        return value.orElseThrow(() -> new Flaw(reason));
+    /** The payload of a signature that has opened. */
+static <T> T opened(Optional<T> payload, String reason) throws Flaw { return payload.orElseThrow(() -> new Flaw(reason, true));
     }
 }

@@ -1,6 +1,6 @@
 package io.quorate.protocol.evidence;
 
-import static io.quorate.protocol.evidence.Flaw.present;
+import static io.quorate.protocol.evidence.Flaw.opened;
 import static io.quorate.protocol.evidence.Flaw.require;
 
 import com.google.common.collect.HashBasedTable;
@@ -61,7 +61,7 @@ record OutcomeRules(Notary notary, SubmitJob job, ByteString specificationDigest
                 "one site's signature appears twice");
         Table<Integer, String, ResultStatement> statements = HashBasedTable.create();
         for (Signed signed : committed.getStatementsList()) {
-            ResultStatement statement = present(
+            ResultStatement statement = opened(
                     Statements.openResult(notary, signed, job.getId(), job.getSpecification()),
                     "a statement is not a site's word on this job");
             require(
@@ -155,7 +155,7 @@ record OutcomeRules(Notary notary, SubmitJob job, ByteString specificationDigest
         Statements.requireDistinctSigners(failed.getStatementsList());
         List<FailureStatement> statements = new ArrayList<>();
         for (Signed signed : failed.getStatementsList()) {
-            statements.add(present(
+            statements.add(opened(
                     Statements.openFailure(notary, signed, job.getId(), job.getSpecification()),
                     "a statement is not a site's word on a failure of this job"));
         }

@@ -96,7 +96,7 @@ public final class Receipts {
                     ? proven
                     : new Proven(proven.job(), proven.outcome(), Optional.of(openListing(receipt, proven.outcome())));
         } catch (Flaw flaw) {
-            return new Rejected(flaw.getMessage());
+            return rejectedFor(flaw);
         }
     }
 
@@ -105,8 +105,14 @@ public final class Receipts {
         try {
             return openOutlined(notary, outline, outcome);
         } catch (Flaw flaw) {
-            return new Rejected(flaw.getMessage());
+            return rejectedFor(flaw);
         }
+    }
+
+    private static Rejected rejectedFor(Flaw flaw) {
+        return new Rejected(flaw.getMessage() + (flaw.isOfSignature
+                ? ". Your federation's file may be older than that key: get the current one from an operator, never from whoever gave you the result. If yours is current, the receipt is damaged, forged or another federation's"
+                : ""));
     }
 
     private static Proven openWhole(Notary notary, Receipt receipt) throws Flaw {

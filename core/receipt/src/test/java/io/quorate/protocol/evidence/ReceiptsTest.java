@@ -87,6 +87,12 @@ class ReceiptsTest {
     }
 
     @Test
+    void saysThatAnUnknownKeyMayBeANewOne() {
+        assertRejected(withLastPrecommit(papers.precommit("e", outcome, 0)), "federation's file may be older");
+        assertThat(Receipts.verify(papers.notary, valid.toBuilder().clearOutcome().build()).toString()).doesNotContain("older");
+    }
+
+    @Test
     void rejectsAResultOfFSitesEvenIfTheRegisterBoundIt() {
         assertRejected(decidedAs(committed(result, papers.statement("b", result))), "computed at 1 site");
         assertRejected(
