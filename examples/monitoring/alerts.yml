@@ -99,6 +99,13 @@ groups:
 
   - name: quorate-data
     rules:
+      - alert: QuorateDeliveryNeedsAttention
+        expr: max by (root, expected, state) (quorate_delivery_state{state=~"late|refused|after_close"}) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Delivery {{ $labels.expected }} under {{ $labels.root }} is {{ $labels.state }}. A console's Deliveries page names the files."
+
       - alert: QuorateOutputShortOfCopies
         expr: max(quorate_outputs_short) > 0
         for: 15m

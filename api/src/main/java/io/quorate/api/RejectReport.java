@@ -104,6 +104,14 @@ public final class RejectReport {
                 .toList();
     }
 
+    /** The files of {@link #objections}, in the same order. */
+    public List<String> pathsOverLimit() {
+        return worst.stream()
+                .filter(file -> !file.objection().isEmpty())
+                .map(Entry::path)
+                .toList();
+    }
+
     /** Fails the job if a file is over the limit. */
     public void requireWithinLimit() {
         if (filesOverLimit > 0) {

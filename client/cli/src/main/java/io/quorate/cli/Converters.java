@@ -1,7 +1,9 @@
 package io.quorate.cli;
 
 import io.quorate.transport.Units;
+import java.time.DateTimeException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.function.ToLongFunction;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
@@ -21,6 +23,19 @@ final class Converters {
         @Override
         public Duration convert(String text) {
             return Duration.ofMillis(read(text, Units::millis));
+        }
+    }
+
+    static final class Moment implements ITypeConverter<Instant> {
+        @Override
+        public Instant convert(String text) {
+            try {
+                return Instant.from(DateTimeFormatter.ISO_DATE_TIME
+                        .withZone(ZoneId.systemDefault())
+                        .parse(text));
+            } catch (DateTimeException e) {
+                throw new TypeConversionException("write a date and time such as 2027-01-05T01:00, not '" + text + "'");
+            }
         }
     }
 

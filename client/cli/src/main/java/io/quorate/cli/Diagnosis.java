@@ -88,7 +88,7 @@ final class Diagnosis {
         if (words.contains("of the protocol")) {
             add("versions", finding, "compare `quorate --version` here and there");
         } else if (words.matches("(?i).*(not authorised|certificate|_alert_).*")) {
-// A handshake that times out or is cut off shows only a dark site behind a proxy.
+            // A handshake that times out or is cut off shows only a dark site behind a proxy.
             add(
                     "keys",
                     finding,

@@ -48,6 +48,7 @@ public final class Main {
 
     private static final List<Class<?>> COMMANDS = List.of(
             DatasetCommand.class,
+            ExpectCommand.class,
             PrepareCommand.class,
             SubmitCommand.class,
             SqlCommand.class,

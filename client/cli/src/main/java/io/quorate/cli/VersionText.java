@@ -1,18 +1,18 @@
 package io.quorate.cli;
 
-import java.util.Comparator;
-import java.nio.file.DirectoryStream;
-import io.quorate.protocol.model.Hasher;
-import java.util.Optional;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import com.google.protobuf.ByteString;
 import io.quorate.client.JobCode;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Hasher;
 import io.quorate.transport.Versions;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import picocli.CommandLine.IVersionProvider;
 
 /** What {@code --version} prints. The built-in jobs' digest is part of each such job's identity. */
@@ -33,7 +33,9 @@ final class VersionText implements IVersionProvider {
         try (DirectoryStream<Path> own = Files.newDirectoryStream(libraries, "quorate-*.jar")) {
             own.forEach(jars::add);
         }
-        Optional.of(JobCode.onClassPath(Main.class.getName()).jar()).filter(Files::isRegularFile).ifPresent(jars::add);
+        Optional.of(JobCode.onClassPath(Main.class.getName()).jar())
+                .filter(Files::isRegularFile)
+                .ifPresent(jars::add);
         Hasher build = new Hasher("quorate build");
         for (Path each : jars) {
             // Their directories' checksums spare reading them.

@@ -84,6 +84,8 @@ class DiagnosisTest {
     @ParameterizedTest
     @CsvSource({
         "cannot be connected to, peers",
+        "the connection failed: handshake timed out after 10000ms, peers",
+        "the connection failed: error:10000438:SSL routines:OPENSSL_internal:TLSV1_ALERT_INTERNAL_ERROR, keys",
         "the other end's certificate is not that of site a, keys",
         "speaks version 2 of the protocol, versions"
     })

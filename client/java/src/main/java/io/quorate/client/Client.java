@@ -165,6 +165,16 @@ public final class Client implements AutoCloseable {
     }
 
     /**
+     * Has each site's console and metrics follow what arrives under this path. The lines are as for {@link #adopt}.
+     *
+     * @return the sites that were told
+     */
+    @CanIgnoreReturnValue
+    public List<String> expect(String root, List<String> expected, Instant due) {
+        return new DeliveryNotices(sites, Datasets.rootAt(root)).expect(new ExpectedFiles(expected), due);
+    }
+
+    /**
      * Binds a committed job's parts as a dataset. They pass through a temporary folder on this machine to the sites
      * that do not hold them, so nothing crosses between sites. The dataset is a copy, and outlives the output.
      * An output that would take over half of the free space there passes through it part by part.

@@ -5,10 +5,7 @@ import com.google.protobuf.ByteString;
 import io.quorate.api.HiddenFiles;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
-import java.nio.file.FileSystems;
-import java.nio.file.InvalidPathException;
-import java.nio.file.Path;
-import java.nio.file.PathMatcher;
+import io.quorate.transport.Glob;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,6 +13,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.regex.PatternSyntaxException;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The files without which a dataset must not be bound. Each line is a path inside the dataset, a glob such as
@@ -25,7 +23,7 @@ import java.util.stream.IntStream;
 final class ExpectedFiles {
     private static final String BYTE_ORDER_MARK = "\uFEFF";
 
-    private final Map<String, PathMatcher> globs = new LinkedHashMap<>();
+    private final Map<String, Glob> globs = new LinkedHashMap<>();
     private final Map<String, ByteString> checksums = new LinkedHashMap<>();
 
     ExpectedFiles(List<String> lines) {
@@ -44,7 +42,7 @@ final class ExpectedFiles {
 
     private void addGlob(String glob) {
         try {
-            globs.put(glob, FileSystems.getDefault().getPathMatcher("glob:" + glob));
+            globs.put(glob, new Glob(glob));
         } catch (PatternSyntaxException e) {
             throw QuorateException.refused("the expected file '" + glob + "' is no glob: " + e.getDescription());
         }
@@ -54,6 +52,15 @@ final class ExpectedFiles {
         if (!checksums.computeIfAbsent(line.path(), path -> line.sha256()).equals(line.sha256())) {
             throw QuorateException.refused("the list of expected files has two checksums for " + line.path());
         }
+    }
+
+    /** One for each line. A checksum's matches just its file. */
+    List<String> asGlobs() {
+        return Stream.concat(
+                        globs.keySet().stream(),
+                        checksums.keySet().stream().map(path -> path.replaceAll("[\\\\*?\\[{]", "\\\\$0")))
+                .distinct()
+                .toList();
     }
 
     /**
@@ -66,7 +73,7 @@ final class ExpectedFiles {
         Map<String, ManifestFile> filled = Maps.filterValues(visible, file -> file.getLengthBytes() > 0);
         List<String> missing = new ArrayList<>();
         globs.forEach((glob, matcher) -> {
-            if (!filled.containsKey(glob) && filled.keySet().stream().noneMatch(path -> matches(matcher, path))) {
+            if (!filled.containsKey(glob) && filled.keySet().stream().noneMatch(matcher::matches)) {
                 missing.add(glob);
             }
         });
@@ -92,14 +99,6 @@ final class ExpectedFiles {
             throw QuorateException.refused(subject + " has other bytes than the checksums say in "
                     + String.join(", ", wrong) + ". Such a file was cut short or changed. Deliver it to every site"
                     + " again and repeat this, or replace it in a bound dataset with `quorate dataset derive`");
-        }
-    }
-
-    private static boolean matches(PathMatcher glob, String path) {
-        try {
-            return glob.matches(Path.of(path));
-        } catch (InvalidPathException notInThisLocale) {
-            return false;
         }
     }
 }

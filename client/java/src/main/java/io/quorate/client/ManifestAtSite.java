@@ -1,13 +1,10 @@
 package io.quorate.client;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.CompletableFuture;
-import io.grpc.Deadline;
-import java.util.concurrent.TimeUnit;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
 import io.grpc.Context;
+import io.grpc.Deadline;
 import io.grpc.StatusRuntimeException;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Manifests;
@@ -19,6 +16,9 @@ import java.util.Iterator;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Reads the manifest that one site has signed for, which no other site need have. */
 final class ManifestAtSite {
@@ -58,18 +58,19 @@ final class ManifestAtSite {
         if (leftMillis <= 0 || call.isCancelled()) {
             call.close();
         } else {
-            CompletableFuture.delayedExecutor(leftMillis, TimeUnit.MILLISECONDS, Runnable::run).execute(() -> cancelWhenBehind(call, first, received));
+            CompletableFuture.delayedExecutor(leftMillis, TimeUnit.MILLISECONDS, Runnable::run)
+                    .execute(() -> cancelWhenBehind(call, first, received));
         }
     }
 
-    private static Optional<Manifest> download(Site site, ByteString digest, long maxBytes, AtomicLong received) throws IOException {
+    private static Optional<Manifest> download(Site site, ByteString digest, long maxBytes, AtomicLong received)
+            throws IOException {
         Iterator<DownloadPiece> pieces = site.files()
-                
                 .download(DownloadRequest.newBuilder().setBlob(digest).build());
         ByteString bytes = ByteString.EMPTY;
         while (bytes.size() <= maxBytes && pieces.hasNext()) {
             bytes = bytes.concat(pieces.next().getData());
-received.set(bytes.size());
+            received.set(bytes.size());
         }
         if (!Digests.sha256(bytes).equals(digest)) {
             return Optional.empty();

@@ -17,6 +17,7 @@ import io.quorate.protocol.wire.SiteAssignment;
 import io.quorate.protocol.wire.SiteView;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.StripesCut;
+import io.quorate.transport.wire.Deliveries;
 import io.quorate.transport.wire.FileSample;
 import io.quorate.transport.wire.Nothing;
 import io.quorate.transport.wire.SurveyReply;
@@ -80,13 +81,18 @@ final class Preparation {
         requireNo(RequestRules.objectionToSites(request.options.build(), federation));
         program.check();
         requireNo(RequestRules.objectionToLayout(program.layoutFor(LEAST_ASSUMED_BYTES)));
-        // Three questions share one round trip, though only a root's first call needs the samples.
+        DeliveryNotices notices = new DeliveryNotices(sites, root);
+        // Four questions share one round trip, though only a root's first call needs the samples.
         try (Canvass<SiteView> views = sites.canvass(site -> site.ask().describeSite(Nothing.getDefaultInstance()));
                 Canvass<Boolean> unused =
                         sites.canvass(site -> program.missingAt(site).isEmpty() && haveCode.add(site.name()));
                 Canvass<FileSample> samples = sites.canvass(site -> site.files()
-                        .sampleFiles(SurveyRequest.newBuilder().setRoot(root).build()))) {
-            return run(awaitEnough(views), samples);
+                        .sampleFiles(SurveyRequest.newBuilder().setRoot(root).build()));
+                Canvass<Deliveries> told = notices.ask()) {
+            PreparedInput prepared = run(awaitEnough(views), samples);
+            notices.reportRefused(
+                    List.copyOf(verdicts.values()), told.replies().answers().values());
+            return prepared;
         }
     }
 

@@ -1,33 +1,36 @@
 package io.quorate.client;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
-import io.quorate.protocol.model.Digests;
-import io.quorate.transport.wire.DownloadPiece;
-import io.quorate.transport.wire.DownloadRequest;
-import java.time.Duration;
-import io.quorate.transport.wire.FileServiceGrpc;
-import java.io.IOException;
+import io.grpc.ManagedChannel;
+import io.grpc.Server;
 import io.grpc.inprocess.InProcessChannelBuilder;
 import io.grpc.inprocess.InProcessServerBuilder;
-import java.util.stream.IntStream;
-import io.grpc.ManagedChannel;
+import io.grpc.stub.StreamObserver;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
-import io.quorate.protocol.model.Manifests;
+import io.quorate.transport.wire.DownloadPiece;
+import io.quorate.transport.wire.DownloadRequest;
+import io.quorate.transport.wire.FileServiceGrpc;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
-import io.grpc.Server;
-import io.grpc.stub.StreamObserver;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import com.google.common.util.concurrent.Uninterruptibles;
-import static org.assertj.core.api.Assertions.assertThat;
+
 @Timeout(120)
 class ManifestAtSiteTest {
     private static final Duration ANSWER = Duration.ofSeconds(10);
     private static final int FILES = 4_000;
 
     private final Manifest manifest = Manifests.of(IntStream.range(0, FILES)
-            .mapToObj(file -> ManifestFile.newBuilder().setPath(file + "x".repeat(4_000)).build())
+            .mapToObj(file ->
+                    ManifestFile.newBuilder().setPath(file + "x".repeat(4_000)).build())
             .toList());
 
     /** Sends so much of the manifest at once, and the rest only once a plain answer is overdue. */
@@ -38,10 +41,14 @@ class ManifestAtSiteTest {
                 .addService(new FileServiceGrpc.FileServiceImplBase() {
                     @Override
                     public void download(DownloadRequest request, StreamObserver<DownloadPiece> out) {
-                        out.onNext(DownloadPiece.newBuilder().setData(bytes.substring(0, promptBytes)).build());
+                        out.onNext(DownloadPiece.newBuilder()
+                                .setData(bytes.substring(0, promptBytes))
+                                .build());
                         if (sendsRest) {
                             Uninterruptibles.sleepUninterruptibly(ANSWER.plusSeconds(1));
-                            out.onNext(DownloadPiece.newBuilder().setData(bytes.substring(promptBytes)).build());
+                            out.onNext(DownloadPiece.newBuilder()
+                                    .setData(bytes.substring(promptBytes))
+                                    .build());
                             out.onCompleted();
                         }
                     }
@@ -50,7 +57,8 @@ class ManifestAtSiteTest {
                 .start();
         ManagedChannel channel = InProcessChannelBuilder.forName(name).build();
         try {
-            return ManifestAtSite.read(new Site("a", channel, new Patience(ANSWER, ANSWER, ANSWER, ANSWER)), Digests.sha256(bytes), FILES);
+            return ManifestAtSite.read(
+                    new Site("a", channel, new Patience(ANSWER, ANSWER, ANSWER, ANSWER)), Digests.sha256(bytes), FILES);
         } finally {
             channel.shutdownNow();
             server.shutdownNow();
@@ -59,7 +67,8 @@ class ManifestAtSiteTest {
 
     @Test
     void aLargeManifestMayTakeLongerThanAPlainAnswer() throws IOException {
-        assertThat(read(manifest.getSerializedSize() - 1, true).map(Manifest::getFilesCount)).contains(FILES);
+        assertThat(read(manifest.getSerializedSize() - 1, true).map(Manifest::getFilesCount))
+                .contains(FILES);
     }
 
     @Test

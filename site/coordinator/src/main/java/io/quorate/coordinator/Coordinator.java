@@ -9,6 +9,8 @@ import io.quorate.coordinator.console.AccessTrail;
 import io.quorate.coordinator.console.AttemptLog;
 import io.quorate.coordinator.console.Chronicle;
 import io.quorate.coordinator.console.Console;
+import io.quorate.coordinator.console.DeliveryWatch;
+import io.quorate.coordinator.console.WatchedRoots;
 import io.quorate.coordinator.core.CoreLoop;
 import io.quorate.coordinator.core.Journal;
 import io.quorate.coordinator.core.Shell;
@@ -64,6 +66,7 @@ final class Coordinator implements Shell {
     private final Members members;
     private final Journal journal;
     private final Chronicle chronicle;
+    private final DeliveryWatch deliveries;
     private final CoreLoop loop;
     private final Peers peers;
     private final EngineSupervisor engine;
@@ -112,9 +115,12 @@ final class Coordinator implements Shell {
                     context.outbox().save(key, value);
                     return key;
                 }));
+        WatchedRoots watched = new WatchedRoots(StateFolder.deliveriesIn(site.state()), InstantSource.system());
+        deliveries = new DeliveryWatch(watched, files, chronicle, InstantSource.system(), handlers);
         server = Servers.builder(site.identity(), members, site.listen(), accesses::record)
                 .executor(handlers)
                 .addService(peers.service())
+                .addService(Servers.forClients(watched))
                 .addService(Servers.forClients(new DoctorService(site, new StoreProbe(files, handlers), members)))
                 .addService(Servers.forClients(new ClientService(
                         loop,
@@ -130,7 +136,13 @@ final class Coordinator implements Shell {
         server.start();
         if (site.console().isPresent()) {
             Console.listen(
-                    site.console().get(), loop, chronicle, site.federation().federation(), metrics, handlers);
+                    site.console().get(),
+                    loop,
+                    chronicle,
+                    deliveries,
+                    site.federation().federation(),
+                    metrics,
+                    handlers);
         }
         engine.start();
         peers.start();

@@ -163,8 +163,10 @@ final class EngineSection {
                                 + " Install them on the machines instead, and name jars in engine.executor_classpath");
             }
             if (!LOCAL_SHUFFLE.getOrDefault(key, value).equalsIgnoreCase(value)) {
-                throw spark.refuse(key, "must be left out: remote and push-based shuffles need a serializer whose records they can"
-                        + " rearrange, and the engine's is none. Spark's external shuffle service does work");
+                throw spark.refuse(
+                        key,
+                        "must be left out: remote and push-based shuffles need a serializer whose records they can"
+                                + " rearrange, and the engine's is none. Spark's external shuffle service does work");
             }
             properties.put(key, value);
         });

@@ -61,6 +61,11 @@ final class StateFolder implements AutoCloseable {
         return folder.resolve("last-federation.toml");
     }
 
+    /** What the console was told to follow. Nothing else depends on it. */
+    static Path deliveriesIn(Path folder) {
+        return folder.resolve("deliveries");
+    }
+
     static Path engineIn(Path folder) {
         return folder.resolve("engine");
     }

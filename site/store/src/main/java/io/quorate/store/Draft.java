@@ -60,7 +60,9 @@ final class Draft implements AutoCloseable {
     @Override
     public void close() throws IOException {
         try {
-            if (open) { open = false; sink.abandon();
+            if (open) {
+                open = false;
+                sink.abandon();
             }
         } catch (IOException e) {
             // HDFS throws the very exception that failed the write again. A try-with-resources cannot add that

@@ -167,10 +167,12 @@ final class HadoopVolume implements Volume {
         if (!fileSystem.exists(resolve(from))) {
             throw new FileNotFoundException(from + " is gone, and may not have become " + to);
         }
-        // An object store's rename is a copy and a deletion. The copy may have succeeded, and someone may count on it by now.
+        // An object store's rename is a copy and a deletion. The copy may have succeeded, and someone may count on it
+        // by now.
         // There a file replaces another at once when it is closed, so the name need never be free.
         if (!fileSystem.hasPathCapability(target, CommonPathCapabilities.ABORTABLE_STREAM)
-                && fileSystem.delete(target, false) && rename(resolve(from), target)) {
+                && fileSystem.delete(target, false)
+                && rename(resolve(from), target)) {
             return;
         }
         copy(from, to);

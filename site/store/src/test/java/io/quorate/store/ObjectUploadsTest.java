@@ -1,18 +1,19 @@
 package io.quorate.store;
 
-import java.util.ArrayList;
-import java.io.ByteArrayOutputStream;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import org.apache.hadoop.fs.Abortable;
 import org.apache.hadoop.fs.Path;
-import org.apache.hadoop.util.Progressable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 class ObjectUploadsTest {
     private static final List<String> REQUESTS = new ArrayList<>();
 
@@ -82,12 +83,15 @@ class ObjectUploadsTest {
 
     @Test
     void anUnwantedDraftIsNeverUploaded() throws IOException {
-        try (HadoopVolume volume = open(); Draft draft = new Draft(volume, "part")) {
+        try (HadoopVolume volume = open();
+                Draft draft = new Draft(volume, "part")) {
             draft.write("unwanted".getBytes(UTF_8), 0, 8);
             REQUESTS.clear();
         }
 
-        assertThat(REQUESTS).anyMatch(request -> request.startsWith("ABORT")).noneMatch(request -> request.startsWith("PUT"));
+        assertThat(REQUESTS)
+                .anyMatch(request -> request.startsWith("ABORT"))
+                .noneMatch(request -> request.startsWith("PUT"));
     }
 
     @Test

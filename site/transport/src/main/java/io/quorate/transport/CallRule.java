@@ -60,6 +60,7 @@ record CallRule(ClientRole role, int requestBytes, int atOnce, int unseenBytes) 
             Map.entry("Upload", new CallRule(SUBMIT, PIECE_BYTES, WRITES, Transport.WINDOW_BYTES)),
             Map.entry("SampleFiles", new CallRule(SUBMIT, NAME_BYTES, WRITES, WORK_BYTES)),
             Map.entry("Checksum", new CallRule(SUBMIT, PIECE_BYTES, WRITES, WORK_BYTES)),
+            Map.entry("Watch", new CallRule(SUBMIT, PIECE_BYTES, WRITES, WORK_BYTES)),
             Map.entry("Cut", new CallRule(SUBMIT, PIECE_BYTES, WRITES, WORK_BYTES)),
             Map.entry("Prepare", new CallRule(SUBMIT, PIECE_BYTES, WRITES, WORK_BYTES)),
             Map.entry("Survey", new CallRule(SUBMIT, NAME_BYTES, WRITES, WORK_BYTES)));

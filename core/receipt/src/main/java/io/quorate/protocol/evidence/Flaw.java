@@ -26,6 +26,7 @@ final class Flaw extends Exception {
     }
 
     /** The payload of a signature that has opened. */
-static <T> T opened(Optional<T> payload, String reason) throws Flaw { return payload.orElseThrow(() -> new Flaw(reason, true));
+    static <T> T opened(Optional<T> payload, String reason) throws Flaw {
+        return payload.orElseThrow(() -> new Flaw(reason, true));
     }
 }

@@ -38,6 +38,9 @@ public final class Limits {
     /** Each is listed with a second digest. */
     public static final int MAX_PARTS_IN_FOLDERS = MAX_PARTITIONS / 2;
 
+    /** Of one root, on a site's console. Each is a row there, and has metrics of its own. */
+    public static final int MAX_WATCHED_GLOBS = 1_000;
+
     /** Room for a Hadoop job's whole configuration. Larger things travel as shipped files. */
     public static final int MAX_SPECIFICATION_BYTES = 256 << 10;
 

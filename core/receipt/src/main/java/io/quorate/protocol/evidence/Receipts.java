@@ -110,9 +110,10 @@ public final class Receipts {
     }
 
     private static Rejected rejectedFor(Flaw flaw) {
-        return new Rejected(flaw.getMessage() + (flaw.isOfSignature
-                ? ". Your federation's file may be older than that key: get the current one from an operator, never from whoever gave you the result. If yours is current, the receipt is damaged, forged or another federation's"
-                : ""));
+        return new Rejected(flaw.getMessage()
+                + (flaw.isOfSignature
+                        ? ". Your federation's file may be older than that key: get the current one from an operator, never from whoever gave you the result. If yours is current, the receipt is damaged, forged or another federation's"
+                        : ""));
     }
 
     private static Proven openWhole(Notary notary, Receipt receipt) throws Flaw {

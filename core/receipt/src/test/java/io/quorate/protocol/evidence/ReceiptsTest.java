@@ -89,7 +89,10 @@ class ReceiptsTest {
     @Test
     void saysThatAnUnknownKeyMayBeANewOne() {
         assertRejected(withLastPrecommit(papers.precommit("e", outcome, 0)), "federation's file may be older");
-        assertThat(Receipts.verify(papers.notary, valid.toBuilder().clearOutcome().build()).toString()).doesNotContain("older");
+        assertThat(Receipts.verify(
+                                papers.notary, valid.toBuilder().clearOutcome().build())
+                        .toString())
+                .doesNotContain("older");
     }
 
     @Test

@@ -70,12 +70,18 @@ public final class Console implements AutoCloseable {
             ConsoleSettings settings,
             CoreLoop loop,
             Chronicle chronicle,
+            DeliveryWatch deliveries,
             Federation federation,
             PrometheusMeterRegistry metrics,
             Executor executor)
             throws IOException {
         Reports reports = new Reports(
-                new Observer(loop::call, metrics), chronicle, federation, settings.sparkUi(), InstantSource.system());
+                new Observer(loop::call, metrics),
+                chronicle,
+                federation,
+                settings.sparkUi(),
+                deliveries::reports,
+                InstantSource.system());
         return new Console(settings, reports, metrics, executor);
     }
 
@@ -122,6 +128,8 @@ public final class Console implements AutoCloseable {
                 case "/machines" -> Reply.text(HTTP_OK, liveMachines());
                 case "/api/v1/site" -> Reply.json(reports.site(Observer.PATIENCE));
                 case "/api/v1/jobs" -> Reply.json(reports.jobs(limit(uri)));
+                case "/api/v1/deliveries" ->
+                    Reply.json(new Reports.Nights(reports.deliveries().get()));
                 case "/api/v1/audit" -> Reply.json(reports.audit(limit(uri)));
                 default -> path.startsWith("/api/") ? job(path) : file(path);
             };

@@ -41,6 +41,7 @@ final class Gauges {
         families.values().forEach(family -> family.rows().clear());
         family("heap.kept.ratio", "The share of the coordinator's heap that its last full collection left in use")
                 .add(keptShareOfHeap());
+        reports.deliveries().get().forEach(this::ofDeliveries);
         Family answers = family("core.answers", "1 if the core thread answered this scrape");
         try {
             ofSite(reports.site(PATIENCE));
@@ -95,6 +96,30 @@ final class Gauges {
         Family unbounded = family("unbounded.sent.bytes", "Files sent outside the traffic bound since the last start");
         unbounded.add((double) site.blobBytesSent(), "kind", "blob");
         unbounded.add((double) site.rescueBytesSent(), "kind", "rescue");
+    }
+
+    private void ofDeliveries(DeliveryReport report) {
+        family("deliveries.unknown", "1 if the watched root cannot be looked at")
+                .add(report.problem().isPresent(), "root", report.root());
+        for (DeliveryReport.State state : DeliveryReport.State.values()) {
+            family("deliveries", "The deliveries under a watched root, by state")
+                    .add(
+                            count(report.deliveries(), each -> each.state() == state),
+                            "root",
+                            report.root(),
+                            "state",
+                            Texts.label(state));
+        }
+        report.deliveries()
+                .forEach(each -> family("delivery.state", "1 for the state that an expected delivery is in")
+                        .add(
+                                true,
+                                "root",
+                                report.root(),
+                                "expected",
+                                each.expected(),
+                                "state",
+                                Texts.label(each.state())));
     }
 
     private void ofJobs(List<JobReport> open) {

@@ -13,15 +13,23 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Joins what the register has bound, from the {@link Chronicle}, to what the core sees now. */
 record Reports(
-        Observer observer, Chronicle chronicle, Federation federation, Optional<URI> sparkUi, InstantSource clock) {
+        Observer observer,
+        Chronicle chronicle,
+        Federation federation,
+        Optional<URI> sparkUi,
+        Supplier<List<DeliveryReport>> deliveries,
+        InstantSource clock) {
 
     /** @param total how many there are, beside those that are listed */
     record Jobs(int total, List<JobSummary> jobs) {}
+
+    record Nights(List<DeliveryReport> roots) {}
 
     record Audit(int total, List<AuditEntry> entries) {}
 

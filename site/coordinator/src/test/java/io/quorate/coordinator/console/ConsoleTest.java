@@ -150,7 +150,8 @@ class ConsoleTest {
         Chronicle chronicle = new Chronicle(new Recovered(new TreeMap<>()), InstantSource.system(), Runnable::run);
         console = Optional.of(new Console(
                 read(text),
-                new Reports(observer, chronicle, Fixtures.FEDERATION, Optional.empty(), InstantSource.system()),
+                new Reports(
+                        observer, chronicle, Fixtures.FEDERATION, Optional.empty(), List::of, InstantSource.system()),
                 metrics,
                 Runnable::run));
     }

@@ -80,7 +80,10 @@ public final class MachineHealth {
         state.heartbeatsSinceProbe++;
         state.stalledHeartbeats = state.probing || state.failures > 0 ? state.stalledHeartbeats + 1 : 0;
         if (state.probing && state.stalledHeartbeats >= UNANSWERED_HEARTBEATS && state.problem.isEmpty()) {
-            setProblem(state, "its store does not answer, or it is overloaded: writing a file there and running a test job have taken over " + UNANSWERED_SECONDS + " s");
+            setProblem(
+                    state,
+                    "its store does not answer, or it is overloaded: writing a file there and running a test job have taken over "
+                            + UNANSWERED_SECONDS + " s");
         }
         // A new executor could not start without its scratch folder, and the cause would no longer be reported.
         boolean restartMayHelp = state.finding != Finding.SCRATCH_UNWRITABLE;

@@ -252,7 +252,7 @@ public final class Preparation {
                         request,
                         manifest.build(),
                         splits,
-                        failedFiles.values(),
+                        failedFiles,
                         map -> added.get(maps.get(map)).stream().findFirst().or(() -> findKept(maps.get(map))))
                 .ifPresent(answer::setVerdicts);
         if (request.getKeepNothing()) {

@@ -11,9 +11,9 @@ import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.FileVerdicts;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.PrepareFiles;
-import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.function.IntFunction;
 
 /** Judges prepared files as the job's reducers will, from the tallies that their maps have left. It stops no job. */
@@ -38,7 +38,7 @@ public final class PreparedFiles {
             PrepareFiles request,
             Manifest files,
             List<List<Manifests.Split>> splits,
-            Collection<String> failures,
+            SortedMap<Integer, String> failures,
             IntFunction<Optional<KeptMaps.Output>> outputOfMap) {
         int lastStripe = Math.max(1, request.getSpecification().getStripes()) - 1;
         if (!request.getStripesList().contains(lastStripe)) {
@@ -61,10 +61,13 @@ public final class PreparedFiles {
                 report.add(files.getFiles(file).getPath(), whole, limit);
             }
         }
+        Iterable<String> failed = Iterables.transform(
+                failures.keySet(), file -> files.getFiles(file).getPath());
         return Optional.of(FileVerdicts.newBuilder()
                 .setInvalidFiles(failures.size() + report.filesOverLimit())
-                .addAllObjections(
-                        Iterables.limit(Iterables.concat(failures, report.objections()), RejectReport.MAX_FILES))
+                .addAllObjections(Iterables.limit(
+                        Iterables.concat(failures.values(), report.objections()), RejectReport.MAX_FILES))
+                .addAllPaths(Iterables.limit(Iterables.concat(failed, report.pathsOverLimit()), RejectReport.MAX_FILES))
                 .build());
     }
 

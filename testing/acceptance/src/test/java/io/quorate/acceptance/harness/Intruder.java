@@ -1,5 +1,6 @@
 package io.quorate.acceptance.harness;
 
+import io.quorate.transport.wire.DeliveryServiceGrpc;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
@@ -31,7 +32,7 @@ import java.util.stream.Stream;
 public final class Intruder implements AutoCloseable {
     public static final List<MethodDescriptor<?, ?>> CLIENTS_CALLS = Stream.of(
                     ClientServiceGrpc.getServiceDescriptor(),
-                    FileServiceGrpc.getServiceDescriptor(),
+                    FileServiceGrpc.getServiceDescriptor(),DeliveryServiceGrpc.getServiceDescriptor(),
                     DoctorServiceGrpc.getServiceDescriptor())
             .flatMap(service -> service.getMethods().stream())
             .toList();

@@ -1,5 +1,6 @@
 // Asks the site for what the page shows, once a second while it is looked at.
 
+import { deliveriesNote, deliveriesPage } from './deliveries.js';
 import { badge, h, icon, patch } from './dom.js';
 import { duration, time, zone } from './format.js';
 import { jobPage, verdictOf } from './job.js';
@@ -9,7 +10,7 @@ import { drawVotes, onClick, onPointer } from './votes.js';
 const INTERVAL_MILLIS = 1_000;
 const HIDDEN_INTERVAL_MILLIS = 15_000;
 const PATIENCE_MILLIS = 4_000;
-const TABS = [['', 'Now'], ['jobs', 'Jobs'], ['federation', 'Federation'], ['audit', 'Audit trail']];
+const TABS = [['', 'Now'], ['jobs', 'Jobs'], ['deliveries', 'Deliveries'], ['federation', 'Federation'], ['audit', 'Audit trail']];
 
 class Unknown extends Error {}
 
@@ -32,6 +33,7 @@ const route = () => location.hash.split('/').slice(1);
 /** Returns how to draw the page, and the job that it is about, if any. */
 async function load(site, [tab, id, unfolded]) {
   if (tab === 'federation') return { content: () => federationPage(site) };
+  if (tab === 'deliveries') return get('deliveries').then((deliveries) => ({ content: () => deliveriesPage(deliveries, site) }));
   if (tab === 'audit') return get('audit?limit=500').then((audit) => ({ content: () => auditPage(audit) }));
   if (tab === 'jobs' && !id) return get('jobs?limit=500').then((jobs) => ({ content: () => jobsCard(jobs, site.now) }));
   if (tab === 'jobs') {
@@ -44,7 +46,8 @@ async function load(site, [tab, id, unfolded]) {
   }
   const jobs = await get('jobs?limit=8');
   const foremost = jobs.jobs.length > 0 ? await get(`jobs/${jobs.jobs[0].id}`) : null;
-  return { job: foremost?.job, content: () => overviewPage(site, jobs, foremost) };
+  const deliveries = await get('deliveries');
+  return { job: foremost?.job, content: () => [deliveriesNote(deliveries), overviewPage(site, jobs, foremost)] };
 }
 
 function header(site) {

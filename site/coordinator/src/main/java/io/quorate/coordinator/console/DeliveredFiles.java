@@ -1,0 +1,105 @@
+package io.quorate.coordinator.console;
+
+import io.quorate.coordinator.console.DeliveryReport.Delivery;
+import io.quorate.coordinator.console.DeliveryReport.State;
+import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.wire.Manifest;
+import io.quorate.protocol.wire.ManifestFile;
+import io.quorate.store.StoredFile;
+import io.quorate.transport.Glob;
+import io.quorate.transport.wire.Deliveries;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+
+/** Works out the state of each file under a root, from its listing and the datasets that were made of it. */
+final class DeliveredFiles {
+    private static final int MAX_EXAMPLES = 5;
+
+    /** What no job reads, such as a file that is still arriving. The rule is HiddenFiles', whose module a coordinator may not load. */
+    private static final Pattern HIDDEN = Pattern.compile("(^|/)(\\.|_(?![^/]*=))");
+
+    private final Deliveries told;
+    private final SortedMap<String, StoredFile> files = new TreeMap<>();
+    private final Set<String> inSomeDataset = new HashSet<>();
+    private final Set<String> refused;
+    private boolean isClosed;
+
+    DeliveredFiles(Deliveries told, List<StoredFile> listing) {
+        this.told = told;
+        refused = new HashSet<>(told.getRefused().getPathsList());
+        listing.forEach(file -> files.put(file.path(), file));
+    }
+
+    /** The newest dataset first. */
+    void addDataset(String datasetRoot, Manifest manifest, Instant boundAt) {
+        Set<String> stillRead = new HashSet<>();
+        for (ManifestFile bound : manifest.getFilesList()) {
+            // A correction may have brought a file that was never delivered.
+            StoredFile file =
+                    files.computeIfAbsent(bound.getPath(), path -> new StoredFile(path, bound.getLengthBytes(), 0, ""));
+            if (file.lengthBytes() == bound.getLengthBytes() && file.modifiedEpochMillis() <= boundAt.toEpochMilli()) {
+                inSomeDataset.add(file.path());
+            }
+            if (refused.contains(file.path())
+                    && Manifests.rootOf(bound, datasetRoot).equals(told.getRoot())) {
+                stillRead.add(file.path());
+            }
+        }
+        if (!isClosed) {
+            refused.retainAll(stillRead);
+        }
+        isClosed = true;
+    }
+
+    /** @param hasResult a job has then accepted the refused files, under another limit */
+    List<Delivery> deliveries(boolean hasResult, Instant now) {
+        Function<StoredFile, State> stateOf = file -> isClosed && !inSomeDataset.contains(file.path())
+                ? State.AFTER_CLOSE
+                : refused.contains(file.path()) && !hasResult ? State.REFUSED : State.IN;
+        State missing =
+                isClosed || now.toEpochMilli() >= told.getExpected().getDueEpochMillis() ? State.LATE : State.AWAITED;
+        List<StoredFile> counted = files.values().stream()
+                .filter(file ->
+                        file.lengthBytes() > 0 && !HIDDEN.matcher(file.path()).find())
+                .toList();
+        Set<StoredFile> unexpected = new LinkedHashSet<>(counted);
+        List<Delivery> deliveries = new ArrayList<>();
+        for (String expected : told.getExpected().getGlobsList()) {
+            Glob glob = new Glob(expected);
+            List<StoredFile> matching =
+                    counted.stream().filter(file -> glob.matches(file.path())).toList();
+            matching.forEach(unexpected::remove);
+            deliveries.add(delivery(expected, matching, stateOf, missing));
+        }
+        if (!unexpected.isEmpty()) {
+            deliveries.add(delivery("", unexpected, stateOf, missing));
+        }
+        deliveries.sort(Comparator.comparing(Delivery::state));
+        return deliveries;
+    }
+
+    private static Delivery delivery(
+            String expected, Collection<StoredFile> files, Function<StoredFile, State> stateOf, State missing) {
+        State state = files.stream().map(stateOf).min(Comparator.naturalOrder()).orElse(missing);
+        return new Delivery(
+                expected,
+                state,
+                files.size(),
+                files.stream().mapToLong(StoredFile::lengthBytes).sum(),
+                files.stream()
+                        .filter(file -> state != State.IN && stateOf.apply(file) == state)
+                        .map(StoredFile::path)
+                        .limit(MAX_EXAMPLES)
+                        .toList());
+    }
+}

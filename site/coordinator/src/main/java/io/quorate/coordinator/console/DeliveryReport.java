@@ -1,0 +1,40 @@
+package io.quorate.coordinator.console;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What has become of the deliveries under one root, in this site's store.
+ *
+ * @param due empty if nobody has said what to expect
+ * @param dataset the newest that was adopted from the root, or derived from such a one
+ * @param result the newest committed job on that dataset
+ * @param problem why the store could not be looked at. There are then no deliveries
+ */
+record DeliveryReport(
+        String root,
+        Instant lookedAt,
+        Optional<Instant> due,
+        Optional<String> dataset,
+        Optional<String> result,
+        Optional<String> problem,
+        List<Delivery> deliveries) {
+    /** The most pressing first. */
+    enum State {
+        /** A file came or changed after the root was adopted, and no correction has it. So it is in no result. */
+        AFTER_CLOSE,
+        /** A file would stop the job. */
+        REFUSED,
+        LATE,
+        AWAITED,
+        IN
+    }
+
+    /**
+     * @param expected a glob, or empty for the files that match none
+     * @param state that of its most pressing file
+     * @param examples some of its files that are refused or came after the close
+     */
+    record Delivery(String expected, State state, int files, long bytes, List<String> examples) {}
+}

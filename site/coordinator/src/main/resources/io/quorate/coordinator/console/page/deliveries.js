@@ -1,0 +1,49 @@
+// What has become of the deliveries that `quorate expect` announced.
+
+import { adviceList, badge, card, h, note, table } from './dom.js';
+import { bytes, count, number, time } from './format.js';
+import { jobLink } from './job.js';
+
+// The most pressing first: a tone, a name, and what to do.
+const STATES = {
+  after_close: ['bad', 'After the close', 'It is in no result. Add it with quorate dataset derive, and supersede the job.'],
+  refused: ['bad', 'Refused', 'It would stop the job, and quorate prepare says why. Have it sent again.'],
+  late: ['warn', 'Late'],
+  awaited: ['idle', 'Awaited'],
+  in: ['good', 'In'],
+};
+
+const tally = (deliveries) => Object.entries(STATES)
+  .map(([state, [, name]]) => [deliveries.filter((delivery) => delivery.state === state).length, name.toLowerCase()])
+  .filter(([amount]) => amount > 0)
+  .map(([amount, name]) => `${number(amount)} ${name}`)
+  .join(', ');
+
+const needsAttention = ({ problem, deliveries }) => problem || deliveries.some(({ state }) => state !== 'in' && state !== 'awaited');
+
+export const deliveriesNote = ({ roots }) => roots.filter(needsAttention).map(({ root, deliveries }) =>
+  h('p.card.warn', h('span', h('strong', `Deliveries under ${root}: `), h('a', { href: '#/deliveries' }, tally(deliveries) || 'unknown'), '.')));
+
+function rootCard({ root, lookedAt, due, dataset, result, problem, deliveries }, site) {
+  return card(null, root,
+    problem ? h('p', badge('bad', 'Unknown'), ` The store cannot be looked at: ${problem}`) : h('p',
+      deliveries.length > 0 && h('strong', `${tally(deliveries)}. `),
+      due && `Due ${time(due)}. `,
+      dataset && `Closed as dataset ${dataset}. `,
+      result && ['Its result is ', jobLink(result), '.']),
+    deliveries.length > 0 && table(['Expected', 'State', 'Arrived', 'Files at fault'], deliveries.map((delivery) => {
+      const [tone, name, advice] = STATES[delivery.state];
+      return [
+        delivery.expected || h('span.note', 'Other files'),
+        badge(tone, name),
+        delivery.files > 0 ? `${bytes(delivery.bytes)} in ${count(delivery.files, 'file')}` : '',
+        advice && [delivery.examples.join(', '), note(advice)],
+      ];
+    })),
+    note(`In the store of site ${site.name}, at ${time(lookedAt)}.`));
+}
+
+export const deliveriesPage = ({ roots }, site) => (roots.length > 0
+  ? roots.map((root) => rootCard(root, site))
+  : card('deliveries', 'No deliveries are expected',
+    adviceList([{ text: 'Say what a night must have, and it appears here.', command: 'quorate expect PATH FILE --due 2027-01-05T01:00' }])));

@@ -1,0 +1,98 @@
+package io.quorate.acceptance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.quorate.acceptance.harness.Browser;
+import io.quorate.acceptance.harness.Lab;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+
+/** What the console of a site shows of a night with a late bank, a malformed file and a correction. */
+@Order(108)
+class WatchedNightIT {
+    private static final String LINE =
+            "3f2b8c1e-9a47-4d06-b5e1-0c7d2a96f3b8,BK07DEFF,BK07DEFF,BK21GB2L,EUR,125,2027-01-05,NEW,,,\n";
+
+    private final Lab lab = Lab.shared(Labs.EMBEDDED);
+    private final List<String> consoles = lab.describe().getAsJsonArray("sites").asList().stream()
+            .map(site -> site.getAsJsonObject().get("console").getAsString())
+            .toList();
+
+    @Test
+    void everySitesMetricsFollowEachDelivery() {
+        Path banks =
+                lab.write("watched", Map.of("banks", "one/*\ntwo/*\nsix/*\n")).resolve("banks");
+        lab.run("expect inbox/watched %s --due 2999-01-01T01:00", banks).expect(0);
+        awaitStates("awaited", "awaited", "awaited");
+
+        deliver("first", Map.of("one/a", LINE, "two/a", LINE.replace(',', ';')));
+        lab.run("prepare inbox/watched --job settlement --stripes 1").expect(0);
+        lab.run("expect inbox/watched %s", banks).expect(0);
+        awaitStates("in", "refused", "late");
+
+        deliver("again", Map.of("two/a", LINE + LINE));
+        lab.run("prepare inbox/watched --job settlement --stripes 1").expect(0);
+        awaitStates("in", "in", "late");
+
+        lab.run("dataset adopt watched inbox/watched").expect(0);
+        Path late = deliver("late", Map.of("six/a", LINE));
+        awaitStates("in", "in", "after_close");
+
+        lab.run("dataset derive watched-c1 --from watched --put %s", late).expect(0);
+        awaitStates("in", "in", "in");
+    }
+
+    @Test
+    void thePageLeadsToALateDelivery() throws IOException {
+        Path banks = lab.write("shown", Map.of("banks", "one/*\ntwo/*\n")).resolve("banks");
+        try (Browser browser = new Browser()) {
+            lab.run("lab deliver %s inbox/shown", lab.write("shown-one", Map.of("one/a", "bad\n")))
+                    .expect(0);
+            lab.run("prepare inbox/shown --job settlement --stripes 1").expect(0);
+            lab.run("expect inbox/shown %s", banks).expect(0);
+            browser.open(consoles.get(0));
+            browser.awaitText("main", "Deliveries under inbox/shown: 1 refused, 1 late");
+            browser.click("1 refused, 1 late");
+            browser.awaitText("main", "one/a");
+            browser.photograph("deliveries");
+
+            lab.run("lab deliver %s inbox/shown", lab.write("shown-two", Map.of("one/a", LINE, "two/a", LINE)))
+                    .expect(0);
+            lab.run("prepare inbox/shown --job settlement --stripes 1").expect(0);
+            browser.awaitText("main", "2 in.");
+            assertThat(browser.complaints()).isEmpty();
+        }
+    }
+
+    @CanIgnoreReturnValue
+    private Path deliver(String name, Map<String, String> files) {
+        Path folder = lab.write("watched-" + name, files);
+        lab.run("lab deliver %s inbox/watched", folder).expect(0);
+        return folder;
+    }
+
+    private void awaitStates(String one, String two, String six) {
+        List<String> series = Map.of("one", one, "two", two, "six", six).entrySet().stream()
+                .map(bank -> "quorate_delivery_state{expected=\"%s/*\",root=\"inbox/watched\",state=\"%s\"} 1"
+                        .formatted(bank.getKey(), bank.getValue()))
+                .toList();
+        consoles.forEach(console -> Lab.awaitUntil(
+                console + " shows " + series, () -> series.stream().allMatch(metricsOf(console)::contains)));
+    }
+
+    private static String metricsOf(String console) {
+        try (InputStream in = URI.create(console + "/metrics").toURL().openStream()) {
+            return new String(in.readAllBytes(), UTF_8);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
