@@ -1,6 +1,5 @@
 package io.quorate.acceptance.harness;
 
-import io.quorate.transport.wire.DeliveryServiceGrpc;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
@@ -18,6 +17,7 @@ import io.quorate.transport.Channels;
 import io.quorate.transport.Identity;
 import io.quorate.transport.SiteEntry;
 import io.quorate.transport.wire.ClientServiceGrpc;
+import io.quorate.transport.wire.DeliveryServiceGrpc;
 import io.quorate.transport.wire.DoctorServiceGrpc;
 import io.quorate.transport.wire.FileServiceGrpc;
 import java.io.IOException;
@@ -32,7 +32,8 @@ import java.util.stream.Stream;
 public final class Intruder implements AutoCloseable {
     public static final List<MethodDescriptor<?, ?>> CLIENTS_CALLS = Stream.of(
                     ClientServiceGrpc.getServiceDescriptor(),
-                    FileServiceGrpc.getServiceDescriptor(),DeliveryServiceGrpc.getServiceDescriptor(),
+                    FileServiceGrpc.getServiceDescriptor(),
+                    DeliveryServiceGrpc.getServiceDescriptor(),
                     DoctorServiceGrpc.getServiceDescriptor())
             .flatMap(service -> service.getMethods().stream())
             .toList();
