@@ -10,9 +10,10 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.zip.ZipFile;
 import picocli.CommandLine.IVersionProvider;
 
 /** What {@code --version} prints. The built-in jobs' digest is part of each such job's identity. */
@@ -29,7 +30,7 @@ final class VersionText implements IVersionProvider {
 
     /** Of Quorate's own jars. It tells builds between two releases apart, and needs no repository at the time of the build. */
     private static ByteString digestOfBuild(Path libraries) throws IOException {
-        SortedSet<Path> jars = new TreeSet<>(Comparator.comparing(Path::getFileName));
+        NavigableSet<Path> jars = new TreeSet<>(Comparator.comparing(Path::getFileName));
         try (DirectoryStream<Path> own = Files.newDirectoryStream(libraries, "quorate-*.jar")) {
             own.forEach(jars::add);
         }

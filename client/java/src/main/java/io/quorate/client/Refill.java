@@ -44,6 +44,7 @@ record Refill(Sites sites, BindDataset dataset, Manifest manifest) {
                 manifest,
                 dataset.getManifestDigest(),
                 (path, use) -> relay.lend(positions.get(path), use));
-        return new Delivery(borrowed, Optional.empty(), surveys).refill(sites, site, dataset.getName());
+        return new Delivery(borrowed, Optional.empty(), surveys, sites.threads())
+                .refill(sites, site, dataset.getName());
     }
 }

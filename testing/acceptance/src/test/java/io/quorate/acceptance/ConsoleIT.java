@@ -160,9 +160,10 @@ class ConsoleIT {
                 rules.resolveSibling("alerts-test.yml").toString()));
 
         Path banks = lab.write("alerted", Map.of("banks", "one/*\n")).resolve("banks");
-lab.run("expect inbox/alerted %s --due 2999-01-01T01:00", banks).expect(0);
-Lab.awaitUntil("the site has looked at its store", () -> new String(get("/metrics"), UTF_8).contains("inbox/alerted"));
-new Drill(lab).start().expectRightResult();
+        lab.run("expect inbox/alerted %s --due 2999-01-01T01:00", banks).expect(0);
+        Lab.awaitUntil(
+                "the site has looked at its store", () -> new String(get("/metrics"), UTF_8).contains("inbox/alerted"));
+        new Drill(lab).start().expectRightResult();
         Drill drill = new Drill(lab).startAndHold(Drill.Moment.BEFORE_LAST_VOTE, "--deadline 4h");
         Path scrape = Files.write(lab.file("metrics"), get("/metrics"));
         Tools.run(new ProcessBuilder(promtool, "check", "metrics").redirectInput(scrape.toFile()));

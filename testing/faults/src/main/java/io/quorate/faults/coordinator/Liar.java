@@ -135,11 +135,11 @@ final class Liar implements SiteCore {
     }
 
     @Override
-public List<String> supersededBy(String jobId) {
-return core.supersededBy(jobId);
-}
+    public List<String> supersededBy(String jobId) {
+        return core.supersededBy(jobId);
+    }
 
-@Override
+    @Override
     public Optional<JobChart> jobChart(String jobId) {
         return core.jobChart(jobId);
     }
