@@ -14,7 +14,7 @@ final class Flaw extends Exception {
         this(reason, false);
     }
 
-    private Flaw(String reason, boolean isOfSignature) {
+    Flaw(String reason, boolean isOfSignature) {
         super(reason, null, false, false);
         this.isOfSignature = isOfSignature;
     }

@@ -167,7 +167,9 @@ public final class Receipts {
         try {
             return Decisions.check(notary, decision);
         } catch (Flaw flaw) {
-            throw new Flaw("the register's decision on " + subject + " is not proven: " + flaw.getMessage());
+            throw new Flaw(
+                    "the register's decision on " + subject + " is not proven: " + flaw.getMessage(),
+                    flaw.isOfSignature);
         }
     }
 }
