@@ -1,0 +1,57 @@
+# Folders, and one folder with proof
+
+## The problem
+
+A clearing house must give each bank its own statement. A result was a row of parts that only verified together, so whoever could check one line could read all forty banks'.
+A bank has to know offline that its folder is certified and complete, and must not learn the others' contents, not even by testing a guess against a hash. A position is one
+short line, so such a guess is cheap.
+
+## Where a folder's files are kept
+
+| Option | |
+|---|---|
+| A stored file and a `Part` for each folder and task | 80 folders x 500 tasks is 40,000 entries of 47 bytes and a name: more than an outcome's 2 MiB. Votes, scrubbing and restoring all count parts. Not built |
+| **One archive for each task, with an index at its end** | Custody does not change at all. A site serves one file by positioned reads, and checks it by the index |
+
+A task may name its folders in any order. The kernel holds 4 MiB, and writes it out folder by folder: 90,000 lines that take turns among three folders are 9 runs. That size is a constant, since the archive's digest depends on it.
+
+The client never sees an archive. A whole `get` is `--only` of the top folder, so there is one path. Its price is a call for each file: 870 files took 17 s over 80 ms, eight at a time and on a busy host. Files in folders now go 32 at a time.
+
+## What ties a folder to the outcome
+
+| Option | |
+|---|---|
+| f+1 holders sign a folder's list when it is asked for | Needs no salts. But only f+1 sites hold a part, so one lost site stops it. Not built |
+| The root is the archive's last block, and the proof is SHA-256's state before it | Changes no message. But a bank's own verifier could not use a library's SHA-256. Not built |
+| **A second digest in `TaskResult` and `Part`** | Four lines in `protocol`. A job in folders can have half as many parts |
+
+## Which tree
+
+A sorted Merkle tree proves completeness by showing both neighbours, and so their names. A trie by hashed names has no subtree for `bank=X` with all beneath it, and would need a trie for each level.
+A binary trie by the names' own bits has both, and a proof of absence is the same proof, cut short. Seeds go down the tree as in the Goldreich-Goldwasser-Micali construction, so one seed opens a whole subtree, and an
+empty sibling looks like a full one. It costs 256 bytes of proof for each byte of the name, in each part: a bank's receipt of 12 parts has 49 KB, and one of 500 would have 2 MB.
+
+A proof of absence shows how many bits the name shares with its nearest neighbour. A verifiable random function of the name would hide that too. It would be the project's second piece of cryptography without a library, to hide that some bank has some line.
+
+## Salting the leaves is not enough
+
+The old receipt has four more digests against which a guess of the others' payments can be tested: the manifest's, the specification's, each round's, and each part's. Its specification may hold `stripe_starts`, which are keys from the input,
+and the settlement's counters name other banks' files. So the bank gets an outline in place of the binding, the rounds' digests are salted, the archive holds its seed, and `statements` has no counters. A failure quotes input, so a bank is told only that there is no result.
+
+Leaving the outcome out too would hide the sizes. But statements alone do not show that the job was not cancelled just after they were signed.
+
+| Where the salt comes from | |
+|---|---|
+| The sites agree on one | Another protocol, and a secret to keep for ten years |
+| The submitter draws it | It is in the binding, which sites keep anyway. But a rerun would have another result digest |
+| **The submitter's signature on the class and input** | The same, and a rerun can be compared |
+
+A salt may then serve two results. With a seed from the salt alone, the seed of a node that is empty in one would open it in the other. So a part's seed also covers its files.
+
+## The statements
+
+A position spans every set of its date and currency, and stripes never meet. So the stripe key is date and currency, which is coarser than the settlement's: the largest is 30% of an ordinary night, and half of a quarter's end.
+Partial positions for each stripe would keep the finer key, and leave the adding to the banks.
+
+The map's records are the settlement's. Its scrambling of the uetr can be undone, so nothing is added for the 97% of payments that are never printed. Rejected lines travel in batches, at three bytes each.
+The result is 1.5% of the input, or 900 GB on the target night, so the last round cannot be one task. It gathers eight partitions each.
