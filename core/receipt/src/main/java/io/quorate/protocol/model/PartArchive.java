@@ -119,7 +119,7 @@ public final class PartArchive {
             out.write(bytes, offset, length);
         }
 
-        /** @param part its number in the job */
+        /** Ends the archive of the part with this number in the job. */
         public Part finish(Specification job, int part) throws IOException {
             // The seed covers the files, so a seed that was handed out for one result opens nothing in another.
             Hasher contents = new Hasher("quorate folder contents").add(part);

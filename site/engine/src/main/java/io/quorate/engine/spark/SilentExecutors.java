@@ -1,0 +1,36 @@
+package io.quorate.engine.spark;
+
+import com.google.common.collect.Maps;
+import io.quorate.engine.model.DriverStatus;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Finds the executors that have fallen silent. Silence is counted in the driver's ticks. Spark reads a clock, and so would
+ * take every executor for dead after a pause of its driver. Thread-safe.
+ */
+final class SilentExecutors {
+    private final Map<String, Long> silentMillis = new TreeMap<>();
+
+    synchronized void add(String executor) {
+        silentMillis.put(executor, 0L);
+    }
+
+    synchronized void heardFrom(String executor) {
+        silentMillis.replace(executor, 0L);
+    }
+
+    synchronized void remove(String executor) {
+        silentMillis.remove(executor);
+    }
+
+    /** To be called every {@link DriverStatus#HEARTBEAT_MILLIS}. Returns those that pass the limit, each only once. */
+    synchronized List<String> tick(long limitMillis) {
+        silentMillis.replaceAll((executor, millis) -> millis + DriverStatus.HEARTBEAT_MILLIS);
+        List<String> overdue = List.copyOf(
+                Maps.filterValues(silentMillis, millis -> millis > limitMillis).keySet());
+        overdue.forEach(silentMillis::remove);
+        return overdue;
+    }
+}
