@@ -101,7 +101,8 @@ public final class HashMemory {
                 files.addFilesBuilder().setFile(file).setStamp(stamps.get(file.getPath()));
             }
         }
-        Memo.write(volume, key, StorePaths.hashed(root), files.build().toByteString());
+        Memo.writeWithoutSync(
+                volume, key, StorePaths.hashed(root), files.build().toByteString());
     }
 
     /** For a file that was found damaged. A disk can rot under an unchanged stamp, so the next survey must read it. */

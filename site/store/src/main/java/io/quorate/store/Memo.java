@@ -18,6 +18,18 @@ final class Memo {
         Draft.write(volume, path, tag(key, path, content).concat(content).toByteArray());
     }
 
+    /** A power cut may leave the former content, or none. */
+    static void writeWithoutSync(Volume volume, StoreKey key, String path, ByteString content) throws IOException {
+        if (content.equals(read(volume, key, path))) {
+            return;
+        }
+        byte[] bytes = tag(key, path, content).concat(content).toByteArray();
+        try (Draft draft = new Draft(volume, path)) {
+            draft.write(bytes, 0, bytes.length);
+            draft.nameWithoutSync(path);
+        }
+    }
+
     /** Empty if it is missing or damaged. */
     static ByteString read(Volume volume, StoreKey key, String path) throws IOException {
         try {
