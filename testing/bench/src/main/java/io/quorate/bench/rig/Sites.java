@@ -45,6 +45,9 @@ public final class Sites implements AutoCloseable {
     /** The clean-up after a job, and the copying of its output, are part of its cost. */
     static final long AFTERMATH_MILLIS = 500;
 
+    /** A site deletes a removed dataset's indexes so long after its last job. */
+    private static final Duration INDEXES_LINGER = Duration.ofSeconds(16);
+
     private final Path checkout;
     private final boolean traces;
     private final Path home;
@@ -289,10 +292,27 @@ public final class Sites implements AutoCloseable {
                 () -> client.prepare(name, request, PATIENCE).warnings().forEach(System.err::println));
     }
 
+    /**
+     * Removes the prepared dataset, and returns once all that the sites have kept of it has expired and left the disk.
+     * Real nights are a day apart, so one's records are not being written out during the next.
+     */
+    public void awaitNextNight(Workload workload) throws IOException, InterruptedException {
+        if (!prepared.containsKey(workload)) {
+            return;
+        }
+        remove(prepared.remove(workload));
+        Thread.sleep(INDEXES_LINGER.toMillis());
+        while (client.sites().views().values().stream()
+                .anyMatch(view -> view.getKept().getLayoutsCount() > 0)) {
+            Thread.sleep(500);
+        }
+        for (long freeBytes = 0; home.toFile().getFreeSpace() > freeBytes; Thread.sleep(3_000)) {
+            freeBytes = home.toFile().getFreeSpace();
+        }
+    }
+
     private Cost adopt(Workload workload, String name, Runnable first) throws IOException, InterruptedException {
         link(workload, name);
-        // What the night before has kept would have reached the disks long ago.
-        checkState(new ProcessBuilder("sync", "-f", home.toString()).start().waitFor() == 0, "sync failed");
         Cpu before = cpu(status());
         Trace trace = new Trace();
         if (traces) {

@@ -9,19 +9,22 @@ import java.util.function.UnaryOperator;
 
 /** A night from its files by prepare, adopt and submit; and what a lost site costs once it is prepared. */
 final class PreparedNights {
+    /** Half as long again as one night's three jobs take in the standard setting, with their checks. */
+    private static final long KEPT_SECONDS = 36;
+
+    private static final long STANDARD_BYTES_PER_CORE = 2L << 30;
+
     private PreparedNights() {}
 
     static void run(Workbench bench) throws Exception {
         bench.discardLabs();
         Workload night = bench.ordinaryNight();
-        // Room for one night's records, which are under a third of its size, so that each run drops the last one's.
-        long keptBytes = bench.setting().sizeBytes()
-                * 2
-                / 5
-                / Math.max(1, bench.setting().workers());
-        Sites sites = bench.emptySites("--set engine.keep_size=" + (keptBytes >> 10) + "K");
+        long bytesPerCore = bench.setting().sizeBytes() / bench.setting().cores();
+        long keptSeconds = KEPT_SECONDS * Math.max(1, bytesPerCore / STANDARD_BYTES_PER_CORE);
+        Sites sites = bench.emptySites("--set engine.keep_for=" + keptSeconds + "s");
         for (int run = -1; run <= bench.setting().runs(); run++) {
             String prefix = run > 0 ? "prepared/" : "prepared/warm-up/";
+            sites.awaitNextNight(night);
             Cost preparing = sites.prepareAfresh(night);
             Sample job = sites.run(night);
             bench.note(prefix + "prepare-and-adopt", preparing);
