@@ -87,7 +87,8 @@ final class Diagnosis {
         String finding = "site " + site + " at " + federation.site(site).address() + ": " + words;
         if (words.contains("of the protocol")) {
             add("versions", finding, "compare `quorate --version` here and there");
-        } else if (words.matches("(?i).*(not authorised|certificate|ssl|tls|handshake).*")) {
+        } else if (words.matches("(?i).*(not authorised|certificate|_alert_).*")) {
+            // A handshake that times out or is cut off shows only a dark site behind a proxy.
             add(
                     "keys",
                     finding,
@@ -112,7 +113,7 @@ final class Diagnosis {
             add(
                     "federation",
                     "site " + site + " runs with another federation's file: " + examination.getFederationFingerprint(),
-                    "agree on one file, hand it to every member, and restart the sites that had another");
+                    "agree on one file, and hand it to every member; a site says in its log if it needs a restart");
         }
         if (!examination.getRelease().equals(Versions.release())) {
             add(
@@ -149,7 +150,7 @@ final class Diagnosis {
                 .ifPresent(dataset -> add(
                         "store",
                         "site " + site + " does not hold dataset " + dataset.getName() + ": " + dataset.getProblem(),
-                        "do as that says; `quorate sites` lists all that is missing"));
+                        "do as that says, or run `quorate dataset refill " + site + "` for all that is missing"));
     }
 
     private void peers(String site, SiteView view, Predicate<String> answered) {

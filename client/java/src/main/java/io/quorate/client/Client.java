@@ -21,8 +21,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Consumer;
 
@@ -161,6 +165,16 @@ public final class Client implements AutoCloseable {
     }
 
     /**
+     * Has each site's console and metrics follow what arrives under this path. The lines are as for {@link #adopt}.
+     *
+     * @return the sites that were told
+     */
+    @CanIgnoreReturnValue
+    public List<String> expect(String root, List<String> expected, Instant due) {
+        return new DeliveryNotices(sites, Datasets.rootAt(root)).expect(new ExpectedFiles(expected), due);
+    }
+
+    /**
      * Binds a committed job's parts as a dataset. They pass through a temporary folder on this machine to the sites
      * that do not hold them, so nothing crosses between sites. The dataset is a copy, and outlives the output.
      * An output that would take over half of the free space there passes through it part by part.
@@ -188,6 +202,14 @@ public final class Client implements AutoCloseable {
 
     Holding datasetFromJob(String name, String jobId, Path folder, long roomBytes, Duration timeout) {
         return datasets.fromJob(datasetName(name), jobId(jobId), jobs, folder, roomBytes, Patience.after(timeout));
+    }
+
+    /**
+     * Carries the dataset's uploaded files from the other sites to this one, and has it hash them and any delivered ones.
+     * Returns why it still lacks the dataset, or nothing once it holds it.
+     */
+    public Optional<String> refill(String name, String site, Duration timeout) {
+        return datasets.refill(datasetName(name), site, Patience.after(timeout));
     }
 
     /** In order of name, without the removed ones. */
@@ -287,6 +309,11 @@ public final class Client implements AutoCloseable {
         return jobs.standing(jobId(id));
     }
 
+    /** For a client that may see only this folder of the job: the current results that replace the job's, by the word of f+1 sites. */
+    public List<String> supersededBy(String id, String only) {
+        return new FolderReceipts(sites, Optional.empty()).supersededBy(jobId(id), ResultFolder.folderName(only));
+    }
+
     /** What went wrong during the job, and what was done about it, oldest first. */
     public List<Incident> incidents(String id) {
         return log(id).incidents();
@@ -299,7 +326,22 @@ public final class Client implements AutoCloseable {
 
     /** In order of ID. */
     public List<JobSummary> jobs() {
-        return jobs.list(soon());
+        List<JobSummary> all = jobs.list(soon());
+        Map<String, Instant> dates = new DecisionDates(sites)
+                .of(all.stream().flatMap(JobSummary::registerNames).toList());
+        return all.stream().map(job -> job.dated(dates)).toList();
+    }
+
+    /** What has not been made or used since the cutoff, for {@link #removeOutput} and {@link #remove}. It changes nothing. */
+    public Expired expiredBefore(Instant cutoff) {
+        Map<String, Instant> bound = new HashMap<>();
+        new DecisionDates(sites)
+                .of(datasets().stream()
+                        .map(dataset -> Names.DATASET + dataset.name())
+                        .toList())
+                .forEach((name, date) -> bound.put(Names.subjectOf(name), date));
+        Set<String> removals = register.list(Names.OUTPUT_REMOVAL, soon()).keySet();
+        return Expired.before(cutoff, jobs(), id -> removals.contains(Names.OUTPUT_REMOVAL + id), bound);
     }
 
     /** The job's outcome, which is a cancellation unless the job had ended first. */
@@ -312,6 +354,21 @@ public final class Client implements AutoCloseable {
     @CanIgnoreReturnValue
     public Outcome get(String id, Path folder) {
         return jobs.get(jobId(id), new Destination(folder, Destination.Naming.AS_FOUND), Optional.empty());
+    }
+
+    /**
+     * The same for one folder of a job's result, with all beneath it. Neither the receipt nor any answer of a site shows what
+     * the other folders hold.
+     *
+     * @param mayBeEmpty otherwise a folder without files is refused, since its name may be mistyped
+     */
+    @CanIgnoreReturnValue
+    public Outcome getOnly(String id, String only, boolean mayBeEmpty, Path folder) {
+        return jobs.getFolder(
+                jobId(id),
+                ResultFolder.folderName(only),
+                mayBeEmpty,
+                new Destination(folder, Destination.Naming.OF_REDUCES));
     }
 
     /**
@@ -351,6 +408,14 @@ public final class Client implements AutoCloseable {
             Deadline deadline = Patience.after(sites.patience().report());
             canvass.await(so -> so.allHeard() || so.answers().size() >= sites.allButFaulty(), deadline);
             return SitesReport.of(sites.federation(), canvass.await(Replies::allHeard, canvass.grace()));
+        }
+    }
+
+    /** One site's word alone, which {@link #sites} may not wait for. */
+    public SitesReport site(String name) {
+        try (Canvass<SiteView> canvass =
+                sites.canvass(List.of(name), site -> site.ask().describeSite(Nothing.getDefaultInstance()))) {
+            return SitesReport.of(sites.federation(), canvass.await(Replies::isFinal, soon()));
         }
     }
 

@@ -81,6 +81,11 @@ final class Datasets {
         LocalDataset local;
         try {
             BoundJobs.ProvenResult result = jobs.committed(jobId);
+            if (result.outcome().hasFolders()) {
+                throw QuorateException.refused(
+                        "job " + jobId
+                                + " has written into folders; `quorate get` those that you want, and make the dataset with `quorate dataset put`");
+            }
             local = result.outcome().parts().stream()
                                     .mapToLong(Part::getLengthBytes)
                                     .sum()
@@ -214,6 +219,11 @@ final class Datasets {
     private void require(ExpectedFiles expected, BindDataset dataset, String subject, Deadline deadline) {
         expected.requireAmong(
                 manifestOf(dataset, deadline), subject, new SiteChecksums(sites, dataset.getRoot(), deadline)::of);
+    }
+
+    Optional<String> refill(String name, String site, Deadline deadline) {
+        BindDataset dataset = Requests.datasetOf(find(name, deadline).getDataset());
+        return new Refill(sites, dataset, manifestOf(dataset, deadline)).at(site, deadline);
     }
 
     Hashing hash(String path, Deadline deadline) {

@@ -35,6 +35,12 @@ public final class Limits {
     /** For one round of all stripes together. A result lists each part in at most 47 bytes, so this many take 1.5 MiB. */
     public static final int MAX_PARTITIONS = 32_768;
 
+    /** Each is listed with a second digest. */
+    public static final int MAX_PARTS_IN_FOLDERS = MAX_PARTITIONS / 2;
+
+    /** Of one root, on a site's console. Each is a row there, and has metrics of its own. */
+    public static final int MAX_WATCHED_GLOBS = 1_000;
+
     /** Room for a Hadoop job's whole configuration. Larger things travel as shipped files. */
     public static final int MAX_SPECIFICATION_BYTES = 256 << 10;
 

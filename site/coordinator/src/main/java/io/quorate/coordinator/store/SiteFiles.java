@@ -26,6 +26,8 @@ import io.quorate.transport.wire.DownloadPiece;
 import io.quorate.transport.wire.DownloadRequest;
 import io.quorate.transport.wire.FileSample;
 import io.quorate.transport.wire.FileServiceGrpc;
+import io.quorate.transport.wire.FolderOfJob;
+import io.quorate.transport.wire.FolderView;
 import io.quorate.transport.wire.MissingFilesReply;
 import io.quorate.transport.wire.MissingFilesRequest;
 import io.quorate.transport.wire.Nothing;
@@ -35,6 +37,7 @@ import io.quorate.transport.wire.UploadPiece;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -58,6 +61,8 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
     /** The rest of the coordinator. A future that fails with a gRPC status passes it on to the client. */
     public interface Host {
         CompletableFuture<Optional<Decision>> decision(String name);
+
+        CompletableFuture<List<String>> supersededBy(String jobId);
 
         /** Of the client whose call is being handled on this thread. */
         ClientRole callerRole();
@@ -172,6 +177,11 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
     @Override
     public void prepare(PrepareFiles request, StreamObserver<SurveyReply> reply) {
         answer(reply, () -> preparations.prepare(request));
+    }
+
+    @Override
+    public void describeFolder(FolderOfJob request, StreamObserver<FolderView> reply) {
+        answer(reply, () -> CompletableFuture.completedFuture(new FolderViews(host).describe(request)));
     }
 
     private interface Work<T> {

@@ -8,6 +8,7 @@ import io.quorate.faults.control.Spelling;
 import io.quorate.faults.control.TaskPlace;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -29,6 +30,20 @@ final class FaultyTask implements TaskHook.Session {
     FaultyTask(Node node, TaskPlace place) {
         this.node = node;
         this.place = place;
+        waitIfDelayed();
+    }
+
+    private void waitIfDelayed() {
+        try {
+            for (Order<Fault.Delay> order : node.orders(Fault.Delay.class)) {
+                List<Long> millis = order.fault().millisByRound();
+                if (place.round() < millis.size()) {
+                    Thread.sleep(millis.get(place.round()));
+                }
+            }
+        } catch (InterruptedException cancelled) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     @Override
