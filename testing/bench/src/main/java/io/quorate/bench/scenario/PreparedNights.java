@@ -21,7 +21,7 @@ final class PreparedNights {
         Workload night = bench.ordinaryNight();
         long bytesPerCore = bench.setting().sizeBytes() / bench.setting().cores();
         long keptSeconds = KEPT_SECONDS * Math.max(1, bytesPerCore / STANDARD_BYTES_PER_CORE);
-        Sites sites = bench.emptySites("--set engine.keep_for=" + keptSeconds + "s");
+        Sites sites = bench.emptySites("--set engine.keep_size=1T --set engine.keep_for=" + keptSeconds + "s");
         for (int run = -1; run <= bench.setting().runs(); run++) {
             String prefix = run > 0 ? "prepared/" : "prepared/warm-up/";
             sites.awaitNextNight(night);
