@@ -113,27 +113,22 @@ public enum ChildSandbox {
             return new ConfinedProcess(startLasting(builder), this, Optional.empty());
         }
         PrivateNetwork network = PrivateNetwork.besideThisHost();
-        SiteSockets sockets = new SiteSockets(control);
-        try {
-            Overlays overlays = new Overlays(Mounts.read(), WritablePlaces.recent());
-            List<String> mounts = mounts(overlays, shared, scratch);
-            mounts.addAll(sockets.mounts());
-            mounts.addAll(HostNames.mounts(control));
-            Path script = Files.writeString(
-                    control.resolve("prepare"), ScratchMemory.MOUNT + overlays.script() + network.script());
-            List<String> command = namespaces(". " + Words.quoted(script) + "\n");
-            command.addAll(mounts);
-            command.addAll(List.of(
-                    "--remount-ro", "/dev", "--chdir", builder.directory().toString()));
-            command.addAll(builder.command());
-            return new ConfinedProcess(
-                    startLasting(builder.command(command)),
-                    this,
-                    Optional.of(new ConfinedProcess.Services(network, sockets, overlays, shared)));
-        } catch (IOException | RuntimeException e) {
-            sockets.close();
-            throw e;
-        }
+        SiteSockets sockets = SiteSockets.ofThisHost();
+        Overlays overlays = new Overlays(Mounts.read(), WritablePlaces.recent());
+        List<String> mounts = mounts(overlays, shared, scratch);
+        mounts.addAll(sockets.mounts());
+        mounts.addAll(HostNames.mounts(control));
+        Path script = Files.writeString(
+                control.resolve("prepare"), ScratchMemory.MOUNT + overlays.script() + network.script());
+        List<String> command = namespaces(". " + Words.quoted(script) + "\n");
+        command.addAll(mounts);
+        command.addAll(
+                List.of("--remount-ro", "/dev", "--chdir", builder.directory().toString()));
+        command.addAll(builder.command());
+        return new ConfinedProcess(
+                startLasting(builder.command(command)),
+                this,
+                Optional.of(new ConfinedProcess.Services(network, sockets, overlays, shared)));
     }
 
     private static List<String> mounts(Overlays overlays, List<Path> shared, List<Path> scratch) throws IOException {
@@ -141,7 +136,12 @@ public enum ChildSandbox {
         mounts.addAll(kernelFolders());
         mounts.addAll(overlays.ofSharedMemory());
         mounts.addAll(overlays.ofSessions());
+        mounts.addAll(overlays.ofScratch(Keeper.FOLDER));
         for (Path folder : shared) {
+            if (overlays.unwritable().stream().anyMatch(each -> folder.startsWith(each.place()))) {
+                throw new IOException(
+                        folder + " is on a file system that takes no overlay; use another for scratch files");
+            }
             mounts.addAll(
                     List.of("--bind", folder.toString(), folder.toRealPath().toString()));
         }

@@ -5,12 +5,16 @@ import io.quorate.api.AdapterContext;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /**
  * A command that a {@link ChildSandbox} has started. Every site's sandbox refuses the same things, so no vote would notice a
@@ -18,18 +22,6 @@ import java.util.concurrent.TimeUnit;
  * a sandbox it finds nothing. Not thread-safe.
  */
 public final class ConfinedProcess implements Closeable {
-    private static final String TRIED_THE_NETWORK = "The task tried to reach the network or a service of the site's, or"
-            + " looked up a host's name. Tasks have no network, and what one computes after that error does not count."
-            + " Ship what it needs with the job.";
-
-    private static final String SEARCHED_PROCESSES =
-            "The task searched the machine's processes, as ps, pgrep and pkill do."
-                    + " It cannot see a service of the site's, so what it computes after that does not count."
-                    + " Let it know its own processes by their numbers.";
-
-    /** Whoever searches processes by name reads one of these. The first process is bubblewrap's, and no task's. */
-    private static final List<String> NAMES_OF_FIRST_PROCESS = List.of("/proc/1/cmdline", "/proc/1/comm");
-
     /** At the speed of memory, a task passes its size by under 100 MB in this time. */
     private static final long LOOK_MILLIS = 10;
 
@@ -46,6 +38,7 @@ public final class ConfinedProcess implements Closeable {
     private final ChildSandbox sandbox;
     private final Optional<Services> services;
     private final ScratchMemory memory;
+    private final FileTime start = FileTime.from(Instant.now());
     private Optional<RefusedConnections> connections = Optional.empty();
     private Optional<Future<?>> watch = Optional.empty();
     private volatile Optional<Keeper> keeper = Optional.empty();
@@ -106,12 +99,14 @@ public final class ConfinedProcess implements Closeable {
         for (Path top : shown.overlays().tops()) {
             started.request("overlay", top);
         }
+        List<StandIn> lasting = new ArrayList<>(shown.overlays().unwritable());
+        lasting.addAll(shown.overlays().snapshot().copies());
         if (sandbox == ChildSandbox.WHOLE) {
-            for (String file : NAMES_OF_FIRST_PROCESS) {
-                started.request("watch", file);
-            }
+            lasting.add(new StandIn.NameOfFirstProcess("cmdline"));
+            lasting.add(new StandIn.NameOfFirstProcess("comm"));
         }
-        mirror = Optional.of(new SiteMirror(started, shown.overlays().tops(), shown.shared()));
+        mirror = Optional.of(new SiteMirror(started, shown, lasting));
+        refreshView();
     }
 
     /** To be called before each task, so that it finds the site's files as they are now. An overlay remembers names. */
@@ -124,12 +119,11 @@ public final class ConfinedProcess implements Closeable {
     /** Whether the next task needs a new sandbox, since {@link #refreshView} could not bring this one up to date. */
     public boolean isStale() {
         return keeper.isPresent()
-                && (!keeper.get().isAlive() || services.orElseThrow().overlays().isStale());
+                && (!keeper.get().isAlive()
+                        || services.orElseThrow().overlays().snapshot().isStale());
     }
 
     private void look() {
-        // A caller may be waiting for an answer.
-        services.orElseThrow().sockets().wasCalled();
         if (memory.usedBytes() - firstUsedBytes > sizeBytes) {
             outgrewItsSize = true;
             kill();
@@ -150,14 +144,23 @@ public final class ConfinedProcess implements Closeable {
      * @throws IOException if the machine may be, so that the task's outcome does not count
      */
     public Optional<String> refusal() throws IOException {
+        return refusal(standIn -> true);
+    }
+
+    /** The same for a trial, whose own input and jars may lie anywhere on a machine that is no site's. */
+    public Optional<String> refusalOfTrial() throws IOException {
+        return refusal(standIn -> !(standIn instanceof StandIn.Unwritable));
+    }
+
+    private Optional<String> refusal(Predicate<StandIn> counts) throws IOException {
         if (connections.isEmpty()) {
             return Optional.empty();
         }
-        if (services.orElseThrow().sockets().wasCalled() || keeper.orElseThrow().isTripped(Keeper.Tripwire.SOCKET)) {
-            return Optional.of(TRIED_THE_NETWORK);
-        }
-        if (keeper.orElseThrow().isTripped(Keeper.Tripwire.FILE)) {
-            return Optional.of(SEARCHED_PROCESSES);
+        for (StandIn met : keeper.orElseThrow().met()) {
+            Optional<String> refusal = counts.test(met) ? met.refusal() : Optional.empty();
+            if (refusal.isPresent()) {
+                return refusal;
+            }
         }
         if (connections.get().foundSinceLastAsked()) {
             if (connections.get().foundAtStart()) {
@@ -166,7 +169,7 @@ public final class ConfinedProcess implements Closeable {
                                 + " not have. A JVM does so here even as it starts: look at /etc/hosts, /etc/nsswitch.conf and"
                                 + " Java's options");
             }
-            return Optional.of(TRIED_THE_NETWORK);
+            return Optional.of(RefusedConnections.REASON);
         }
         if (connections.get().foundClosedPort()
                 && services.orElseThrow().network().missesAServiceThatHasStarted()) {
@@ -178,7 +181,11 @@ public final class ConfinedProcess implements Closeable {
         if (kills != killsBefore) {
             throw new IOException("the machine has killed a process for lack of memory, perhaps one of the task's");
         }
-        return new RefusedWrites(services.orElseThrow().overlays(), memory)
+        Overlays overlays = services.orElseThrow().overlays();
+        for (Path top : overlays.tops()) {
+            MissedChanges.requireNone(top, memory.fromOutside(overlays.upperLayerOf(top)), start);
+        }
+        return new RefusedWrites(overlays, memory)
                 .find()
                 .map(place -> "The task wrote to or beside " + place
                         + ", which belongs to another user or group, and which its sandbox"
@@ -213,6 +220,5 @@ public final class ConfinedProcess implements Closeable {
         kill();
         process.onExit().join();
         connections.ifPresent(RefusedConnections::close);
-        services.map(Services::sockets).ifPresent(SiteSockets::close);
     }
 }

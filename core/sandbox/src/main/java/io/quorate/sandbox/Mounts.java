@@ -21,6 +21,8 @@ final class Mounts {
     enum Kind {
         LOCAL,
         REMOTE,
+        /** Such as FUSE. It is not searched, and only a trial tells whether it takes an overlay. */
+        OTHER,
         READ_ONLY
     }
 
@@ -30,22 +32,25 @@ final class Mounts {
     private static final Pattern ESCAPE = Pattern.compile("\\\\([0-7]{3})");
 
     private final Map<Path, Kind> kinds = new TreeMap<>();
+    private final Map<Path, String> devices = new TreeMap<>();
     private final Set<Path> aboveMounts = new HashSet<>();
 
-    /** @param table in the format of {@code /proc/self/mounts} */
+    /** @param table in the format of {@code /proc/self/mountinfo} */
     Mounts(String table) {
         for (String line : table.lines().toList()) {
             String[] fields = line.split(" ", -1);
-            String name = ESCAPE.matcher(fields[1])
+            String name = ESCAPE.matcher(fields[4])
                     .replaceAll(
                             code -> Matcher.quoteReplacement(Character.toString(Integer.parseInt(code.group(1), 8))));
-            pathOf(name)
-                    .ifPresent(place -> add(place, fields[3].startsWith("rw") ? kindOf(fields[2]) : Kind.READ_ONLY));
+            // The file system's type, its source and its own options.
+            String[] system = line.substring(line.indexOf(" - ") + 3).split(" ", -1);
+            Kind kind = fields[5].startsWith("rw") && system[2].startsWith("rw") ? kindOf(system[0]) : Kind.READ_ONLY;
+            pathOf(name).ifPresent(place -> add(place, kind, fields[2]));
         }
     }
 
     static Mounts read() throws IOException {
-        return new Mounts(new String(Files.readAllBytes(Path.of("/proc/self/mounts")), UTF_8));
+        return new Mounts(new String(Files.readAllBytes(Path.of("/proc/self/mountinfo")), UTF_8));
     }
 
     /** Empty for a name that Java cannot spell in this locale. */
@@ -61,11 +66,16 @@ final class Mounts {
         if (LOCAL_TYPES.matcher(type).matches()) {
             return Kind.LOCAL;
         }
-        return REMOTE_TYPES.matcher(type).matches() ? Kind.REMOTE : Kind.READ_ONLY;
+        if (REMOTE_TYPES.matcher(type).matches()) {
+            return Kind.REMOTE;
+        }
+        // A trial would set the automounter off.
+        return type.equals("autofs") ? Kind.READ_ONLY : Kind.OTHER;
     }
 
-    private void add(Path place, Kind kind) {
+    private void add(Path place, Kind kind, String device) {
         kinds.put(place, kind);
+        devices.put(place, device);
         for (Path above = place.getParent(); above != null; above = above.getParent()) {
             aboveMounts.add(above);
         }
@@ -75,12 +85,30 @@ final class Mounts {
         return kinds.keySet().stream().filter(place -> kinds.get(place) == kind).toList();
     }
 
-    boolean takesWritesAt(Path path) {
+    Kind kindAt(Path path) {
+        return mountOf(path).map(kinds::get).orElse(Kind.READ_ONLY);
+    }
+
+    Optional<String> deviceAt(Path path) {
+        return mountOf(path).map(devices::get);
+    }
+
+    boolean has(String device) {
+        return devices.containsValue(device);
+    }
+
+    List<Path> on(String device, List<Path> paths) {
+        return paths.stream()
+                .filter(path -> deviceAt(path).equals(Optional.of(device)))
+                .toList();
+    }
+
+    private Optional<Path> mountOf(Path path) {
         Path place = path;
         while (place != null && !kinds.containsKey(place)) {
             place = place.getParent();
         }
-        return place != null && kinds.get(place) != Kind.READ_ONLY;
+        return Optional.ofNullable(place);
     }
 
     boolean hasAnyBelow(Path folder) {

@@ -13,7 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -38,9 +38,10 @@ final class Overlays {
 
     private static final Set<Path> KERNELS = Set.of(Path.of("/dev"), Path.of("/proc"), Path.of("/sys"));
 
-    /** Of a file that is copied for each child. A larger one stays read-only. */
+    /** Of a file that is copied for each child. A write to a larger one is among the {@link RefusedWrites}. */
     private static final long LARGEST_COPY_BYTES = 4 << 20;
 
+    /** For those files together, and once more for the exposed ones, where a refused write would leave no trace. */
     private static final long ALL_COPIES_BYTES = 32 << 20;
 
     /** All middle layers and rebuilt folders, each at its own path below this one. */
@@ -54,10 +55,11 @@ final class Overlays {
 
     private final Map<Path, Path> upperLayers = new TreeMap<>();
 
-    /** When each copied file and rebuilt folder had last changed. A child misses any later change. */
-    private final Map<Path, Optional<Object>> changeTimes = new TreeMap<>();
+    private final Snapshot snapshot = new Snapshot();
+    private final List<StandIn.Unwritable> unwritable = new ArrayList<>();
 
     private long copiedBytes;
+    private long exposedBytes;
 
     Overlays(Mounts mounts, WritablePlaces writable) {
         this.mounts = mounts;
@@ -118,16 +120,17 @@ final class Overlays {
         return copies.contains(path) || folders.contains(prepared(path));
     }
 
-    boolean isStale() {
-        return changeTimes.entrySet().stream().anyMatch(seen -> !seen.getValue().equals(changeTime(seen.getKey())));
+    Snapshot snapshot() {
+        return snapshot;
     }
 
-    private static Optional<Object> changeTime(Path path) {
-        try {
-            return Optional.of(Files.getAttribute(path, "unix:ctime", NOFOLLOW_LINKS));
-        } catch (IOException gone) {
-            return Optional.empty();
-        }
+    List<StandIn.Unwritable> unwritable() {
+        return unwritable;
+    }
+
+    /** Whether a child finds another inode there than the machine's. */
+    boolean replaces(Path path) {
+        return copies.contains(path) || upperLayers.keySet().stream().anyMatch(path::startsWith);
     }
 
     List<String> ofScratch(Path folder) {
@@ -138,23 +141,35 @@ final class Overlays {
     private void show(Path path, boolean visible, List<String> options) throws IOException {
         boolean open =
                 (isShown(path) || path.startsWith(SHARED_MEMORY)) && (!mounts.hasAnyBelow(path) || mayEnter(path));
-        boolean mayWrite = open && mounts.takesWritesAt(path) && Files.isWritable(path);
+        Mounts.Kind kind = open ? mounts.kindAt(path) : Mounts.Kind.READ_ONLY;
+        boolean mayWrite = kind != Mounts.Kind.READ_ONLY && Files.isWritable(path);
         if (!Files.isDirectory(path, NOFOLLOW_LINKS)) {
             showFile(path, mayWrite, visible, options);
         } else if (open && mounts.hasAnyBelow(path)) {
             boolean rebuilt = mayWrite && Files.isReadable(path);
             if (rebuilt) {
-                changeTimes.put(path, changeTime(path));
+                snapshot.addFolder(path);
             }
             options.addAll(rebuilt ? inMemory(prepared(path), path) : visible ? List.of() : readOnly(path));
             for (Path entry : entriesOf(path)) {
                 show(entry, !rebuilt, options);
             }
-        } else if (mayWrite
-                || (open && mounts.takesWritesAt(path) && !writable.within(path).isEmpty())) {
-            overlay(path, options);
-        } else if (!visible) {
-            options.addAll(readOnly(path));
+        } else {
+            boolean mayWriteWithin = switch (kind) {
+                case LOCAL -> mayWrite || writable.hasAnyBelow(path);
+                case REMOTE, OTHER -> mayEnter(path);
+                case READ_ONLY -> false;
+            };
+            if (mayWriteWithin && (kind == Mounts.Kind.LOCAL || OverlayTrial.succeedsOn(path, mounts))) {
+                overlay(path, options);
+                return;
+            }
+            if (mayWriteWithin) {
+                unwritable.add(new StandIn.Unwritable(path));
+            }
+            if (!visible) {
+                options.addAll(readOnly(path));
+            }
         }
     }
 
@@ -163,7 +178,7 @@ final class Overlays {
             if (!visible) {
                 copies.add(file);
             }
-        } else if (mayWrite && copy(file)) {
+        } else if (mayWrite && copyExposed(file)) {
             if (visible) {
                 options.addAll(List.of("--bind-try", prepared(file).toString(), file.toString()));
             }
@@ -172,7 +187,7 @@ final class Overlays {
         }
     }
 
-    private void overlay(Path top, List<String> options) {
+    private void overlay(Path top, List<String> options) throws IOException {
         Path layer = ScratchMemory.CHANGES.resolve(Integer.toString(upperLayers.size()));
         upperLayers.put(top, layer);
         folders.add(layer);
@@ -180,6 +195,16 @@ final class Overlays {
             readOnlyFolders.add(layer);
         }
         prepareFolder(top);
+        // No folder is copied on the way to these.
+        for (Path entry : entriesOf(top)) {
+            if (RefusedWrites.isObstacle(entry, true)) {
+                if (!Files.isDirectory(entry)) {
+                    copyExposed(entry);
+                } else if (mayEnter(entry)) {
+                    prepareFolder(entry);
+                }
+            }
+        }
         for (Place place : writable.within(top)) {
             Path path = place.path();
             for (Path above = path.getParent(); above != null && above.startsWith(top); above = above.getParent()) {
@@ -187,8 +212,8 @@ final class Overlays {
             }
             if (!place.own() && Files.isDirectory(path)) {
                 prepareFolder(path);
-            } else if (!place.own()) {
-                copy(path);
+            } else if (!place.own() && !path.getParent().equals(top)) {
+                copyIfSmall(path);
             }
         }
         options.addAll(List.of(
@@ -202,18 +227,31 @@ final class Overlays {
         }
     }
 
-    /** Returns whether the file can be copied. */
-    private boolean copy(Path file) {
-        long bytes = file.toFile().length();
-        if (!Files.isRegularFile(file)
-                || !Files.isReadable(file)
-                || bytes > Math.min(LARGEST_COPY_BYTES, ALL_COPIES_BYTES - copiedBytes)) {
-            return false;
+    private void copyIfSmall(Path file) {
+        copiedBytes += copy(file, Math.min(LARGEST_COPY_BYTES, ALL_COPIES_BYTES - copiedBytes))
+                .orElse(0);
+    }
+
+    /** Returns whether the file can be copied. If not, no task may use it. */
+    private boolean copyExposed(Path file) {
+        // A large file leaves room for small ones that every task needs, such as those in a container's /etc.
+        OptionalLong bytes = copy(file, (ALL_COPIES_BYTES - exposedBytes) / 2);
+        exposedBytes += bytes.orElse(0);
+        if (bytes.isEmpty() && Files.isRegularFile(file)) {
+            unwritable.add(new StandIn.Unwritable(file));
         }
-        copiedBytes += bytes;
-        changeTimes.put(file, changeTime(file));
+        return bytes.isPresent();
+    }
+
+    /** Returns the file's size, if it can be copied. */
+    private OptionalLong copy(Path file, long mostBytes) {
+        long bytes = file.toFile().length();
+        if (!Files.isRegularFile(file) || !Files.isReadable(file) || bytes > mostBytes) {
+            return OptionalLong.empty();
+        }
+        snapshot.addFile(file);
         copies.add(file);
-        return true;
+        return OptionalLong.of(bytes);
     }
 
     static List<Path> entriesOf(Path folder) throws IOException {

@@ -21,6 +21,10 @@ import java.util.stream.Stream;
  * that error, but Linux counts it for the child's network namespace. Not thread-safe.
  */
 final class RefusedConnections implements Closeable {
+    static final String REASON = "The task tried to reach the network or a service of the site's, or"
+            + " looked up a host's name. Tasks have no network, and what one computes after that error does not count."
+            + " Ship what it needs with the job.";
+
     private static final Splitter WORDS = Splitter.on(CharMatcher.whitespace()).omitEmptyStrings();
 
     /** They stay open, and so can be read even if the child ends right after its task. */

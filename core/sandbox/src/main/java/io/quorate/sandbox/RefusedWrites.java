@@ -16,12 +16,10 @@ import java.util.Optional;
 final class RefusedWrites {
     private final Overlays overlays;
     private final ScratchMemory memory;
-    private final Map<String, Object> user;
 
-    RefusedWrites(Overlays overlays, ScratchMemory memory) throws IOException {
+    RefusedWrites(Overlays overlays, ScratchMemory memory) {
         this.overlays = overlays;
         this.memory = memory;
-        this.user = Files.readAttributes(Path.of("/proc/self"), "unix:uid,gid");
     }
 
     /** A file or folder of the site's at which a write may have been refused. */
@@ -54,13 +52,18 @@ final class RefusedWrites {
         // depth.
         boolean copiedInVain = Overlays.entriesOf(copy).isEmpty()
                 && !Files.getLastModifiedTime(copy).equals(Files.getAttribute(copy, "unix:ctime"));
+        if (copiedInVain && !Files.isReadable(folder)) {
+            return Optional.of(folder);
+        }
         return Overlays.entriesOf(folder).stream()
                 .filter(entry -> !overlays.isPrepared(entry) && isObstacle(entry, copiedInVain))
                 .findFirst();
     }
 
-    private boolean isObstacle(Path entry, boolean anyFolder) {
+    /** Whether it is another owner's, and the user may write it or, with {@code anyFolder}, perhaps something in it. */
+    static boolean isObstacle(Path entry, boolean anyFolder) {
         try {
+            Map<String, Object> user = Files.readAttributes(Path.of("/proc/self"), "unix:uid,gid");
             Map<String, Object> unix = Files.readAttributes(entry, "unix:*", NOFOLLOW_LINKS);
             List<String> alike = user.keySet().stream()
                     .filter(id -> user.get(id).equals(unix.get(id)))

@@ -1,11 +1,10 @@
 package io.quorate.sandbox;
 
-import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -13,7 +12,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
-/** Keeps the {@link StandIn}s of one sandbox in step with the site's abstract sockets and locks. Thread-safe. */
+/** Keeps the {@link StandIn}s of one sandbox in step with the site's sockets, locks and names. Thread-safe. */
 final class SiteMirror implements Closeable {
     /** Reading the table of locks holds up all locking on the machine, so one look serves all sandboxes. */
     private static final long LOOK_SECONDS = 1;
@@ -28,34 +27,36 @@ final class SiteMirror implements Closeable {
                 .scheduleWithFixedDelay(SiteMirror::updateAll, LOOK_SECONDS, LOOK_SECONDS, TimeUnit.SECONDS);
     }
 
-    private final Keeper keeper;
-    private final List<Path> overlaid;
-    private final List<Path> shared;
-    private Set<StandIn> placed = Set.of();
-
-    /** @param shared folders in which a task meets the site's own locks, though they may lie in an overlay */
-    SiteMirror(Keeper keeper, List<Path> overlaid, List<Path> shared) throws IOException {
-        this.keeper = keeper;
-        this.overlaid = overlaid;
-        this.shared = shared;
-        update(ofThisHost());
-        OPEN.add(this);
+    private record Site(SiteSockets sockets, List<StandIn.LockedFile> locks) {
+        static Site now() throws IOException {
+            return new Site(SiteSockets.ofThisHost(), SiteLocks.read());
+        }
     }
 
-    private static Set<StandIn> ofThisHost() throws IOException {
-        Set<StandIn> all = new HashSet<>(SiteSockets.abstractOnes());
-        all.addAll(SiteLocks.read());
-        return all;
+    private final Keeper keeper;
+    private final ConfinedProcess.Services shown;
+    private final List<StandIn> lasting;
+
+    /** @param lasting those that are needed whatever the site does */
+    SiteMirror(Keeper keeper, ConfinedProcess.Services shown, List<StandIn> lasting) throws IOException {
+        this.keeper = keeper;
+        this.shown = shown;
+        this.lasting = lasting;
+        update(Site.now());
+        OPEN.add(this);
     }
 
     /** A sandbox that falls behind loses its keeper, so that its task's outcome does not count. */
     private static void updateAll() {
         List<SiteMirror> mirrors = List.copyOf(OPEN);
+        if (mirrors.isEmpty()) {
+            return;
+        }
         try {
-            Set<StandIn> all = mirrors.isEmpty() ? Set.of() : ofThisHost();
+            Site site = Site.now();
             for (SiteMirror mirror : mirrors) {
                 try {
-                    mirror.update(all);
+                    mirror.update(site);
                 } catch (IOException e) {
                     mirror.keeper.close();
                 }
@@ -65,21 +66,21 @@ final class SiteMirror implements Closeable {
         }
     }
 
-    private synchronized void update(Set<StandIn> all) throws IOException {
-        Set<StandIn> wanted = Set.copyOf(Sets.filter(all, this::isNeeded));
-        for (StandIn gone : Sets.difference(placed, wanted)) {
-            keeper.request("release", gone);
-        }
-        for (StandIn added : Sets.difference(wanted, placed)) {
-            added.placeWith(keeper);
-        }
-        placed = wanted;
+    private void update(Site site) throws IOException {
+        Set<StandIn> wanted = new LinkedHashSet<>(lasting);
+        wanted.addAll(shown.overlays().snapshot().changedNames());
+        wanted.addAll(site.sockets().abstractOnes());
+        site.sockets().files().stream()
+                .filter(socket -> socket.isTemporary()
+                        || (isReplaced(socket.file()) && !shown.sockets().putsBack(socket)))
+                .forEach(wanted::add);
+        site.locks().stream().filter(locked -> isReplaced(locked.file())).forEach(wanted::add);
+        keeper.keep(wanted);
     }
 
-    private boolean isNeeded(StandIn standIn) {
-        return !(standIn instanceof StandIn.HeldLock lock)
-                || (overlaid.stream().anyMatch(lock.file()::startsWith)
-                        && shared.stream().noneMatch(lock.file()::startsWith));
+    /** In a shared folder a task meets the site's own files, though it may lie in an overlay. */
+    private boolean isReplaced(Path file) {
+        return shown.overlays().replaces(file) && shown.shared().stream().noneMatch(file::startsWith);
     }
 
     @Override
