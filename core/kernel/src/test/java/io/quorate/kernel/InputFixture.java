@@ -25,6 +25,7 @@ import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
 import org.apache.commons.compress.archivers.tar.TarArchiveOutputStream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorOutputStream;
 import org.tukaani.xz.LZMA2Options;
+import org.tukaani.xz.LZMAOutputStream;
 import org.tukaani.xz.XZOutputStream;
 
 /** Runs a mapper of lines and a mapper of splits over one file. Text is Latin-1, so that it can hold any byte. */
@@ -119,6 +120,7 @@ abstract class InputFixture {
             case "bzip2" -> new BZip2CompressorOutputStream(out, 1);
             case "zstd" -> new ZstdOutputStream(out).setChecksum(true);
             case "xz" -> new XZOutputStream(out, new LZMA2Options(0));
+            case "LZMA" -> new LZMAOutputStream(out, new LZMA2Options(0), -1);
             case "LZ4" ->
                 new LZ4FrameOutputStream(
                         out,

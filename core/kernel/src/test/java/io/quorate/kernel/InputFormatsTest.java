@@ -26,6 +26,7 @@ import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
+import net.jpountz.lz4.LZ4Factory;
 import org.apache.commons.compress.compressors.lz4.FramedLZ4CompressorOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -148,7 +149,7 @@ class InputFormatsTest extends InputFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"gzip", "bzip2", "zstd", "xz", "LZ4", "zip"})
+    @ValueSource(strings = {"gzip", "bzip2", "zstd", "xz", "LZMA", "LZ4", "zip"})
     void compressedDataThatWasAppendedToTextFailsTheJob(String compression) throws Exception {
         // A header may hold a LF: here in gzip's time.
         String packed = pack(compression, "last\n").replace("\u008b\b\0\0", "\u008b\b\0\n");
@@ -314,9 +315,6 @@ class InputFormatsTest extends InputFixture {
 
     /** It was made by {@code zip -0 - a | cat}. */
     @Test
-    @ExpectedToFail(
-            value = "a zip that stores its file as it is, and was written to a pipe, fails the job",
-            withExceptions = AssertionError.class)
     void aStoredZipThatWasWrittenToAPipeIsRead() {
         assertReadsOneLine(
                 "a.zip",
@@ -326,10 +324,68 @@ class InputFormatsTest extends InputFixture {
 
     /** They were made by {@code lz4 -l} and {@code xz -F lzma}. */
     @Test
-    @ExpectedToFail(value = "the old formats of lz4 and xz fail the job", withExceptions = AssertionError.class)
     void theOldFormatsOfLz4AndXzAreRead() {
         assertReadsOneLine("a.lz4", "AiFMGAMAAAAgYQo=");
         assertReadsOneLine("a.lzma", "XQAAgAD//////////wAwgpz/////8AAAAA==");
+    }
+
+    @Test
+    void aFileOfLzmaHasOneWholeMember() throws Exception {
+        assertReads("a", pack("LZMA", LINES), LINES);
+        String whole = pack("LZMA", RECORD);
+        for (int length = 1; length < whole.length(); length++) {
+            assertRefused("a.lzma", whole.substring(0, length), "cannot be decoded as LZMA");
+        }
+        for (String tail : List.of("\n", RECORD, whole)) {
+            assertRefused("a", whole + tail, "other bytes follow its end");
+        }
+    }
+
+    @Test
+    void aLegacyFrameOfLz4EndsOnlyBetweenBlocks() throws Exception {
+        String signature = "\2!L\u0018";
+        String first = signature + legacyBlock(LINES);
+        assertReads("a", signature, "");
+        assertReads("a", first + legacyBlock(RECORD) + first + pack("LZ4", RECORD), (LINES + RECORD).repeat(2));
+        String last = legacyBlock(RECORD);
+        for (int length = 1; length < last.length(); length++) {
+            assertRefused("a.lz4", signature + last + last.substring(0, length), "cannot be decoded as legacy LZ4");
+        }
+        for (String tail : List.of("\n", RECORD, "\0".repeat(8))) {
+            assertRefused("a", first + tail, "cannot be decoded as legacy LZ4");
+        }
+        assertRefused("a", RECORD + signature + last, "compressed data after lines");
+    }
+
+    private static String legacyBlock(String content) {
+        byte[] block = LZ4Factory.safeInstance().fastCompressor().compress(content.getBytes(ISO_8859_1));
+        return littleEndian(block.length, 4) + new String(block, ISO_8859_1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 8})
+    void aStoredEntryFromAPipeEndsOnlyAtItsOwnDescriptor(int sizeBytes) throws Exception {
+        option = Plan::byteLines;
+        String imitation = RECORD + "a,PK\7\b" + "\0".repeat(20) + "PK\1\2PK\3\4\n";
+        for (String content : List.of("", LINES, imitation.repeat(600))) {
+            assertReads("a", pipedZip(content, sizeBytes), content);
+        }
+        String whole = pipedZip(RECORD, sizeBytes);
+        for (int length = 1; length < whole.length(); length++) {
+            assertRefused("a.zip", whole.substring(0, length), "cannot be decoded as zip");
+        }
+        assertRefused("a", whole + RECORD, "does not end");
+        assertRefused("a", whole.replace("EUR", "USD"), "checksum");
+    }
+
+    /** Moves the checksum and the sizes from the entry's header to a descriptor. */
+    private static String pipedZip(String content, int sizeBytes) throws IOException {
+        String usual = zip("a", content);
+        String header =
+                usual.substring(0, 6) + "\b" + usual.substring(7, 14) + "\0".repeat(12) + usual.substring(26, 31);
+        String descriptor = "PK\7\b" + usual.substring(14, 18)
+                + littleEndian(content.length(), sizeBytes).repeat(2);
+        return header + content + descriptor + usual.substring(header.length() + content.length());
     }
 
     private void assertReadsOneLine(String name, String base64) {
@@ -451,7 +507,7 @@ class InputFormatsTest extends InputFixture {
                         "EBCDIC", new String("BK07DEFF,EUR,1250075\n".repeat(9).getBytes("IBM037"), ISO_8859_1)),
                 Arguments.of("UTF-32LE", new String(LINES.getBytes("UTF-32LE"), ISO_8859_1)),
                 Arguments.of("UTF-32BE", new String(LINES.getBytes("UTF-32BE"), ISO_8859_1)),
-                Arguments.of("LZ4 without frames", "\2!L\u0018"),
+                Arguments.of("LZ4 without frames", "\2!L\u0018no length"),
                 Arguments.of("PGP", "-----BEGIN PGP MESSAGE-----\n"),
                 Arguments.of("UTF-16", new String("a,b\n".getBytes(UTF_16), ISO_8859_1)),
                 Arguments.of("UTF-16LE", new String(LINES.getBytes(UTF_16LE), ISO_8859_1)));
@@ -470,7 +526,6 @@ class InputFormatsTest extends InputFixture {
     /** Each holds a line or two. */
     @ParameterizedTest
     @CsvSource({
-        "LZMA, XQAAgAD//////////wAwgpz/////8AAAAA==",
         "compress (.Z), H52QYRQA",
         "OpenSSL, U2FsdGVkX18AESIzRFVmd+puorju4hpUChqmC1R/no0=",
         "PGP, jA0ECQMCg/tz8RLHWstg0jQBRXVKuQtZGBaZX0MxgAQTLvhihv5yhh3ZSaTmk3RZen1zb9uKmIfwXlcUwyo25zeWX2Ac"

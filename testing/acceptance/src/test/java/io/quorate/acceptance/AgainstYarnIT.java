@@ -31,7 +31,7 @@ class AgainstYarnIT {
     private static final int FAILED = 1;
     private static final int REFUSED = 2;
 
-    /** In docs/known-issues.md. The lock's holder is in another user namespace, and the rename leaves no trace. */
+    /** In docs/known-issues.md. A PID namespace lists no lock whose taker has ended, and the rename leaves no trace. */
     private static final Set<String> KNOWN_WRONG = Set.of("lock-in-tmp-streaming", "rename-folder-in-tmp-streaming");
 
     private static Comparison comparison;

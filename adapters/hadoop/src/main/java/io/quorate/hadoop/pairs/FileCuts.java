@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 public record FileCuts(long fileBytes, long mapBytes) {
     /** The names of the files that the kernel decodes. Hadoop, too, goes by the name when it makes its splits. */
     private static final Pattern COMPRESSED =
-            Pattern.compile("(?i)\\.(gz|gzip|bz2|bzip2|zst|zstd|xz|lz4|zip|deflate)\\z");
+            Pattern.compile("(?i)\\.(gz|gzip|bz2|bzip2|zst|zstd|xz|lzma|lz4|zip|deflate)\\z");
 
     /** Every map reads 64 KiB of each file that it asks about, which must stay little beside its own split. */
     private static final int MOST_FILES_ASKED = 16;

@@ -1,5 +1,7 @@
 package io.quorate.hadoop.task;
 
+import java.util.stream.IntStream;
+import java.util.Arrays;
 import io.quorate.api.RawSplit;
 import io.quorate.hadoop.pairs.SplitStream;
 import java.util.Optional;
@@ -28,6 +30,9 @@ final class SplitReading {
 
     /** The first byte of what the tool {@code lz4} writes, which is not Hadoop's format. */
     private static final byte LZ4_FRAME = 4;
+
+    /** How that of {@code lz4 -l} starts. */
+    private static final int[] LEGACY_LZ4_FRAME = {2, '!', 'L', 0x18};
 
     private final Description.Source source;
     private final RawSplit stored;
@@ -73,8 +78,9 @@ final class SplitReading {
 
     /** A block of Hadoop's has 256 KiB, or one large write. A length that starts with a character of text is over 140 MB. */
     private boolean startsWithLengthOfBlock() {
-        int first = new SplitStream(stored).read();
-        return first < '\t' && first != LZ4_FRAME;
+        SplitStream start = new SplitStream(stored);
+        int[] first = IntStream.generate(start::read).limit(LEGACY_LZ4_FRAME.length).toArray();
+        return first[0] < '\t' && first[0] != LZ4_FRAME && !Arrays.equals(first, LEGACY_LZ4_FRAME);
     }
 
     /**

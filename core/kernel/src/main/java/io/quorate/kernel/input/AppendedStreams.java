@@ -8,11 +8,12 @@ import java.util.List;
  * not count, since a valid line may hold any bytes in a field.
  */
 final class AppendedStreams {
-    /** The first two bytes of the headers of gzip, bzip2, zstd, pzstd, xz, LZ4 and zip. */
+    /** The first two bytes of the headers of gzip, bzip2, zstd, pzstd, xz, LZ4, LZMA, legacy LZ4 and zip. */
     private static final BitSet FIRST_PAIRS = new BitSet();
 
     static {
-        List.of(0x1f8b, 0x425a, 0x28b5, 0x502a, 0xfd37, 0x0422, 0x504b).forEach(FIRST_PAIRS::set);
+        List.of(0x1f8b, 0x425a, 0x28b5, 0x502a, 0xfd37, 0x0422, 0x5d00, 0x0221, 0x504b)
+                .forEach(FIRST_PAIRS::set);
     }
 
     private AppendedStreams() {}

@@ -14,6 +14,7 @@ import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.compress.compressors.lz4.FramedLZ4CompressorInputStream;
 import org.tukaani.xz.BasicArrayCache;
+import org.tukaani.xz.LZMAInputStream;
 import org.tukaani.xz.XZInputStream;
 
 /**
@@ -32,6 +33,9 @@ enum CompressionFormat {
                     + ".(.[\\x00-\\x0f]|\\x00\\x10)|P\\*M\\x18\\x04\\x00{3}.{4}\\x28\\xb5\\x2f\\xfd"),
     XZ("xz", "xz|txz", "\\xfd7zXZ\\x00\\x00[\\x00\\x01\\x04\\x0a]"),
     LZ4("LZ4", "lz4", "\\x04\"M\\x18[\\x40-\\x7f][\\x40\\x50\\x60\\x70]"),
+    /** Of {@code xz -F lzma}. It has no signature: these are its usual settings, a window, a size and its first byte of data. */
+    LZMA("LZMA", "lzma", "\\x5d\\x00\\x00(?!\\x00{2}).[\\x00-\\x08](\\xff{8}|.{5}\\x00{3})\\x00"),
+    LEGACY_LZ4("legacy LZ4", "lz4", "\\x02!L\\x18..[\\x00-\\x80]\\x00"),
     ZIP("zip", "zip", "PK(\\x03\\x04.{5}\\x00|\\x05\\x06\\x00{4})"),
     /** Its header is two bytes, with which a row of Hive's starts too. See {@link #isDeflate}. */
     DEFLATE("deflate", "deflate|zlib|zz", "(?!)");
@@ -97,6 +101,9 @@ enum CompressionFormat {
             // Without the cache, every block of a few bytes could have a window of 128 MiB cleared.
             case XZ -> new XZInputStream(in, MAX_XZ_KIBIBYTES, new BasicArrayCache());
             case LZ4 -> new FramedLZ4CompressorInputStream(in);
+            // This one must have no cache: it would take a byte of the last window for its own.
+            case LZMA -> new LZMAInputStream(in, MAX_XZ_KIBIBYTES);
+            case LEGACY_LZ4 -> new LegacyLz4Frame(in);
             case ZIP -> ZippedFile.open(in);
             case DEFLATE -> new ZlibStream(in);
         };

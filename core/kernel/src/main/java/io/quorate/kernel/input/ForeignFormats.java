@@ -40,7 +40,7 @@ final class ForeignFormats {
             new Signature("LZ4 without frames", "\\x02\\x21L\\x18|LZ4Block[\\x10-\\x2f].{3}\\x00"),
             new Signature("Snappy", "\\xff\\x06\\x00\\x00sNaPpY|\\x82SNAPPY\\x00"),
             new Signature("LZO", "\\x89LZO\\x00"),
-            new Signature("LZMA", "\\x5d\\x00\\x00.[\\x00-\\x08](\\xff{8}|.{5}\\x00{3})\\x00|LZIP\\x01.\\x00"),
+            new Signature("lzip", "LZIP\\x01.\\x00"),
             new Signature("compress (.Z)", "\\x1f\\x9d[\\x89-\\x90]"),
             new Signature(
                     "PGP",
@@ -59,7 +59,7 @@ final class ForeignFormats {
 
     /** These have no signature, or may have lost it. */
     private static final Pattern SUFFIX =
-            Pattern.compile("(?i)\\.(br|snappy|lzo|lzo_deflate|lzma|parquet|orc|avro|tar|pgp|gpg|p7m)\\z");
+            Pattern.compile("(?i)\\.(br|snappy|lzo|lzo_deflate|parquet|orc|avro|tar|pgp|gpg|p7m)\\z");
 
     /** Tar's signature, or in its oldest form the mode. A line can hold either, so the name before must not have many fields. */
     private static final Pattern TAR = Pattern.compile(

@@ -50,6 +50,10 @@ final class Members extends BlockInputStream {
             }
             return -1;
         }
+        // xz refuses that too. Each further member of 23 bytes could have a window of 128 MiB cleared.
+        if (hadMember && format == CompressionFormat.LZMA) {
+            throw new IOException("other bytes follow its end");
+        }
         format = CompressionFormat.startingAt(header, 0, header.length).orElse(format);
         member = format.openMember(rest, task);
         hadMember = true;

@@ -2,16 +2,11 @@ package io.quorate.kernel.input;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.SequenceInputStream;
 import java.util.Arrays;
 import java.util.regex.Pattern;
-import java.util.zip.CRC32;
 import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
-import org.apache.commons.compress.archivers.zip.ZipArchiveInputStream;
-import org.apache.commons.io.input.BoundedInputStream;
 
 /**
  * The one file in a zip archive. Several are refused: a workbook is such an archive too, and a job that judges its input
@@ -21,9 +16,6 @@ final class ZippedFile extends BlockInputStream {
     /** What the Finder of macOS adds to an archive. */
     private static final Pattern FINDER_FILE = Pattern.compile("__MACOSX/(.*/)?\\._[^/]*|(.*/)?\\.DS_Store");
 
-    /** The library takes a file that ends within a header's length after an entry for whole. With zeros after it, it throws. */
-    private static final int PADDING_BYTES = 64;
-
     private static final byte[] EMPTY_ARCHIVE = Arrays.copyOf(new byte[] {'P', 'K', 5, 6}, 22);
 
     /** A file's header, which may follow the mark of a split archive that turned out to have one part. */
@@ -31,9 +23,7 @@ final class ZippedFile extends BlockInputStream {
 
     private static final int START_BYTES = 8;
 
-    private final BoundedInputStream counted;
-    private final ZipArchiveInputStream archive;
-    private final CRC32 checksum = new CRC32();
+    private final ZipEntries archive;
 
     /** Null if the archive has no file. */
     private final ZipArchiveEntry entry;
@@ -52,34 +42,22 @@ final class ZippedFile extends BlockInputStream {
     }
 
     private ZippedFile(InputStream in) throws IOException {
-        counted = BoundedInputStream.builder().setInputStream(in).get();
-        archive = new ZipArchiveInputStream(
-                new SequenceInputStream(counted, new ByteArrayInputStream(new byte[PADDING_BYTES])));
+        archive = new ZipEntries(in);
         entry = nextFile();
     }
 
     @Override
     int readSome(byte[] target, int offset, int length) throws IOException {
+        if (entry == null) {
+            return -1;
+        }
         int count = archive.read(target, offset, length);
-        if (count >= 0) {
-            checksum.update(target, offset, count);
-            return count;
+        ZipArchiveEntry second = count < 0 ? nextFile() : null;
+        if (second != null) {
+            throw new IOException("it holds several files, such as " + entry.getName() + " and " + second.getName()
+                    + ", and each needs an archive of its own");
         }
-        if (entry != null) {
-            ZipArchiveEntry second = nextFile();
-            if (second != null) {
-                throw new IOException("it holds several files, such as " + entry.getName() + " and " + second.getName()
-                        + ", and each needs an archive of its own");
-            }
-            // The library leaves this to its caller. The entry's checksum is known once the next was asked for.
-            if (checksum.getValue() != entry.getCrc()) {
-                throw new IOException("its checksum is wrong");
-            }
-        }
-        if (counted.read() >= 0 || counted.getCount() != archive.getBytesRead()) {
-            throw new IOException("it does not end where its directory does");
-        }
-        return -1;
+        return count;
     }
 
     @Override

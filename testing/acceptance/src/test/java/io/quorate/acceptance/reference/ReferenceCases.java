@@ -22,6 +22,10 @@ public final class ReferenceCases {
     private static final String ASK = "python3 /srv/site/ask.py ";
     private static final String QUERY = "python3 -c 'import sqlite3, sys; print(*sqlite3.connect(sys.argv[1])"
             + ".execute(\"select rate from rates\").fetchone())' 2> /dev/null ";
+    private static final String SEND = "python3 -c 'import socket as s, sys;"
+            + " s.socket(s.AF_UNIX, s.SOCK_DGRAM).sendto(bytes(1), sys.argv[1])' ";
+    private static final String LOCK_A_BYTE = "python3 -c 'import fcntl as f, os, sys;"
+            + " f.lockf(os.open(sys.argv[1], os.O_RDWR), f.LOCK_EX | f.LOCK_NB, 1, 5)' ";
 
     private ReferenceCases() {}
 
@@ -48,7 +52,8 @@ public final class ReferenceCases {
                         both(STREAMING.of("sqlite", QUERY + "/srv/site/db/rates.db || echo 1", 7)),
                         Stream.of(
                                 STREAMING.of("sqlite-wal", QUERY + "/srv/site/db/logged.db || echo 1", 7),
-                                STREAMING.of("site-file", "cat /srv/site/rate", 7),
+                                STREAMING.of("sqlite-in-use", QUERY + "/tmp/site/open.db || echo 1", 7),
+STREAMING.of("site-file", "cat /srv/site/rate", 7),
                                 STREAMING.of("optional-file", "if [ -f $name ]; then echo 7; else echo 1; fi", 1),
                                 STREAMING.of("own-listing", "echo > own; ls | grep -c '^own$'", 1),
                                 STREAMING.of("own-glob", "echo 7 > a.own; cat *.own", 7),
@@ -133,7 +138,8 @@ public final class ReferenceCases {
                                         STREAMING.of("service-udp", ASK + "own udp:127.0.0.1:5436", 7),
                                         STREAMING.of("service-unix", ASK + "unix:/srv/site/rates.sock", 7),
                                         STREAMING.of("service-unix-in-tmp", ASK + "unix:/tmp/site/rates.sock", 7),
-                                        STREAMING.of("service-abstract", ASK + "abstract:rates", 7),
+                                        STREAMING.of("service-datagram-in-tmp", tries(SEND + "/tmp/site/log.sock"), 7),
+STREAMING.of("service-abstract", ASK + "abstract:rates", 7),
                                         MAPPER.of("service-after-own", "jdk:SERVICE_AFTER_OWN_SERVER", 7)))
                         .flatMap(Function.identity())
                         .map(each -> each.orFails(NETWORK)));
@@ -200,7 +206,9 @@ public final class ReferenceCases {
                                                 "python3 -c 'import os, sys; os.rename(*sys.argv[1:])' /tmp/site/{folder,other}"),
                                         7),
                                 STREAMING.of("lock-in-tmp", tries("flock -n /tmp/site/lock true"), 1),
-                                JAVA.of("read-in-jvm", "jdk:SITE_FILE_IN_TMP", 7)))
+                                STREAMING.of("lock-of-service-in-tmp", tries("flock -n /tmp/site/held true"), 1),
+STREAMING.of("lock-on-part-in-tmp", tries(LOCK_A_BYTE + "/tmp/site/held"), 1),
+JAVA.of("read-in-jvm", "jdk:SITE_FILE_IN_TMP", 7)))
                 .flatMap(Function.identity())
                 .map(each -> each.orFails("tmp|shm"));
     }
