@@ -1,11 +1,11 @@
 package io.quorate.hadoop.task;
 
-import java.util.stream.IntStream;
-import java.util.Arrays;
 import io.quorate.api.RawSplit;
 import io.quorate.hadoop.pairs.SplitStream;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.CommonConfigurationKeys;
 import org.apache.hadoop.io.compress.CompressionCodec;
@@ -79,7 +79,8 @@ final class SplitReading {
     /** A block of Hadoop's has 256 KiB, or one large write. A length that starts with a character of text is over 140 MB. */
     private boolean startsWithLengthOfBlock() {
         SplitStream start = new SplitStream(stored);
-        int[] first = IntStream.generate(start::read).limit(LEGACY_LZ4_FRAME.length).toArray();
+        int[] first =
+                IntStream.generate(start::read).limit(LEGACY_LZ4_FRAME.length).toArray();
         return first[0] < '\t' && first[0] != LZ4_FRAME && !Arrays.equals(first, LEGACY_LZ4_FRAME);
     }
 

@@ -1,13 +1,12 @@
 package io.quorate.kernel.input;
 
-import org.apache.commons.io.EndianUtils;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import net.jpountz.lz4.LZ4Factory;
 import net.jpountz.lz4.LZ4SafeDecompressor;
-import org.apache.commons.compress.utils.ByteUtils;
+import org.apache.commons.io.EndianUtils;
 
 /**
  * What {@code lz4 -l} writes, and no library reads: a signature, and blocks that each follow their length. It ends with the
@@ -43,7 +42,8 @@ final class LegacyLz4Frame extends BlockInputStream {
             return count;
         }
         byte[] field = peek(in, Integer.BYTES);
-        long blockBytes = field.length < Integer.BYTES ? Long.MAX_VALUE : EndianUtils.readSwappedUnsignedInteger(field, 0);
+        long blockBytes =
+                field.length < Integer.BYTES ? Long.MAX_VALUE : EndianUtils.readSwappedUnsignedInteger(field, 0);
         if (blockBytes > LARGEST_BLOCK_BYTES) {
             return -1;
         }

@@ -51,7 +51,8 @@ final class ZipEntries extends ZipArchiveInputStream {
         entry = next;
         entryBytes = 0;
         checksum.reset();
-        seeksDescriptor = next != null && canReadEntryData(next)
+        seeksDescriptor = next != null
+                && canReadEntryData(next)
                 && next.getMethod() == ZipArchiveEntry.STORED
                 && next.getGeneralPurposeBit().usesDataDescriptor();
         if (next == null && in.readNBytes(PADDING_BYTES + 1).length != PADDING_BYTES) {

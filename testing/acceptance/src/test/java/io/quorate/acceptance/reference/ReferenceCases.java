@@ -53,7 +53,7 @@ public final class ReferenceCases {
                         Stream.of(
                                 STREAMING.of("sqlite-wal", QUERY + "/srv/site/db/logged.db || echo 1", 7),
                                 STREAMING.of("sqlite-in-use", QUERY + "/tmp/site/open.db || echo 1", 7),
-STREAMING.of("site-file", "cat /srv/site/rate", 7),
+                                STREAMING.of("site-file", "cat /srv/site/rate", 7),
                                 STREAMING.of("optional-file", "if [ -f $name ]; then echo 7; else echo 1; fi", 1),
                                 STREAMING.of("own-listing", "echo > own; ls | grep -c '^own$'", 1),
                                 STREAMING.of("own-glob", "echo 7 > a.own; cat *.own", 7),
@@ -139,7 +139,7 @@ STREAMING.of("site-file", "cat /srv/site/rate", 7),
                                         STREAMING.of("service-unix", ASK + "unix:/srv/site/rates.sock", 7),
                                         STREAMING.of("service-unix-in-tmp", ASK + "unix:/tmp/site/rates.sock", 7),
                                         STREAMING.of("service-datagram-in-tmp", tries(SEND + "/tmp/site/log.sock"), 7),
-STREAMING.of("service-abstract", ASK + "abstract:rates", 7),
+                                        STREAMING.of("service-abstract", ASK + "abstract:rates", 7),
                                         MAPPER.of("service-after-own", "jdk:SERVICE_AFTER_OWN_SERVER", 7)))
                         .flatMap(Function.identity())
                         .map(each -> each.orFails(NETWORK)));
@@ -207,8 +207,8 @@ STREAMING.of("service-abstract", ASK + "abstract:rates", 7),
                                         7),
                                 STREAMING.of("lock-in-tmp", tries("flock -n /tmp/site/lock true"), 1),
                                 STREAMING.of("lock-of-service-in-tmp", tries("flock -n /tmp/site/held true"), 1),
-STREAMING.of("lock-on-part-in-tmp", tries(LOCK_A_BYTE + "/tmp/site/held"), 1),
-JAVA.of("read-in-jvm", "jdk:SITE_FILE_IN_TMP", 7)))
+                                STREAMING.of("lock-on-part-in-tmp", tries(LOCK_A_BYTE + "/tmp/site/held"), 1),
+                                JAVA.of("read-in-jvm", "jdk:SITE_FILE_IN_TMP", 7)))
                 .flatMap(Function.identity())
                 .map(each -> each.orFails("tmp|shm"));
     }
