@@ -34,6 +34,30 @@ A `.gz` of no bytes, `zstd --long=31`, deflate, LZ4, zip and a Hive table that s
 - My first rule for UTF-16 refused fields of one character between zero bytes, and a short text with one zero beside a LF.
 - Of 6,000 files from a Debian machine's manuals and libraries, 18 were refused, and those were pictures, programs and a PDF.
 
+## A second try at one library call for each format
+
+Each library was given two members of one line each, through `CompressorStreamFactory` and with no wrapper.
+
+| Format | Reads both | Cuts that pass without an error | An appended line |
+|---|---|---|---|
+| gzip, bzip2, xz | yes | none | fails |
+| zstd | yes | 15 of 30 | fails |
+| LZ4 | yes | 1 of 44 | fails |
+| deflate | no | 11 of 22 | vanishes |
+| LZMA | no | 26 of 52 | vanishes |
+
+Its `detect` takes lines that start with `BZh,1` or `x^2`, and a row of Hive's, for compressed files. zstd-jni's `ZstdDecompressCtx` reports a frame's end, but cannot be given a long window.
+So gzip, bzip2, xz, LZMA and LZ4 are one call each, in the one loop of `Members`. The headers and the other wrappers stay: without any of them, lines would be lost at all sites alike, or text refused.
+
+| Newly read | How | Not chosen |
+|---|---|---|
+| `xz -F lzma` | The library, for one member, as xz reads. Unusual settings need the suffix | Several members with a shared `ArrayCache`, tried: a sound file was "corrupt" after an earlier one had used the cache. Without a cache, each 23 bytes could clear 128 MiB |
+| `lz4 -l` | A loop over lengths, and lz4-java for each block | Neither library reads this frame |
+| A stored zip from a pipe | Pass the bytes on until a descriptor has their checksum and size | The library's switch alone holds the entry in memory. `ZipFile` needs to seek, also inside a `.gz`, and passes over bytes that the directory does not name |
+
+One file of 21 MB was then packed in 33 ways by the real tools. 27 were read rightly under a name with no suffix, and none wrongly. Refused were two files of LZMA with unusual settings, xz with a window of 192 MiB,
+an encrypted zip, a zip with bzip2 that was written to a pipe, and `zip -0 - -` between two pipes, which `unzip` does not read either.
+
 ## What remains
 
 A storm of valid lines that was compressed twice [still passes the bound](bugs/a-file-that-expanded-without-end.md). UTF-16 with neither a mark nor any line's end, in a script above U+2000,

@@ -82,20 +82,22 @@ A library such as JNA would not do, since a process with threads cannot enter a 
 The first search for locks read every process's open files once for each lock without a live taker. With 214 such locks on a busy machine, four trials took 144 s in place of 6 s.
 It now makes one pass at most, and leaves out the kind that keepers take themselves.
 
+[What a task has met](what-a-task-has-met.md) continues this for other locks, datagrams, other file systems and changes during a task.
+
 ## What remains
 
 A task that hides the error is still certified in these cases.
 
 - **`rename` of a site's folder** gives `EXDEV`; `mv` copies instead. Tried: `redirect_dir=on` is refused without root, and conflicts with `userxattr`, as `metacopy=on` does.
-  The refusal comes before any copy, so the upper layer stays as it was. Only a copy of every writable tree could be renamed, and that has no bound.
-- **A refused write that leaves no folder in an upper layer**: on a file system that takes no overlay, such as FUSE; in a top folder where the search found nothing writable; or to something unprepared
-  that lies directly in an overlay's top, or in a folder with a mount below it. Linux counts no `EROFS`, and inotify reports only calls that succeed. A writable bind would let a job change the site,
-  and refusing such machines would stop every job on one that has a FUSE mount. `quorate try` sees no refused write at all, since its layers are gone when it looks.
+  The refusal comes before any copy, so the upper layer stays as it was. Only a copy of every writable tree could be renamed, and that has no bound. To rename or remove what is a mount point only in the sandbox gives `EBUSY`, likewise unseen.
+- **A refused write that leaves no folder in an upper layer**: in a top folder where the last search found nothing writable, or to a foreign entry of a top folder beyond its first 1,000.
+  `quorate try` sees no refused write at all, since its layers are gone when it looks.
 - **A process that is sought by its number**, or only in `stat` or `status`, as Java and `killall` do. A missing number leaves no record, and the child JVM reads `stat` itself.
-- **Some locks**: those of other users or namespaces, whose paths Linux does not tell, as in `AgainstYarnIT` (to probe a file is to lock it, which could fail the site's own call); those of `F_OFD_SETLK`; those on part of a file, where a stand-in would make SQLite trust a copied index; and `fcntl`'s exclusive lock against a task's shared one.
-- **A datagram to a socket in a temporary folder**, whose decoy takes only streams.
-- **A change during the task** to a copied file, to a name that the task holds open, or among the entries of a rebuilt folder. A lock or an abstract socket is missed in its first second.
+- **A lock that cannot be found.** In a PID namespace, Linux lists no lock whose taker is outside it or has ended, as in `AgainstYarnIT`. To probe a file is to lock it, which could fail the site's own call.
+  Another user's lock is not searched for on a remote file system, or in this user's own folders other than the temporary ones.
+- **A named pipe** in an overlay is another pipe, and System V's IPC is the sandbox's own. Linux has no table of pipes, as it has of sockets.
+- **A change during the task** to a name that the task holds open. A lock, a socket or a name in a rebuilt folder is missed in its first second, and another user's lock until the next search.
 
-The first three can be seen only at the system call. A seccomp filter that hands `rename`, `kill` and opens for writing to the keeper could see them. That is a tracer again, and was not built.
+The first three can be seen only at the system call ([what was tried](what-a-task-has-met.md#what-did-not-serve)). A seccomp filter that hands `rename`, `kill` and opens for writing to the keeper could see them. That is a tracer again, and was not built.
 
 Everything was run on Linux 7.3 and bubblewrap 0.12. That 5.11 and 0.11 suffice was not tried. Before Linux 6.6 a tmpfs has no user attributes, so making a site's folder anew after deleting it may fail.

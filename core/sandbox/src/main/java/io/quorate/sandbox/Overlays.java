@@ -196,13 +196,15 @@ final class Overlays {
         }
         prepareFolder(top);
         // No folder is copied on the way to these.
-        for (Path entry : entriesOf(top)) {
-            if (RefusedWrites.isObstacle(entry, true)) {
-                if (!Files.isDirectory(entry)) {
-                    copyExposed(entry);
-                } else if (mayEnter(entry)) {
-                    prepareFolder(entry);
-                }
+        List<Path> exposed = entriesOf(top).stream()
+                .filter(entry -> RefusedWrites.isObstacle(entry, true))
+                .limit(WritablePlaces.MOST_PLACES)
+                .toList();
+        for (Path entry : exposed) {
+            if (!Files.isDirectory(entry)) {
+                copyExposed(entry);
+            } else if (mayEnter(entry)) {
+                prepareFolder(entry);
             }
         }
         for (Place place : writable.within(top)) {
@@ -222,6 +224,7 @@ final class Overlays {
     }
 
     private void prepareFolder(Path folder) {
+        snapshot.addName(folder);
         if (folders.add(prepared(folder)) && !Files.isWritable(folder)) {
             readOnlyFolders.add(prepared(folder));
         }

@@ -13,7 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** What a sandbox shows as it was at its start: copied files, and the names in rebuilt folders. Thread-safe once filled. */
+/** What a sandbox shows as it was at its start: copied files, prepared folders, and the names in rebuilt folders. Thread-safe once filled. */
 final class Snapshot {
     private final Map<Path, Optional<Object>> fileTimes = new TreeMap<>();
     private final Map<Path, Optional<Object>> folderTimes = new TreeMap<>();
@@ -21,18 +21,23 @@ final class Snapshot {
 
     void addFile(Path file) {
         fileTimes.put(file, changeTime(file));
-        inodes.put(file, inode(file));
+        addName(file);
+    }
+
+    void addName(Path name) {
+        inodes.computeIfAbsent(name, Snapshot::inode);
     }
 
     void addFolder(Path folder) throws IOException {
         folderTimes.put(folder, changeTime(folder));
-        Overlays.entriesOf(folder).forEach(entry -> inodes.put(entry, inode(entry)));
+        Overlays.entriesOf(folder).forEach(this::addName);
     }
 
     boolean isStale() {
-        return Stream.of(fileTimes, folderTimes)
-                .flatMap(times -> times.entrySet().stream())
-                .anyMatch(seen -> !seen.getValue().equals(changeTime(seen.getKey())));
+        return inodes.keySet().stream().anyMatch(this::hasChanged)
+                || Stream.of(fileTimes, folderTimes)
+                        .flatMap(times -> times.entrySet().stream())
+                        .anyMatch(seen -> !seen.getValue().equals(changeTime(seen.getKey())));
     }
 
     List<StandIn.Copy> copies() {
@@ -47,9 +52,13 @@ final class Snapshot {
             names.addAll(Overlays.entriesOf(folder));
         }
         return names.stream()
-                .filter(name -> !inode(name).equals(inodes.getOrDefault(name, Optional.empty())))
+                .filter(this::hasChanged)
                 .map(StandIn.ChangedName::new)
                 .toList();
+    }
+
+    private boolean hasChanged(Path name) {
+        return !inode(name).equals(inodes.getOrDefault(name, Optional.empty()));
     }
 
     static Optional<Object> changeTime(Path path) {

@@ -26,7 +26,7 @@ final class WritablePlaces {
     private static final Duration TRUSTED_FOR = Duration.ofMinutes(1);
 
     /** Each costs every child a folder or a copy, and a store that is shared by a group has any number. */
-    private static final int MOST_PLACES = 1_000;
+    static final int MOST_PLACES = 1_000;
 
     /** A server may hold more folders than any search could list. */
     private static final String REMOTE_DEPTH = "-maxdepth 3 ";

@@ -11,8 +11,9 @@ my ($FSCONFIG, $FSPICK, $FSCONFIG_CMD_RECONFIGURE, $AT_FDCWD, $F_OFD_SETLK) = (4
 my ($OPEN_TREE, $MOVE_MOUNT, $FROM_DESCRIPTOR, $IN_Q_OVERFLOW, $IN_MASK_ADD) = (428, 429, 4, 0x4000, 0x20000000);
 # None of these follows a link, which a task could aim at a mount that confines it.
 my ($CLONE, $MNT_DETACH, $MNT_EXPIRE) = (0x100 | 1, 8 | 2, 8 | 4);
-# IN_OPEN; and IN_ACCESS with IN_CLOSE_NOWRITE, since a mapped file is read without the first.
-my %EVENTS = (OPEN => 0x20, READ => 0x11);
+my ($IN_ACCESS, $IN_CLOSE_NOWRITE, $IN_OPEN) = (1, 0x10, 0x20);
+# A mapped file is read without IN_ACCESS.
+my %EVENTS = (OPEN => $IN_OPEN, READ => $IN_ACCESS | $IN_CLOSE_NOWRITE);
 my (@overlays, %held, %decoys, %covered, %guards, %placeholders, %watches, %tripped, $events);
 
 # Linux drops a file system's unused names whenever it is reconfigured, be that with no change.
@@ -21,11 +22,12 @@ sub refresh {
 }
 
 sub read_events {
+    my $ignored = shift // 0;
     while ($events && sysread $events, my $records, 65536) {
         my @fields = unpack '(l L x4 L/a)*', $records;
         while (my ($watch, $event) = splice @fields, 0, 3) {
             die "inotify has lost events\n" if $event & $IN_Q_OVERFLOW;
-            $tripped{$_} = 1 for grep { $watches{$watch}{$_} & $event } keys %{$watches{$watch}};
+            $tripped{$_} = 1 for grep { $watches{$watch}{$_} & $event & ~$ignored } keys %{$watches{$watch}};
         }
     }
 }
@@ -135,7 +137,10 @@ my %verbs = (
     release => sub {
         my ($key) = @_;
         lift_guard($key);
+        await(0);
         delete $_->{$key} for \%held, \%decoys, values %watches;
+        # Its own closing of the file is no task's reading.
+        read_events($IN_CLOSE_NOWRITE);
         syscall($UMOUNT, $_, $MNT_DETACH) for grep { !is_guarded($_) } delete $covered{$key} // ();
         rmdir or unlink for grep { !is_guarded($_) } delete $placeholders{$key} // ();
     },

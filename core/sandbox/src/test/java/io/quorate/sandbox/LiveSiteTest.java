@@ -96,6 +96,7 @@ class LiveSiteTest {
                 "mkfifo plain/pipe; exec 3<> plain/pipe; echo 7 >&3; echo; read end",
                 "timeout 3 head -1 plain/pipe",
                 "7|.*pipe.*"),
+        OPEN_CHANGE_AFTER_THE_READ("cat <> plain/own", "echo 7 > plain/own", ":", "7"),
         OPEN_READ_OF_A_HUGE_FILE("head -c 1 plain/huge", "7");
 
         private final String first;
@@ -192,5 +193,11 @@ class LiveSiteTest {
     @ExpectedToFail(value = "Linux records only that it was used", withExceptions = AssertionError.class)
     void aTaskMayReadWhatItsSandboxCannotWrite() {
         aTaskGivesTheMachinesAnswerOrDoesNotCount(Case.OPEN_READ_OF_A_HUGE_FILE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Linux does not record a file's last read", withExceptions = AssertionError.class)
+    void aTaskCountsIfTheChangeCameAfterItsRead() {
+        aTaskGivesTheMachinesAnswerOrDoesNotCount(Case.OPEN_CHANGE_AFTER_THE_READ);
     }
 }

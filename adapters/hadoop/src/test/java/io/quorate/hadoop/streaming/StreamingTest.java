@@ -96,6 +96,12 @@ class StreamingTest {
         assertThatThrownBy(() -> run.result("cat", "cat")).hasMessageContaining("the input file " + name);
     }
 
+    @Test
+    void aLegacyFrameOfLz4IsNotTakenForHadoopsBlocks() throws Exception {
+        run.input("a.lz4", "\2!L\u0018\3\0\0\0 a\n");
+        assertThat(run.result("cat", "NONE")).isEqualTo("a\n");
+    }
+
     /** The usual reducer ends by writing its last key, which is then Python's None. */
     @Test
     void aCommandThatGotNoPairsAddsNone() throws Exception {
