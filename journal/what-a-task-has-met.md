@@ -14,7 +14,7 @@ A task that has met one fails, or is run again if a new sandbox would serve it. 
 |---|---|---|
 | A datagram, or a service that starts after the sandbox | The keeper mounts a decoy of the socket's own type on it. The executor's decoy is gone | Java has no Unix datagrams |
 | A lock on a part, or of `F_OFD_SETLK` | The keeper locks the same range. SQLite may then trust its copy of an index, which is safe by the row on copies | |
-| An exclusive lock of `fcntl` | To open the file fails the task | An exclusive stand-in needs a descriptor for writing, which copies the file in every sandbox |
+| An exclusive lock of `fcntl` | A file of up to 4 KiB is covered with a locked copy. To open a larger one fails the task | Failing for any, tried: a task that only tries the lock failed. Locking the file in the overlay copies it, whatever its size |
 | Another user's lock | `find -inum`, once for each lock that lasts, and for a twentieth of the time at most | `open_by_handle_at` takes root |
 | FUSE and other types | An overlay, if a trial mount succeeds. Tried: bindfs and mqueue take one; bpf, hugetlbfs and proc do not | The list of types. That FUSE takes no overlay was a wrong guess |
 | Another owner's folder in a top, or one that cannot be listed | It is prepared, so that a refused write below it leaves a trace | |

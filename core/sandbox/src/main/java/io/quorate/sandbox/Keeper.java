@@ -22,7 +22,7 @@ import java.util.Set;
  * child's files, and ends when its input does. Thread-safe.
  */
 final class Keeper implements Closeable {
-    /** A scratch folder in the sandbox, where a decoy is made before it is mounted in its place. */
+    /** A scratch folder in the sandbox, where a decoy or a copy is made before it is mounted in its place. */
     static final Path FOLDER = Path.of("/dev/.keeper");
 
     /** For so long a running task may miss a change of the site's. */
@@ -51,7 +51,7 @@ final class Keeper implements Closeable {
         command.addAll(
                 List.of("perl", "-e", Resources.toString(Resources.getResource(Keeper.class, "keeper.pl"), UTF_8)));
         command.addAll(calls());
-        command.addAll(List.of(REFRESH_SECONDS, FOLDER.resolve("decoy").toString()));
+        command.addAll(List.of(REFRESH_SECONDS, FOLDER.resolve("cover").toString()));
         ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
         builder.environment().keySet().retainAll(List.of("PATH"));
         process = builder.start();

@@ -54,7 +54,7 @@ final class SiteLocks {
             }
         }
         return locks.entrySet().stream()
-                .map(file -> new LockedFile(file.getKey(), file.getValue()))
+                .map(file -> LockedFile.of(file.getKey(), file.getValue()))
                 .toList();
     }
 

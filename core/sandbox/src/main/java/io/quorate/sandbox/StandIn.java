@@ -72,22 +72,45 @@ sealed interface StandIn {
     }
 
     /**
-     * A record can be locked only for reading, since to open a file for writing would freeze a copy of it. That keeps no
-     * reader out, so a file with an exclusive record may not be opened.
+     * To lock a record exclusively one opens its file for writing, which would change the overlay. So a small file is covered
+     * with a locked copy, and a larger one may not be opened.
+     *
+     * @param copied when the file had last changed, if it is to be covered
      */
-    record LockedFile(Path file, Set<SiteLocks.Lock> locks) implements StandIn {
+    record LockedFile(Path file, Set<SiteLocks.Lock> locks, Optional<Object> copied) implements StandIn {
+        /** A lock file is empty, or holds a process's number. */
+        private static final long LARGEST_COPY_BYTES = 4096;
+
+        static LockedFile of(Path file, Set<SiteLocks.Lock> locks) {
+            boolean covers = excludesReaders(locks) && file.toFile().length() <= LARGEST_COPY_BYTES;
+            return new LockedFile(file, locks, covers ? Snapshot.changeTime(file) : Optional.empty());
+        }
+
+        private static boolean excludesReaders(Set<SiteLocks.Lock> locks) {
+            return locks.stream().anyMatch(lock -> lock.kind() == SiteLocks.Kind.EXCLUSIVE_RECORD);
+        }
+
         @Override
         public void placeWith(Keeper keeper, String key) throws IOException {
+            if (copied.isPresent()) {
+                keeper.request("copy", key, file, Files.isWritable(file) ? 0644 : 0444);
+            }
             for (SiteLocks.Lock lock : locks) {
                 keeper.request("lock", key, file, lock.kind(), lock.start(), lock.length());
-                if (lock.kind() == SiteLocks.Kind.EXCLUSIVE_RECORD) {
-                    keeper.request("watch", key, "OPEN", file);
-                }
+            }
+            if (excludesReaders(locks)) {
+                keeper.request("watch", key, "OPEN", file);
             }
         }
 
         @Override
-        public Optional<String> refusal() {
+        public Optional<String> refusal() throws IOException {
+            if (!SiteLocks.read().contains(this)) {
+                throw MissedChanges.of(file);
+            }
+            if (copied.isPresent()) {
+                return Optional.empty();
+            }
             return Optional.of("The task opened " + file + " while the site had locked it for writing. Its sandbox"
                     + " cannot wait for that lock, so what it computes does not count. Ship a copy with the job.");
         }

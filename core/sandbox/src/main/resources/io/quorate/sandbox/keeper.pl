@@ -6,7 +6,7 @@ use Errno;
 use Fcntl;
 use Socket;
 
-my ($INOTIFY_INIT, $INOTIFY_ADD_WATCH, $UMOUNT, $REFRESH_SECONDS, $NEW_DECOY) = @ARGV;
+my ($INOTIFY_INIT, $INOTIFY_ADD_WATCH, $UMOUNT, $REFRESH_SECONDS, $NEW_COVER) = @ARGV;
 my ($FSCONFIG, $FSPICK, $FSCONFIG_CMD_RECONFIGURE, $AT_FDCWD, $F_OFD_SETLK) = (431, 433, 7, -100, 37);
 my ($OPEN_TREE, $MOVE_MOUNT, $FROM_DESCRIPTOR, $IN_Q_OVERFLOW, $IN_MASK_ADD) = (428, 429, 4, 0x4000, 0x20000000);
 # None of these follows a link, which a task could aim at a mount that confines it.
@@ -121,17 +121,29 @@ my %verbs = (
         my $is_path = $name =~ m{^/};
         return if is_guarded($name);
         socket my $socket, AF_UNIX, $type, 0 or die "socket: $!\n";
-        bind $socket, pack('S', AF_UNIX) . ($is_path ? $NEW_DECOY : $name) or $is_path ? die "bind: $!\n" : return;
+        bind $socket, pack('S', AF_UNIX) . ($is_path ? $NEW_COVER : $name) or $is_path ? die "bind: $!\n" : return;
         listen $socket, 1;
         $decoys{$key} = $socket;
         $is_path or return;
-        $covered{$key} = $name if cover($NEW_DECOY, $name);
-        unlink $NEW_DECOY;
+        $covered{$key} = $name if cover($NEW_COVER, $name);
+        unlink $NEW_COVER;
+    },
+    copy => sub {
+        my ($key, $path, $mode) = @_;
+        my $original = hold($key, $path) or return;
+        await(0);
+        sysopen my $copy, $NEW_COVER, O_CREAT | O_EXCL | O_RDWR, $mode or die "copy: $!\n";
+        while (-f $original && sysread $original, my $bytes, 65536) { syswrite $copy, $bytes }
+        ($covered{$key}, $held{$key}) = ($path, $copy) if cover($NEW_COVER, $path);
+        unlink $NEW_COVER;
+        undef $original;
+        read_events($EVENTS{READ});
     },
     lock => sub {
         my ($key, $path, $kind, $start, $length) = @_;
         my $file = hold($key, $path) or return;
-        return fcntl $file, $F_OFD_SETLK, my $range = pack 's x6 q q x8', F_RDLCK, $start, $length if $kind =~ /RECORD/;
+        my $type = $kind eq 'EXCLUSIVE_RECORD' && $covered{$key} ? F_WRLCK : F_RDLCK;
+        return fcntl $file, $F_OFD_SETLK, my $range = pack 's x6 q q x8', $type, $start, $length if $kind =~ /RECORD/;
         flock $file, Fcntl::LOCK_NB | ($kind eq 'SHARED' ? Fcntl::LOCK_SH : Fcntl::LOCK_EX);
     },
     release => sub {

@@ -29,16 +29,16 @@ class LiveSiteTest {
             mkdir -p roots/sub closed/unlisted/open; chmod 711 */unlisted; chmod 777 */unlisted/open
             echo 1 | tee roots/sub/lock roots/sub/rate > roots/sub/log; truncate -s 100M plain/huge above/huge
             chmod 666 roots/sub/rate roots/sub/log */huge
-            exec 7< roots/sub/lock 8< plain/part 9<> plain/record; flock 7
+            truncate -s 1M plain/table; exec 6<> plain/table 7< roots/sub/lock 8< plain/part 9<> plain/record; flock 7
             cat > lock <<'END'
             open F, '+<&=', 0; exit !fcntl F, 37, $range = pack 's x6 q q x8', @ARGV
             END
-            perl lock 0 10 5 <&8; perl lock 1 0 0 <&9
+            perl lock 0 10 5 <&8; perl lock 1 0 0 <&9; perl lock 1 0 0 <&6
             cat > datagram <<'END'
             use Socket; socket S, AF_UNIX, SOCK_DGRAM, 0; $at = pack_sockaddr_un pop;
             exit !send S, 7, 0, $at unless @ARGV; bind S, $at; $| = 1; print "\\n"; <STDIN>
             END
-            $java "$1" > verdicts 7<&- 8<&- 9<&-
+            $java "$1" > verdicts 6<&- 7<&- 8<&- 9<&-
             """;
 
     private static final String CHANGED = "the site changed ";
@@ -47,7 +47,8 @@ class LiveSiteTest {
     enum Case {
         LOCK_OF_ANOTHER_USER("! flock -n roots/sub/lock true", "7"),
         LOCK_ON_A_PART("! perl lock 1 14 1 <> plain/part && perl lock 1 15 1 <> plain/part", "7"),
-        EXCLUSIVE_RECORD("! perl lock 0 0 0 < plain/record", ".*record while the site had locked it.*"),
+        EXCLUSIVE_RECORD("! perl lock 0 0 0 < plain/record && grep 1 plain/record", "7"),
+        EXCLUSIVE_RECORD_OF_A_LARGE_FILE("! perl lock 0 0 0 < plain/table", ".*table while the site had locked it.*"),
         DATAGRAM(
                 ":",
                 "perl datagram serve $PWD/plain/socket",
