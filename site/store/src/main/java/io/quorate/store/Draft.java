@@ -77,7 +77,8 @@ final class Draft implements AutoCloseable {
     public void close() throws IOException {
         try {
             if (open) {
-                closeSink();
+                open = false;
+                sink.abandon();
             }
         } catch (IOException e) {
             // HDFS throws the very exception that failed the write again. A try-with-resources cannot add that

@@ -80,7 +80,10 @@ public final class MachineHealth {
         state.heartbeatsSinceProbe++;
         state.stalledHeartbeats = state.probing || state.failures > 0 ? state.stalledHeartbeats + 1 : 0;
         if (state.probing && state.stalledHeartbeats >= UNANSWERED_HEARTBEATS && state.problem.isEmpty()) {
-            setProblem(state, "it has not finished a test job in " + UNANSWERED_SECONDS + " s");
+            setProblem(
+                    state,
+                    "its store does not answer, or it is overloaded: writing a file there and running a test job have taken over "
+                            + UNANSWERED_SECONDS + " s");
         }
         // A new executor could not start without its scratch folder, and the cause would no longer be reported.
         boolean restartMayHelp = state.finding != Finding.SCRATCH_UNWRITABLE;
@@ -101,7 +104,7 @@ public final class MachineHealth {
     /** To be called every {@link DriverStatus#HEARTBEAT_MILLIS}. */
     public void tick() {
         ticksUntilRestart = Math.max(0, ticksUntilRestart - 1);
-        // Spark ends a silent executor much sooner, unless it is the embedded one or Spark's own heartbeats go on.
+        // A silent executor is ended much sooner, unless it is the embedded one or Spark's own heartbeats go on.
         for (State state : executors.values()) {
             if (++state.silentTicks == UNANSWERED_HEARTBEATS) {
                 state.doubted = true;
