@@ -1,10 +1,15 @@
 package io.quorate.kernel;
 
+import java.util.Map;
+import java.util.List;
 import io.quorate.kernel.input.StoredFile;
 import java.io.IOException;
 
 /** The job's input files, in the manifest's order. One task uses it at a time. */
 public interface Dataset {
+    /** The 64 KiB that start at a multiple of that, or the rest of the file. */
+    record Chunk(int file, long positionBytes) {}
+
     int files();
 
     long lengthBytes(int file);
@@ -33,6 +38,16 @@ public interface Dataset {
      * as the same object.
      */
     void read(int file, long positionBytes, byte[] target, int offset, int length) throws IOException;
+
+    /** Reads scattered chunks side by side, where that is faster. It may leave any out, and does those that fail. */
+    default Map<Chunk, byte[]> readTogether(List<Chunk> chunks) throws IOException {
+        return Map.of();
+    }
+
+    /** Leads to the other processes that sample this dataset for the same job. */
+    default SampleExchange samples() {
+        return SampleExchange.NONE;
+    }
 
     default StoredFile file(int file) {
         return new StoredFile(

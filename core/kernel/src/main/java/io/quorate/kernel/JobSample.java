@@ -25,25 +25,35 @@ record JobSample(List<byte[]> starts, StripeRanges ranges, List<Partitioner> par
         Round first = plan.rounds().get(0);
         boolean cutsPartitions = first.sorted() && partitions > 1;
         boolean cutsStripes = given.size() != stripes - 1;
-        // A round that sorts is striped by its own keys, so one sample serves both.
-        List<byte[]> keys = cutsPartitions
-                ? KeySample.take(task, plan, dataset, stripes * partitions)
-                : cutsStripes
-                        ? KeySample.takeByCount(task, plan.mappedBy(() -> new LineKeys(plan)), dataset, stripes)
-                        : List.of();
-        List<byte[]> starts = cutsStripes ? StripeCuts.of(keys, stripes) : given;
-        StripeRanges ranges = new StripeRanges(starts);
-        List<Partitioner> partitioners = new ArrayList<>();
-        for (int start = 0, end = 0; partitioners.size() < stripes; start = end) {
-            while (end < keys.size() && ranges.holds(partitioners.size(), Bytes.of(keys.get(end)))) {
+        SampledBounds.Sampler sampler = () -> {
+            // A round that sorts is striped by its own keys, so one sample serves both.
+            List<byte[]> keys = cutsPartitions
+                    ? KeySample.take(task, plan, dataset, stripes * partitions)
+                    : cutsStripes
+                            ? KeySample.takeByCount(task, plan.mappedBy(() -> new LineKeys(plan)), dataset, stripes)
+                            : List.of();
+            return boundsOf(keys, cutsStripes ? StripeCuts.of(keys, stripes) : given, first.sorted() ? partitions : 1);
+        };
+        SampleExchange exchange = cutsPartitions || cutsStripes ? dataset.samples() : SampleExchange.NONE;
+        List<List<byte[]>> bounds = SampledBounds.shared(exchange, "ranges", sampler).lists();
+        List<Partitioner> partitioners = bounds.stream()
+                .skip(1)
+                .map(ofStripe -> first.sorted() ? new RangePartitioner(ofStripe) : first.partitioner())
+                .toList();
+        return new JobSample(bounds.get(0), new StripeRanges(bounds.get(0)), partitioners, cutsPartitions);
+    }
+
+    /** The starts of the stripes, and then those of each stripe's ranges. */
+    private static SampledBounds boundsOf(List<byte[]> keys, List<byte[]> starts, int rangesInStripe) {
+        StripeRanges stripes = new StripeRanges(starts);
+        List<List<byte[]>> lists = new ArrayList<>(List.of(starts));
+        for (int stripe = 0, start = 0, end = 0; stripe <= starts.size(); stripe++, start = end) {
+            while (end < keys.size() && stripes.holds(stripe, Bytes.of(keys.get(end)))) {
                 end++;
             }
-            partitioners.add(
-                    first.sorted()
-                            ? RangePartitioner.cutting(keys.subList(start, end), partitions)
-                            : first.partitioner());
+            lists.add(RangePartitioner.cutting(keys.subList(start, end), rangesInStripe).bounds());
         }
-        return new JobSample(starts, ranges, partitioners, cutsPartitions);
+        return new SampledBounds(lists);
     }
 
     /** Emits the stripe key of each line that has one. The job's mapper may need the lines before a window, so it is not asked. */

@@ -54,21 +54,24 @@ final class KeySample extends TaskContext {
     /** Sorted. */
     static List<byte[]> take(Task task, Plan plan, Dataset dataset, int partitions) throws IOException, JobFailure {
         long count = Math.max(MIN_WINDOWS, Math.min(MAX_WINDOWS, (long) WINDOWS_PER_PARTITION * partitions));
-        return take(new KeySample(task, true), plan, dataset, partitions, windows(dataset, count, WINDOW_BYTES));
+        return take(task, /* bySize= */ true, plan, dataset, partitions, windows(dataset, count, WINDOW_BYTES));
     }
 
     /** Sorted, and each as often as it is emitted, whatever its size. */
     static List<byte[]> takeByCount(Task task, Plan plan, Dataset dataset, int stripes) throws IOException, JobFailure {
         return take(
-                new KeySample(task, false),
+                task, /* bySize= */ false,
                 plan,
                 dataset,
                 1,
                 windows(dataset, (long) WINDOWS_PER_STRIPE * stripes, STRIPE_WINDOW_BYTES));
     }
 
-    private static List<byte[]> take(KeySample sample, Plan plan, Dataset dataset, int partitions, List<Split> windows)
+    private static List<byte[]> take(
+            Task task, boolean bySize, Plan plan, Dataset whole, int partitions, List<Split> windows)
             throws IOException, JobFailure {
+        KeySample sample = new KeySample(task, bySize);
+        Dataset dataset = new SampledDataset(whole, windows, task.resources().memoryBytes());
         JobRunner.map(
                 plan,
                 dataset,

@@ -51,21 +51,31 @@ final class SliceSample {
                 // It may rely on where the job's splits start, and do anything at all at another offset.
                 return Slicer.Bounds.NONE;
             }
-            boolean combined = plan.rounds().get(0).combiner().isPresent();
-            Collector sample = new Collector(
-                    task, partitioner, partitions, combined, new SortMemory(memoryBytes - task.mergeBytes(), 1));
-            JobRunner.map(
-                    plan,
-                    dataset,
-                    windows(dataset, partitions, plan.rounds().get(0).sorted()),
-                    Split::lengthBytes,
-                    sample,
-                    new AdapterRun.Place(0, partitions));
-            return Slicer.quantilesOf(sample, ofMap.slicing().slices());
+            int slices = ofMap.slicing().slices();
+            SampledBounds.Sampler sampler =
+                    () -> Slicer.quantilesOf(collect(task, plan, dataset, partitioner, partitions), slices);
+            return SampledBounds.shared(dataset.samples(), slices + " slices", sampler).lists()::get;
         } catch (IOException | JobFailure e) {
             LOG.log(System.Logger.Level.INFO, "The input cannot be sampled, so reduces may spill: " + e);
             return Slicer.Bounds.NONE;
         }
+    }
+
+    private static Collector collect(Task task, Plan plan, Dataset dataset, Partitioner partitioner, int partitions)
+            throws IOException, JobFailure {
+        long memoryBytes = task.resources().memoryBytes();
+        boolean combined = plan.rounds().get(0).combiner().isPresent();
+        Collector sample = new Collector(
+                task, partitioner, partitions, combined, new SortMemory(memoryBytes - task.mergeBytes(), 1));
+        List<Split> windows = windows(dataset, partitions, plan.rounds().get(0).sorted());
+        JobRunner.map(
+                plan,
+                new SampledDataset(dataset, windows, memoryBytes),
+                windows,
+                Split::lengthBytes,
+                sample,
+                new AdapterRun.Place(0, partitions));
+        return sample;
     }
 
     private static List<Split> windows(Dataset dataset, int partitions, boolean areRanges) {

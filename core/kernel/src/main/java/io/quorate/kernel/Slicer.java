@@ -1,5 +1,8 @@
 package io.quorate.kernel;
 
+import java.util.stream.IntStream;
+import java.util.Objects;
+import java.util.List;
 import io.quorate.api.Bytes;
 import java.io.IOException;
 import java.util.Arrays;
@@ -26,12 +29,12 @@ final class Slicer implements Run {
      */
     private static final double CHANCE_FACTOR = 1.15;
 
-    /** By partition, the first record of each slice. Null for a partition that has no sample. */
+    /** By partition, the first record of each slice. The last slices have none if the sample has too few records. */
     @FunctionalInterface
     interface Bounds {
-        Bounds NONE = partition -> null;
+        Bounds NONE = partition -> List.of();
 
-        byte[][] of(int partition);
+        List<byte[]> of(int partition);
     }
 
     private final Run run;
@@ -41,7 +44,7 @@ final class Slicer implements Run {
     private final long meanBytes;
     private final Cursor bound = new Cursor();
     private Bounds sampled = Bounds.NONE;
-    private byte[][] bounds;
+    private List<byte[]> bounds;
     private int partition = -1;
     private int stride;
     private int slice;
@@ -56,8 +59,8 @@ final class Slicer implements Run {
         this.bytesPerSlice = Math.max(1, bytesPerSlice);
     }
 
-    /** The bounds that divide what a collector holds into equal slices. */
-    static Bounds quantilesOf(Collector sample, int slices) throws IOException {
+    /** By partition, the bounds that divide what a collector holds into equal slices. */
+    static SampledBounds quantilesOf(Collector sample, int slices) throws IOException {
         Slicer slicer = new Slicer(sample, slices, 1);
         byte[][][] bounds = new byte[slicer.segmentBytes.length][slices][];
         int[] records = new int[bounds.length];
@@ -68,7 +71,11 @@ final class Slicer implements Run {
                 own[slice] = slice == slicer.slice ? lowerBoundOf(record).array : own[slice + 1];
             }
         }
-        return partition -> records[partition] < LEAST_SAMPLED_RECORDS ? null : bounds[partition];
+        return new SampledBounds(IntStream.range(0, bounds.length)
+                .mapToObj(partition -> records[partition] < LEAST_SAMPLED_RECORDS
+                        ? List.<byte[]>of()
+                        : Arrays.stream(bounds[partition]).takeWhile(Objects::nonNull).toList())
+                .toList());
     }
 
     /** A copy of the record or of its start, which is then less than the record. */
@@ -134,8 +141,8 @@ final class Slicer implements Run {
     /** Records that equal a bound may fill several slices, and are spread by their number of bytes. */
     private boolean hasReached(Cursor record, int laterSlice) {
         int order = 0;
-        if (bounds != null && bounds[laterSlice] != null) {
-            bound.moveTo(bounds[laterSlice], 0);
+        if (laterSlice < bounds.size()) {
+            bound.moveTo(bounds.get(laterSlice), 0);
             order = record.compareWith(bound);
         }
         return order > 0 || (order == 0 && passedBytes * slices >= segmentBytes[partition] * laterSlice);

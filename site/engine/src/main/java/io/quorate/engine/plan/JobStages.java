@@ -63,6 +63,7 @@ public final class JobStages {
     private final SetAsideTable setAside;
     private final DeferredMaps deferred;
     private final SharedWrites sharedWrites = new SharedWrites();
+    private final SampleBoard samples = new SampleBoard();
 
     private long ticks;
     private boolean windingDown;
@@ -101,6 +102,10 @@ public final class JobStages {
 
     public Batching batching() {
         return batching;
+    }
+
+    public SampleBoard samples() {
+        return samples;
     }
 
     SetAsideTable setAside() {
@@ -146,7 +151,8 @@ public final class JobStages {
     }
 
     void tick() {
-        for (RunState run : runs.values()) {
+        // Runs that wait for a sample are not slow: smaller batches and second attempts would wait for it too.
+        for (RunState run : samples.tick() ? List.<RunState>of() : runs.values()) {
             if (++run.ticks >= batching.slowTicks(speculationOf(run.stage).meanTicks()) && run.tasks.size() > 1) {
                 relieve(run);
             }

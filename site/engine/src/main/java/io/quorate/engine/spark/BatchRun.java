@@ -1,5 +1,6 @@
 package io.quorate.engine.spark;
 
+import io.quorate.kernel.SampleExchange;
 import com.google.common.base.Throwables;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.ImmutableList;
@@ -309,6 +310,11 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
     @Override
     public int slices() {
         return slices;
+    }
+
+    @Override
+    public SampleExchange samples() {
+        return new DriverSamples(services, job);
     }
 
     @Override

@@ -123,6 +123,16 @@ final class DriverEndpoint extends SparkListener implements DriverPlugin {
                     .map(job -> job.leavesOutput(output.run(), output.held(), output.last()))
                     .orElse(false);
         }
+        if (message instanceof Messages.SampleWanted wanted) {
+            return planner.find(wanted.job())
+                    .<Object>map(job -> job.samples().ask(wanted.sample(), wanted.machine()))
+                    .orElseGet(Messages.Refused::new);
+        }
+        if (message instanceof Messages.SampleTaken taken) {
+            planner.find(taken.job())
+                    .ifPresent(job -> job.samples().offer(taken.sample(), taken.machine(), taken.bounds().stream().findFirst()));
+            return true;
+        }
         if (message instanceof Messages.WritingStarts writing) {
             return new Messages.LeftOutputs(planner.find(writing.job())
                     .map(job -> job.startsWriting(writing.run()))

@@ -1,5 +1,7 @@
 package io.quorate.engine.spark;
 
+import io.quorate.engine.model.SampleAnswer;
+import com.google.protobuf.ByteString;
 import io.quorate.engine.model.Assignment;
 import io.quorate.engine.model.HeldOutput;
 import io.quorate.engine.plan.JobStages;
@@ -46,6 +48,12 @@ final class Messages {
 
     /** The runs whose output the asking one writes with its own. */
     record LeftOutputs(List<Long> runs) implements Serializable {}
+
+    /** Answered with a {@link SampleAnswer}, or with {@link Refused}. */
+    record SampleWanted(int job, String sample, String machine) implements Serializable {}
+
+    /** @param bounds what the machine has found, unless it failed */
+    record SampleTaken(int job, String sample, String machine, List<ByteString> bounds) implements Serializable {}
 
     /** The run's task, or Spark's writing of its output, has met an error of a disk. */
     record DiskFailed(int job, long run, String description) implements Serializable {}

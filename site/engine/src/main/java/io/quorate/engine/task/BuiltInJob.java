@@ -1,5 +1,6 @@
 package io.quorate.engine.task;
 
+import io.quorate.kernel.SampleExchange;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
@@ -110,7 +111,7 @@ final class BuiltInJob {
                             SetAsideOrders.NONE);
                     Progress progress = new Progress();
                     try (DirectTaskStore taskStore =
-                            new DirectTaskStore(store, jobs, MachineSettings.Compression.NONE, progress)) {
+                            new DirectTaskStore(store, jobs, MachineSettings.Compression.NONE, SampleExchange.NONE, progress)) {
                         TaskExecutor taskExecutor = new KernelTaskExecutor(taskStore, jobs, Optional.empty());
                         new TaskLoop(taskBatch, machine, taskExecutor, progress, streams).run();
                     }

@@ -79,6 +79,12 @@ final class CheckedDataset implements Closeable {
         progress.returnToJob();
     }
 
+    byte[] readChunk(int file, long positionBytes) throws IOException {
+        byte[] chunk = new byte[(int) Math.min(Manifests.CHUNK_BYTES, lengthBytes(file) - positionBytes)];
+        read(file, positionBytes, chunk, 0, chunk.length);
+        return chunk;
+    }
+
     private byte[] head() throws IOException {
         if (head == null) {
             byte[] chunk = new byte[(int) Math.min(Manifests.CHUNK_BYTES, open.lengthBytes())];

@@ -1,5 +1,10 @@
 package io.quorate.engine.task;
 
+import io.quorate.protocol.wire.Manifest;
+import io.quorate.kernel.SampleExchange;
+import io.quorate.kernel.Dataset;
+import java.util.Optional;
+import java.util.Map;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
@@ -26,6 +31,7 @@ final class DirectTaskStore implements TaskStore, Closeable {
     private final Store store;
     private final LocalJobs jobs;
     private final Compression compression;
+    private final SampleExchange samples;
     private final Progress progress;
 
     /** Null until the first read. It stays open: the next split is likely in the same file, and opening costs round trips. */
@@ -35,7 +41,8 @@ final class DirectTaskStore implements TaskStore, Closeable {
     /** Null unless a part is being written. */
     private Outputs.PartWriter part;
 
-    DirectTaskStore(Store store, LocalJobs jobs, Compression compression, Progress progress) {
+    DirectTaskStore(Store store, LocalJobs jobs, Compression compression, SampleExchange samples, Progress progress) {
+        this.samples = samples;
         this.store = store;
         this.jobs = jobs;
         this.compression = compression;
@@ -84,6 +91,39 @@ final class DirectTaskStore implements TaskStore, Closeable {
         } catch (DamagedInputException damage) {
             throw located(damage);
         }
+    }
+
+    @Override
+    public Map<Dataset.Chunk, byte[]> readTogether(TaskSpec spec, List<Dataset.Chunk> chunks) throws IOException {
+        Manifest manifest = jobs.of(spec.job()).input().manifest();
+        progress.waitForSite();
+        Map<Dataset.Chunk, byte[]> read = ScatteredReads.read(chunks, () -> {
+            progress.tick();
+            return new CheckedDataset(store, spec.job(), manifest, new Progress());
+        });
+        progress.returnToJob();
+        return read;
+    }
+
+    /** Waiting for other machines is no hang of the job's. */
+    @Override
+    public SampleExchange samples() {
+        return new SampleExchange() {
+            @Override
+            public Optional<byte[]> await(String sample) throws IOException {
+                progress.waitForSite();
+                Optional<byte[]> bounds = samples.await(sample);
+                progress.returnToJob();
+                return bounds;
+            }
+
+            @Override
+            public void offer(String sample, Optional<byte[]> bounds) {
+                progress.waitForSite();
+                samples.offer(sample, bounds);
+                progress.returnToJob();
+            }
+        };
     }
 
     @Override

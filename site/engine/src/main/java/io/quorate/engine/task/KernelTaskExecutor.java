@@ -1,5 +1,7 @@
 package io.quorate.engine.task;
 
+import io.quorate.kernel.SampleExchange;
+import java.util.Map;
 import com.google.protobuf.ByteString;
 import io.quorate.api.BytesBuilder;
 import io.quorate.api.LineTally;
@@ -159,6 +161,16 @@ final class KernelTaskExecutor implements TaskExecutor {
         @Override
         public void read(int file, long positionBytes, byte[] target, int offset, int length) throws IOException {
             store.read(spec, file, positionBytes, target, offset, length);
+        }
+
+        @Override
+        public Map<Chunk, byte[]> readTogether(List<Chunk> chunks) throws IOException {
+            return store.readTogether(spec, chunks);
+        }
+
+        @Override
+        public SampleExchange samples() {
+            return store.samples();
         }
     }
 

@@ -173,13 +173,14 @@ public final class TaskRunner {
         private final TaskBatch taskBatch;
         private final Progress progress = new Progress();
         private final IsolatingTaskExecutor taskExecutor;
-        private final DirectTaskStore taskStore = new DirectTaskStore(store, jobs, settings.compression(), progress);
+        private final DirectTaskStore taskStore;
         private final SetAsideExecutor settingAside;
         private final TaskLoop tasks;
         private final AtomicReference<Thread> worker = new AtomicReference<>();
 
         Watch(Assignment assignment, TaskStreams streams) {
             this.taskBatch = assignment.taskBatch();
+            this.taskStore = new DirectTaskStore(store, jobs, settings.compression(), streams.samples(), progress);
             this.taskExecutor = new IsolatingTaskExecutor(
                     new KernelTaskExecutor(taskStore, jobs, TaskHooks.INSTALLED),
                     taskStore,

@@ -1,5 +1,9 @@
 package io.quorate.engine.task;
 
+import io.quorate.kernel.SampleExchange;
+import io.quorate.kernel.Dataset;
+import java.util.Map;
+import java.util.List;
 import com.google.protobuf.ByteString;
 import io.quorate.store.ChunksRead;
 import java.io.IOException;
@@ -14,8 +18,18 @@ interface TaskStore {
 
     void startMap(TaskSpec spec) throws IOException;
 
-    /** See {@link io.quorate.kernel.Dataset#read}. */
+    /** See {@link Dataset#read}. */
     void read(TaskSpec spec, int file, long positionBytes, byte[] target, int offset, int length) throws IOException;
+
+    /** See {@link Dataset#readTogether}. A child JVM reads one chunk at a time. */
+    default Map<Dataset.Chunk, byte[]> readTogether(TaskSpec spec, List<Dataset.Chunk> chunks) throws IOException {
+        return Map.of();
+    }
+
+    /** A child JVM takes its own samples. */
+    default SampleExchange samples() {
+        return SampleExchange.NONE;
+    }
 
     /** Returns what the map has read of its file, if that had no digest yet. */
     ChunksRead finishMap(TaskSpec spec) throws IOException;

@@ -1,5 +1,6 @@
 package io.quorate.engine.task;
 
+import io.quorate.kernel.SampleExchange;
 import io.quorate.engine.model.AttemptOutcome;
 import io.quorate.kernel.Piece;
 import java.io.IOException;
@@ -9,6 +10,10 @@ public interface TaskStreams {
     /** Into how many slices a task may cut each of its segments. */
     default int slices() {
         return 1;
+    }
+
+    default SampleExchange samples() {
+        return SampleExchange.NONE;
     }
 
     /** Null after the last. */
