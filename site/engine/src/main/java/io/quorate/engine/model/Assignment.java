@@ -11,7 +11,6 @@ public record Assignment(long id, MachineInfo machine, TaskBatch taskBatch) impl
     /** Whether the run may write other runs' output with its own, or leave its own to another. */
     public boolean sharesWriting() {
         return taskBatch.round() == 0
-                && machine.cores() > 1
                 && !taskBatch.tasks().isEmpty();
     }
 }

@@ -1,5 +1,6 @@
 package io.quorate.engine.plan;
 
+import java.util.ArrayList;
 import io.quorate.engine.model.MachineInfo;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -16,13 +17,17 @@ import java.util.function.Function;
  * <p>A Spark task can name the executors that may run it or the hosts that have its input, but not both. So while a
  * machine is avoided, Spark knows nothing of the input, and hands its tasks out in order. Each then takes the first batch
  * whose splits lie on the host where it has landed, as Spark itself would have chosen.
+ *
+ * <p>A run may take further batches, so the stage's last Spark tasks may find none.
  */
 final class BatchQueue {
     private final Map<String, Queue<Integer>> byHost = new HashMap<>();
-    private final Map<Integer, Integer> bySparkTask = new HashMap<>();
+    private final Map<Integer, List<Integer>> bySparkTask = new HashMap<>();
     private final BitSet taken = new BitSet();
+    private final int size;
 
     BatchQueue(List<List<Integer>> batches, Function<List<Integer>, List<String>> hostsOf) {
+        size = batches.size();
         for (int batch = 0; batch < batches.size(); batch++) {
             for (String host : hostsOf.apply(batches.get(batch))) {
                 byHost.computeIfAbsent(host, key -> new ArrayDeque<>()).add(batch);
@@ -30,17 +35,41 @@ final class BatchQueue {
         }
     }
 
-    /** A retry gets the same batch. If no batch prefers a host, as with reduces, every task gets that of its own number. */
-    int batchOf(int sparkTask, String host) {
-        return bySparkTask.computeIfAbsent(sparkTask, key -> {
-            Queue<Integer> local = byHost.getOrDefault(host, new ArrayDeque<>());
-            while (!local.isEmpty() && taken.get(local.element())) {
-                local.remove();
-            }
-            int batch = !local.isEmpty() ? local.remove() : taken.get(sparkTask) ? taken.nextClearBit(0) : sparkTask;
-            taken.set(batch);
-            return batch;
-        });
+    /** A retry gets the same ones. If no batch prefers a host, as with reduces, every task gets that of its own number. */
+    List<Integer> batchesOf(int sparkTask, String host) {
+        if (bySparkTask.putIfAbsent(sparkTask, new ArrayList<>()) == null) {
+            firstAt(host)
+                    .or(() -> taken.get(sparkTask) ? firstAnywhere() : Optional.of(sparkTask))
+                    .ifPresent(batch -> take(sparkTask, batch));
+        }
+        return List.copyOf(bySparkTask.get(sparkTask));
+    }
+
+    /** The batch with which a run on this host could go on. One from elsewhere is slow, and must not hold much output up. */
+    Optional<Integer> furtherAt(String host) {
+        return byHost.isEmpty() ? firstAnywhere() : firstAt(host);
+    }
+
+    void take(int sparkTask, int batch) {
+        taken.set(batch);
+        bySparkTask.get(sparkTask).add(batch);
+    }
+
+    /** Whether Spark has yet to start some of the stage. */
+    boolean awaitsCores() {
+        return bySparkTask.size() < size;
+    }
+
+    private Optional<Integer> firstAt(String host) {
+        Queue<Integer> local = byHost.getOrDefault(host, new ArrayDeque<>());
+        while (!local.isEmpty() && taken.get(local.element())) {
+            local.remove();
+        }
+        return Optional.ofNullable(local.peek());
+    }
+
+    private Optional<Integer> firstAnywhere() {
+        return Optional.of(taken.nextClearBit(0)).filter(batch -> batch < size);
     }
 
     /**

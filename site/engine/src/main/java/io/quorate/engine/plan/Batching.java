@@ -21,7 +21,7 @@ import java.util.function.IntFunction;
  */
 public final class Batching {
     /** Bounds what one damaged block or lost executor makes the engine do again. */
-    private static final int MOST_MAPS = 1024;
+    public static final int MOST_MAPS = 1024;
 
     /** Blocks that come from so much input are large enough. Longer batches would only hold more output in memory. */
     private static final long INPUT_BYTES_FOR_EACH_BLOCK = 512 * 1024;

@@ -8,7 +8,6 @@ import io.quorate.engine.model.AttemptOutcome;
 import io.quorate.engine.model.HeldOutput;
 import io.quorate.engine.model.JobHandle;
 import io.quorate.engine.model.MachineInfo;
-import io.quorate.engine.model.SetAsideOrders;
 import io.quorate.engine.model.ShuffleId;
 import io.quorate.engine.model.TaskBatch;
 import io.quorate.engine.plan.RunState.BatchId;
@@ -275,39 +274,90 @@ public final class JobStages {
             return Optional.empty();
         }
         Stage stage = stages.all().get(stageNumber);
-        BatchQueue queue = stages.started(stage, sparkTask);
-        int batch = queue.batchOf(sparkTask, machine.get().host());
+        stages.started(stage, sparkTask);
+        List<Integer> batches = stages.queueOf(stage).batchesOf(sparkTask, machine.get().host());
         Optional<Long> earlier = Optional.ofNullable(latestRuns.put(batchId, runId));
         earlier.ifPresent(id -> replaceRun(id, stage));
-        boolean fits = stages.inputIsCurrent(stage)
-                && placement.accepts(stage.request(), machine.get())
-                && !(stage.readsSetAside() && setAside.isSlow(machine.get()));
-        if (!fits && !stages.assignedTasks(stage, batch).isEmpty()) {
+        if (!fits(stage, machine.get()) && !tasksOf(stage, batches).isEmpty()) {
             withdraw(stage);
         }
-        List<Integer> tasks = stages.assignedTasks(stage, batch);
-        boolean isolated = tasks.stream().anyMatch(isolatedRetries::covers);
-        long fingerprint = stages.inputFingerprint(
-                stages.roundOf(stage), stage.batches().get(batch).get(0));
-        RunState run = new RunState(runId, stage, batch, machine.get(), isolated, fingerprint, tasks);
-        runs.put(runId, run);
-        SetAsideOrders orders = setAside.ordersFor(stages.roundOf(stage), run);
-        run.setsAside = !orders.stripes().isEmpty();
-        boolean doubted =
-                !tasks.isEmpty() && doubtedMachines.remove(machine.get().name());
-        boolean afresh = doubted || stage.request().again() || earlier.isPresent();
-        List<Integer> following = queue.following(
-                        batch, machine.get(), executors.names().size() == 1)
-                .filter(next -> stage.round() == 0 && next < stage.batches().size())
-                .map(stage.batches()::get)
-                .orElse(List.of());
-        TaskBatch taskBatch = new TaskBatch(
-                job, stage.round(), stage.stripes(), tasks, following, afresh, isolated, stage.isPaired(batch), orders);
-        Assignment assignment = new Assignment(runId, machine.get(), taskBatch);
+        RunState run = newRun(runId, stage, sparkTask, machine.get(), batches);
+        Assignment assignment = new Assignment(runId, run.machine, begin(run, batches, earlier.isPresent()));
         if (assignment.sharesWriting()) {
             sharedWrites.started(run, stages.roundOf(stage));
         }
         return Optional.of(assignment);
+    }
+
+    /**
+     * A run that is alone on its machine has no other to leave its output to. It gets another batch instead, if one suits
+     * it. Only then does the report count.
+     *
+     * @param mostMaps for whose output it has room
+     */
+    Optional<TaskBatch> furtherBatch(long runId, int mostMaps, TaskReport last) {
+        RunState run = runs.get(runId);
+        if (run == null
+                || run.tasks.size() != 1
+                || run.isolated
+                || run.stage.readsSetAside()
+                || !fits(run.stage, run.machine)) {
+            return Optional.empty();
+        }
+        BatchQueue queue = stages.queueOf(run.stage);
+        List<Integer> batch = queue.furtherAt(run.machine.host()).stream().toList();
+        RunState next = newRun(runId, run.stage, run.batch.batch(), run.machine, batch);
+        if (next.tasks.isEmpty() || next.tasks.size() > mostMaps || next.isolated || !next.orders.equals(run.orders)) {
+            return Optional.empty();
+        }
+        taskEnded(runId, last);
+        queue.take(run.batch.batch(), batch.get(0));
+        return Optional.of(begin(next, batch, false));
+    }
+
+    long countStagesAwaitingCores() {
+        return stages.countAwaitingCores();
+    }
+
+    private boolean fits(Stage stage, MachineInfo machine) {
+        return stages.inputIsCurrent(stage)
+                && placement.accepts(stage.request(), machine)
+                && !(stage.readsSetAside() && setAside.isSlow(machine));
+    }
+
+    private List<Integer> tasksOf(Stage stage, List<Integer> batches) {
+        return batches.stream().flatMap(batch -> stages.assignedTasks(stage, batch).stream()).toList();
+    }
+
+    private RunState newRun(long id, Stage stage, int sparkTask, MachineInfo machine, List<Integer> batches) {
+        List<Integer> tasks = tasksOf(stage, batches);
+        boolean isolated = tasks.stream().anyMatch(isolatedRetries::covers);
+        long fingerprint = tasks.isEmpty() ? 0 : stages.inputFingerprint(stages.roundOf(stage), tasks.get(0));
+        RunState run = new RunState(id, stage, sparkTask, machine, isolated, fingerprint, tasks);
+        run.orders = setAside.ordersFor(stages.roundOf(stage), run);
+        return run;
+    }
+
+    private TaskBatch begin(RunState run, List<Integer> batches, boolean isRetry) {
+        Stage stage = run.stage;
+        runs.put(run.id, run);
+        boolean doubted = !run.tasks.isEmpty() && doubtedMachines.remove(run.machine.name());
+        List<Integer> following = batches.stream()
+                .findFirst()
+                .flatMap(batch -> stages.queueOf(stage).following(batch, run.machine, executors.names().size() == 1))
+                .filter(next -> stage.round() == 0 && next < stage.batches().size())
+                .map(stage.batches()::get)
+                .orElse(List.of());
+        return new TaskBatch(
+                job,
+                stage.round(),
+                stage.stripes(),
+                List.copyOf(run.tasks),
+                following,
+                doubted || stage.request().again() || isRetry,
+                run.isolated,
+                batches.stream().anyMatch(stage::isPaired),
+                run.orders);
     }
 
     /** A run has all of its output in memory. Returns whether another run will write it, so that its last task has ended. */
@@ -393,7 +443,7 @@ public final class JobStages {
     private void endedWithoutOutput(RunState run, int task, AttemptOutcome outcome) {
         if (outcome instanceof AttemptOutcome.Failed failure
                 && failure.attempt().hasResult()
-                && run.setsAside
+                && !run.orders.stripes().isEmpty()
                 && reportsFailures(run.stage)) {
             // It may be the failure of a stripe that was only set aside.
             setAside.stop();

@@ -1,5 +1,6 @@
 package io.quorate.engine.plan;
 
+import io.quorate.engine.model.TaskBatch;
 import io.quorate.engine.model.DriverStatus;
 import io.quorate.engine.model.JobHandle;
 import io.quorate.engine.model.MachineInfo;
@@ -194,6 +195,12 @@ public final class Planner {
         return jobs.values().stream()
                 .filter(each -> each.job().serial() == serial)
                 .findFirst();
+    }
+
+    /** See {@link JobStages#furtherBatch}. While other work waits, a run gives its core back, for Spark to share out. */
+    public Optional<TaskBatch> furtherBatch(int job, long run, int mostMaps, TaskReport last) {
+        long stages = jobs.values().stream().mapToLong(JobStages::countStagesAwaitingCores).sum();
+        return find(job).filter(any -> stages == 1 && !hashing).flatMap(own -> own.furtherBatch(run, mostMaps, last));
     }
 
     /** Spark could not fetch a block of what this run wrote. */

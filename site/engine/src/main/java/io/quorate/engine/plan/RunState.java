@@ -1,5 +1,6 @@
 package io.quorate.engine.plan;
 
+import io.quorate.engine.model.SetAsideOrders;
 import io.quorate.engine.model.MachineInfo;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -29,7 +30,7 @@ final class RunState {
 
     boolean stopped;
 
-    boolean setsAside;
+    SetAsideOrders orders = SetAsideOrders.NONE;
 
     RunState(
             long id,

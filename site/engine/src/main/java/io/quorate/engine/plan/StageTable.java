@@ -97,11 +97,19 @@ final class StageTable {
         return restrictedStages.stream().map(stages::get).toList();
     }
 
-    /** Spark has started a task of this stage. Returns the queue from which that takes its batch. */
-    BatchQueue started(Stage stage, int sparkTask) {
+    /** Spark has started a task of this stage. */
+    void started(Stage stage, int sparkTask) {
         Optional.ofNullable(destinations.get(stage.number())).ifPresent(named -> named.started(sparkTask));
         leaveFront(stage.number());
+    }
+
+    BatchQueue queueOf(Stage stage) {
         return batchQueues.get(stage.number());
+    }
+
+    /** Those that Spark has not wholly started. */
+    long countAwaitingCores() {
+        return unfinishedStages.stream().map(batchQueues::get).filter(BatchQueue::awaitsCores).count();
     }
 
     /** By Spark task, the only machines that may run it now; empty if any may. */

@@ -73,6 +73,9 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
 
     private boolean sharesWriting;
 
+    /** Only the job's thread uses it. */
+    private Optional<TaskBatch> furtherBatch = Optional.empty();
+
     private boolean succeeded;
     private volatile boolean fetchFailed;
 
@@ -336,10 +339,29 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
         }
         output.flush();
         synchronized (reporting) {
-            lastReport = sendReports() ? Optional.of(report) : Optional.empty();
+            if (sendReports() && getsFurtherBatch(report)) {
+                return true;
+            }
+            lastReport = stopped ? Optional.empty() : Optional.of(report);
             stopped = true;
             return false;
         }
+    }
+
+    private boolean getsFurtherBatch(TaskReport last) throws IOException {
+        int room = sharesWriting && services.machine().cores() == 1 ? pieces.roomInMaps() : 0;
+        if (room > 0 && services.ask(new Messages.BatchEnded(job, run, room, last)) instanceof TaskBatch further) {
+            pieces.goOnTo(Iterables.getLast(further.tasks()));
+            furtherBatch = Optional.of(further);
+        }
+        return furtherBatch.isPresent();
+    }
+
+    @Override
+    public Optional<TaskBatch> takeFurtherBatch() {
+        Optional<TaskBatch> taken = furtherBatch;
+        furtherBatch = Optional.empty();
+        return taken;
     }
 
     @Override

@@ -123,6 +123,11 @@ final class DriverEndpoint extends SparkListener implements DriverPlugin {
                     .map(job -> job.leavesOutput(output.run(), output.held(), output.last()))
                     .orElse(false);
         }
+        if (message instanceof Messages.BatchEnded ended) {
+            return planner.furtherBatch(ended.job(), ended.run(), ended.mostMaps(), ended.last())
+                    .map(Object.class::cast)
+                    .orElseGet(Messages.Refused::new);
+        }
         if (message instanceof Messages.SampleWanted wanted) {
             return planner.find(wanted.job())
                     .<Object>map(job -> job.samples().ask(wanted.sample(), wanted.machine()))

@@ -1,5 +1,6 @@
 package io.quorate.engine.spark;
 
+import io.quorate.engine.model.TaskBatch;
 import io.quorate.engine.model.SampleAnswer;
 import com.google.protobuf.ByteString;
 import io.quorate.engine.model.Assignment;
@@ -42,6 +43,9 @@ final class Messages {
 
     /** Answered with whether the run is to leave its output to another. Only then does the report count. */
     record OutputHeld(int job, long run, HeldOutput held, TaskReport last) implements Serializable {}
+
+    /** Answered with a further {@link TaskBatch} of at most so many maps, or with {@link Refused}. */
+    record BatchEnded(int job, long run, int mostMaps, TaskReport last) implements Serializable {}
 
     /** Answered with {@link LeftOutputs}. */
     record WritingStarts(int job, long run) implements Serializable {}

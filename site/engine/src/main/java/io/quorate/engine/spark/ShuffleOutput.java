@@ -1,5 +1,6 @@
 package io.quorate.engine.spark;
 
+import io.quorate.engine.plan.Batching;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ArrayListMultimap;
@@ -27,7 +28,6 @@ final class ShuffleOutput {
     private static final Map<Long, ShuffleOutput> OPEN = new ConcurrentHashMap<>();
 
     private final long run;
-    private final int lastTask;
     private final int slices;
     private final long limitBytes;
     private final PiecePipe streamed;
@@ -35,6 +35,8 @@ final class ShuffleOutput {
     /** By place in the file. A lock guards it, since a thread that was abandoned as hung may still add to it. */
     private final ListMultimap<Integer, Piece> held = ArrayListMultimap.create();
 
+    private int lastTask;
+    private int endedTasks;
     private long heldBytes;
     private boolean streaming;
 
@@ -146,7 +148,22 @@ final class ShuffleOutput {
         // If the next task had to be streamed, the run could not leave its output to another.
         boolean nextWouldNotFit = sharedPartitions > 0 && 2 * heldBytes - bytesBeforeTask > limitBytes;
         bytesBeforeTask = heldBytes;
+        endedTasks++;
         return streaming || task == lastTask || nextWouldNotFit;
+    }
+
+    /** How many more maps it would hold, if that made its blocks usefully larger. Maps differ, so it counts on a fifth less. */
+    synchronized int roomInMaps() {
+        if (streaming || HeldOutput.makesLargeBlocks(heldBytes, heldBlocks())) {
+            return 0;
+        }
+        long fitting = (limitBytes - heldBytes) / (1 + heldBytes / endedTasks);
+        return (int) Math.min(Batching.MOST_MAPS - endedTasks, fitting * 4 / 5);
+    }
+
+    /** For the tasks' thread, when the run has got another batch. */
+    synchronized void goOnTo(int laterTask) {
+        lastTask = laterTask;
     }
 
     synchronized boolean isStreaming() {

@@ -34,6 +34,11 @@ final class CheckedDataset implements Closeable {
     /** The open file's first chunk, once it has been read and checked. Every split looks there for the file's format. */
     private byte[] head;
 
+    /** The other chunk that was last read by itself, and checked. Tiny splits share it. */
+    private byte[] lone;
+
+    private long lonePositionBytes;
+
     private Optional<ReadAhead> readAhead = Optional.empty();
 
     CheckedDataset(Store store, JobHandle job, Manifest manifest, Progress progress) {
@@ -66,6 +71,8 @@ final class CheckedDataset implements Closeable {
         open(file);
         if (unhashed == null && positionBytes + length <= Math.min(Manifests.CHUNK_BYTES, lengthBytes(file))) {
             System.arraycopy(head(), (int) positionBytes, target, offset, length);
+        } else if (unhashed == null && length == Manifests.CHUNK_BYTES) {
+            System.arraycopy(loneChunk(positionBytes), 0, target, offset, length);
         } else if (unhashed == null) {
             open.read(positionBytes, target, offset, length);
         } else {
@@ -92,6 +99,16 @@ final class CheckedDataset implements Closeable {
             head = chunk;
         }
         return head;
+    }
+
+    private byte[] loneChunk(long positionBytes) throws IOException {
+        if (lone == null || lonePositionBytes != positionBytes) {
+            byte[] chunk = new byte[Manifests.CHUNK_BYTES];
+            open.read(positionBytes, chunk, 0, chunk.length);
+            lone = chunk;
+            lonePositionBytes = positionBytes;
+        }
+        return lone;
     }
 
     private void open(int file) throws IOException {
@@ -157,6 +174,7 @@ final class CheckedDataset implements Closeable {
         Closeable closing = open != null ? open : unhashed;
         open = null;
         head = null;
+        lone = null;
         unhashed = null;
         if (closing != null) {
             closing.close();

@@ -1,5 +1,7 @@
 package io.quorate.engine.task;
 
+import io.quorate.kernel.input.StoredFile;
+import java.util.function.Supplier;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.kernel.SampleExchange;
 import io.quorate.kernel.Dataset;
@@ -36,6 +38,11 @@ final class DirectTaskStore implements TaskStore, Closeable {
 
     /** Null until the first read. It stays open: the next split is likely in the same file, and opening costs round trips. */
     private CheckedDataset dataset;
+
+    /** Null until a map has asked for it. */
+    private StoredFile judgedFile;
+
+    private int judgedFileNumber;
 
     private ChunksRead chunksRead = new ChunksRead();
     /** Null unless a part is being written. */
@@ -103,6 +110,16 @@ final class DirectTaskStore implements TaskStore, Closeable {
         });
         progress.returnToJob();
         return read;
+    }
+
+    /** Each map of a preparation must itself read all that it relies on, since that is what it hashes. */
+    @Override
+    public StoredFile file(TaskSpec spec, int file, Supplier<StoredFile> fresh) {
+        if (judgedFile == null || judgedFileNumber != file || spec.job().preparing()) {
+            judgedFile = fresh.get();
+            judgedFileNumber = file;
+        }
+        return judgedFile;
     }
 
     /** Waiting for other machines is no hang of the job's. */

@@ -1,5 +1,6 @@
 package io.quorate.engine.task;
 
+import io.quorate.kernel.input.StoredFile;
 import io.quorate.kernel.SampleExchange;
 import java.util.Map;
 import com.google.protobuf.ByteString;
@@ -166,6 +167,11 @@ final class KernelTaskExecutor implements TaskExecutor {
         @Override
         public Map<Chunk, byte[]> readTogether(List<Chunk> chunks) throws IOException {
             return store.readTogether(spec, chunks);
+        }
+
+        @Override
+        public StoredFile file(int file) {
+            return store.file(spec, file, () -> Dataset.super.file(file));
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.quorate.engine.task;
 
+import java.util.Optional;
 import io.quorate.engine.model.AttemptOutcome;
 import io.quorate.engine.model.MachineInfo;
 import io.quorate.engine.model.TaskBatch;
@@ -35,12 +36,11 @@ record TaskLoop(
 
     /** The kernel gets half of a core's share of the heap. The rest is for the job's code and for the shuffle. */
     TaskSpec specFor(int task) {
-        boolean first = task == taskBatch.tasks().get(0);
+        List<Integer> tasks = taskBatch.tasks();
+        boolean first = task == tasks.get(0);
         long memoryBytes = shareBytes(machine) / 2 * machine.cores() / (machine.cores() + (taskBatch.paired() ? 1 : 0));
         List<Integer> following = Stream.concat(
-                        taskBatch.tasks().stream()
-                                .dropWhile(other -> other != task)
-                                .skip(1),
+tasks.subList(tasks.indexOf(task) + 1, tasks.size()).stream(),
                         taskBatch.following().stream())
                 .limit(MOST_FOLLOWING)
                 .toList();
@@ -56,6 +56,13 @@ record TaskLoop(
     }
 
     void run() throws IOException {
+        Optional<TaskLoop> loop = Optional.of(this);
+        while (loop.isPresent() && loop.get().runsToItsEnd()) {
+            loop = streams.takeFurtherBatch().map(next -> new TaskLoop(next, machine, taskExecutor, progress, streams));
+        }
+    }
+
+    private boolean runsToItsEnd() throws IOException {
         for (int task : taskBatch.tasks()) {
             AttemptOutcome outcome = compute(task);
             progress.waitForSite();
@@ -63,9 +70,10 @@ record TaskLoop(
                     ? streams.computed(computed)
                     : streams.failed(outcome);
             if (!goesOn) {
-                return;
+                return false;
             }
         }
+        return true;
     }
 
     private AttemptOutcome compute(int task) {

@@ -1,5 +1,7 @@
 package io.quorate.engine.task;
 
+import io.quorate.kernel.input.StoredFile;
+import java.util.function.Supplier;
 import io.quorate.kernel.SampleExchange;
 import io.quorate.kernel.Dataset;
 import java.util.Map;
@@ -24,6 +26,11 @@ interface TaskStore {
     /** See {@link Dataset#readTogether}. A child JVM reads one chunk at a time. */
     default Map<Dataset.Chunk, byte[]> readTogether(TaskSpec spec, List<Dataset.Chunk> chunks) throws IOException {
         return Map.of();
+    }
+
+    /** May return what an earlier task has made of the same file, whose head then need not be judged again. */
+    default StoredFile file(TaskSpec spec, int file, Supplier<StoredFile> fresh) {
+        return fresh.get();
     }
 
     /** A child JVM takes its own samples. */

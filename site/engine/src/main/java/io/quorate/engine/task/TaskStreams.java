@@ -1,5 +1,7 @@
 package io.quorate.engine.task;
 
+import io.quorate.engine.model.TaskBatch;
+import java.util.Optional;
 import io.quorate.kernel.SampleExchange;
 import io.quorate.engine.model.AttemptOutcome;
 import io.quorate.kernel.Piece;
@@ -24,6 +26,11 @@ public interface TaskStreams {
 
     /** Reports a task, and returns whether to run the next. */
     boolean computed(AttemptOutcome.Computed outcome) throws IOException;
+
+    /** The batch that follows in the same run, once all tasks so far are reported. */
+    default Optional<TaskBatch> takeFurtherBatch() {
+        return Optional.empty();
+    }
 
     /** Reports a task that has no output, and returns whether to run the next. */
     boolean failed(AttemptOutcome outcome) throws IOException;

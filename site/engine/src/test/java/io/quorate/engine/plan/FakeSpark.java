@@ -168,7 +168,15 @@ final class FakeSpark {
             lineagesRead.put(attempt.getInput(), reallyRead);
             TaskReport report = new TaskReport.Computed(
                     List.of(attempt), SegmentSums.of(layout, stage.round(), new SegmentTable(segments)));
-            if (tasks.size() == 1 && sharesWriting && job.leavesOutput(id, new HeldOutput(1, 1, 1), report)) {
+            Optional<TaskBatch> further = tasks.size() == 1 && sharesWriting && machine.cores() == 1
+                    ? planner.furtherBatch(serial, id, roomInMaps - written.size(), report)
+                    : Optional.empty();
+            if (further.isPresent()) {
+                taskBatch = further.get();
+                started.add(taskBatch);
+                tasks.remove();
+                tasks.addAll(taskBatch.tasks());
+            } else if (tasks.size() == 1 && sharesWriting && job.leavesOutput(id, new HeldOutput(1, 1, 1), report)) {
                 leftOutputs.put(id, Map.copyOf(written));
                 written.clear();
                 sharesWriting = false;
@@ -257,6 +265,9 @@ final class FakeSpark {
     final Map<Integer, Attempt> latest = new HashMap<>();
 
     IntFunction<List<Counter>> counters = task -> List.of();
+
+    /** A run on a machine of one core takes further batches, until it holds the output of so many maps. */
+    int roomInMaps;
 
     /** Whether the empty task that probes the scheduler is started. */
     boolean startsProbes = true;

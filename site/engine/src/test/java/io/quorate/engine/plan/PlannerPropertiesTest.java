@@ -73,6 +73,7 @@ class PlannerPropertiesTest {
         History(FakeSpark spark, long seed, int mostMaps, String... machines) {
             this.spark = spark;
             this.random = new Random(seed);
+            spark.roomInMaps = Math.floorMod(seed, 3) * 8;
             this.machines = List.of(machines);
             this.machines.forEach(this::join);
             this.layout = spark.open(1 + random.nextInt(mostMaps), 1 + random.nextInt(5), 1 + random.nextInt(3));
