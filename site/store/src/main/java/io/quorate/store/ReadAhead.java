@@ -61,6 +61,9 @@ public final class ReadAhead implements Closeable {
     private boolean hasThread;
     private long uses;
 
+    /** Other tasks change the pool's verdict at any time. If task and thread saw different ones, each would wait for the other. */
+    private boolean isSlow;
+
     ReadAhead(Volume volume, ReadAheads pool) {
         this.volume = volume;
         this.pool = pool;
@@ -122,7 +125,7 @@ public final class ReadAhead implements Closeable {
                     plan.set(first++, null);
                 }
                 wakeThread();
-                while (!block.done && hasThread && (block.claimed || pool.isSlow())) {
+                while (!block.done && hasThread && (block.claimed || isSlow)) {
                     try {
                         wait();
                     } catch (InterruptedException e) {
@@ -151,9 +154,10 @@ public final class ReadAhead implements Closeable {
 
     private void wakeThread() {
         uses++;
+        isSlow = pool.isSlow();
         if (hasThread) {
             notifyAll();
-        } else if (pool.isSlow()) {
+        } else if (isSlow) {
             Thread thread = new Thread(null, this::readBlocks, "read-ahead", 0, false);
             thread.setContextClassLoader(ReadAhead.class.getClassLoader());
             thread.setDaemon(true);
@@ -190,14 +194,12 @@ public final class ReadAhead implements Closeable {
     private synchronized Block claim() throws InterruptedException {
         for (long usesBefore = -1; usesBefore != uses && !plan.isEmpty(); wait(IDLE_MILLIS)) {
             usesBefore = uses;
-            for (Block block : pool.isSlow() ? window() : List.<Block>of()) {
+            for (Block block : isSlow ? window() : List.<Block>of()) {
                 if (!block.claimed) {
                     block.claimed = true;
                     return block;
                 }
             }
-            // A task that waits for a block reads it itself once the store is fast.
-            notifyAll();
         }
         return null;
     }
