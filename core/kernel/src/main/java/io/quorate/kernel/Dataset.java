@@ -1,9 +1,9 @@
 package io.quorate.kernel;
 
-import java.util.Map;
-import java.util.List;
 import io.quorate.kernel.input.StoredFile;
 import java.io.IOException;
+import java.util.List;
+import java.util.Map;
 
 /** The job's input files, in the manifest's order. One task uses it at a time. */
 public interface Dataset {

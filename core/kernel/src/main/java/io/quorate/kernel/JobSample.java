@@ -35,7 +35,8 @@ record JobSample(List<byte[]> starts, StripeRanges ranges, List<Partitioner> par
             return boundsOf(keys, cutsStripes ? StripeCuts.of(keys, stripes) : given, first.sorted() ? partitions : 1);
         };
         SampleExchange exchange = cutsPartitions || cutsStripes ? dataset.samples() : SampleExchange.NONE;
-        List<List<byte[]>> bounds = SampledBounds.shared(exchange, "ranges", sampler).lists();
+        List<List<byte[]>> bounds =
+                SampledBounds.shared(exchange, "ranges", sampler).lists();
         List<Partitioner> partitioners = bounds.stream()
                 .skip(1)
                 .map(ofStripe -> first.sorted() ? new RangePartitioner(ofStripe) : first.partitioner())
@@ -51,7 +52,8 @@ record JobSample(List<byte[]> starts, StripeRanges ranges, List<Partitioner> par
             while (end < keys.size() && stripes.holds(stripe, Bytes.of(keys.get(end)))) {
                 end++;
             }
-            lists.add(RangePartitioner.cutting(keys.subList(start, end), rangesInStripe).bounds());
+            lists.add(RangePartitioner.cutting(keys.subList(start, end), rangesInStripe)
+                    .bounds());
         }
         return new SampledBounds(lists);
     }

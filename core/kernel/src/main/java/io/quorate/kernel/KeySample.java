@@ -60,7 +60,8 @@ final class KeySample extends TaskContext {
     /** Sorted, and each as often as it is emitted, whatever its size. */
     static List<byte[]> takeByCount(Task task, Plan plan, Dataset dataset, int stripes) throws IOException, JobFailure {
         return take(
-                task, /* bySize= */ false,
+                task,
+                /* bySize= */ false,
                 plan,
                 dataset,
                 1,

@@ -54,7 +54,8 @@ final class SliceSample {
             int slices = ofMap.slicing().slices();
             SampledBounds.Sampler sampler =
                     () -> Slicer.quantilesOf(collect(task, plan, dataset, partitioner, partitions), slices);
-            return SampledBounds.shared(dataset.samples(), slices + " slices", sampler).lists()::get;
+            return SampledBounds.shared(dataset.samples(), slices + " slices", sampler)
+                    .lists()::get;
         } catch (IOException | JobFailure e) {
             LOG.log(System.Logger.Level.INFO, "The input cannot be sampled, so reduces may spill: " + e);
             return Slicer.Bounds.NONE;

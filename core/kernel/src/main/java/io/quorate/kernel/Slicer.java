@@ -1,11 +1,11 @@
 package io.quorate.kernel;
 
-import java.util.stream.IntStream;
-import java.util.Objects;
-import java.util.List;
 import io.quorate.api.Bytes;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 
 /**
  * Passes a task's sorted records on, and tells the slice of each. Of n slices, slice i starts where i/n of the whole
@@ -74,7 +74,9 @@ final class Slicer implements Run {
         return new SampledBounds(IntStream.range(0, bounds.length)
                 .mapToObj(partition -> records[partition] < LEAST_SAMPLED_RECORDS
                         ? List.<byte[]>of()
-                        : Arrays.stream(bounds[partition]).takeWhile(Objects::nonNull).toList())
+                        : Arrays.stream(bounds[partition])
+                                .takeWhile(Objects::nonNull)
+                                .toList())
                 .toList());
     }
 

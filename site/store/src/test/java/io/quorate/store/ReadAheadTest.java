@@ -196,6 +196,25 @@ class ReadAheadTest {
         }
     }
 
+    /** A task and its thread that wait for each other do so for 30 s, so a few such waits pass the time limit. */
+    @Test
+    void aTaskGoesOnWhileOtherTasksFindTheStoreFastAndSlowInTurn() throws IOException {
+        Thread others = new Thread(() -> {
+            while (!Thread.interrupted()) {
+                store.readAheads().record(64 << 20, 0);
+                store.readAheads().record(64 << 20, 1L << 40);
+            }
+        });
+        others.start();
+        try {
+            for (int task = 0; task < 30; task++) {
+                runTask(task % 2 == 0 ? first : second);
+            }
+        } finally {
+            others.interrupt();
+        }
+    }
+
     /** So slow that the test's own reads cannot bring the average down. */
     private void makeSlow() {
         store.readAheads().record(0, Long.MAX_VALUE);

@@ -10,7 +10,6 @@ import java.io.Serializable;
 public record Assignment(long id, MachineInfo machine, TaskBatch taskBatch) implements Serializable {
     /** Whether the run may write other runs' output with its own, or leave its own to another. */
     public boolean sharesWriting() {
-        return taskBatch.round() == 0
-                && !taskBatch.tasks().isEmpty();
+        return taskBatch.round() == 0 && !taskBatch.tasks().isEmpty();
     }
 }

@@ -1,8 +1,8 @@
 package io.quorate.engine.plan;
 
-import java.util.ArrayList;
 import io.quorate.engine.model.MachineInfo;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;

@@ -275,7 +275,8 @@ public final class JobStages {
         }
         Stage stage = stages.all().get(stageNumber);
         stages.started(stage, sparkTask);
-        List<Integer> batches = stages.queueOf(stage).batchesOf(sparkTask, machine.get().host());
+        List<Integer> batches =
+                stages.queueOf(stage).batchesOf(sparkTask, machine.get().host());
         Optional<Long> earlier = Optional.ofNullable(latestRuns.put(batchId, runId));
         earlier.ifPresent(id -> replaceRun(id, stage));
         if (!fits(stage, machine.get()) && !tasksOf(stage, batches).isEmpty()) {
@@ -326,7 +327,9 @@ public final class JobStages {
     }
 
     private List<Integer> tasksOf(Stage stage, List<Integer> batches) {
-        return batches.stream().flatMap(batch -> stages.assignedTasks(stage, batch).stream()).toList();
+        return batches.stream()
+                .flatMap(batch -> stages.assignedTasks(stage, batch).stream())
+                .toList();
     }
 
     private RunState newRun(long id, Stage stage, int sparkTask, MachineInfo machine, List<Integer> batches) {
@@ -344,7 +347,8 @@ public final class JobStages {
         boolean doubted = !run.tasks.isEmpty() && doubtedMachines.remove(run.machine.name());
         List<Integer> following = batches.stream()
                 .findFirst()
-                .flatMap(batch -> stages.queueOf(stage).following(batch, run.machine, executors.names().size() == 1))
+                .flatMap(batch -> stages.queueOf(stage)
+                        .following(batch, run.machine, executors.names().size() == 1))
                 .filter(next -> stage.round() == 0 && next < stage.batches().size())
                 .map(stage.batches()::get)
                 .orElse(List.of());

@@ -1,10 +1,10 @@
 package io.quorate.engine.plan;
 
-import io.quorate.engine.model.TaskBatch;
 import io.quorate.engine.model.DriverStatus;
 import io.quorate.engine.model.JobHandle;
 import io.quorate.engine.model.MachineInfo;
 import io.quorate.engine.model.ShuffleId;
+import io.quorate.engine.model.TaskBatch;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.EngineEvent;
 import io.quorate.protocol.wire.Kept;
@@ -199,7 +199,9 @@ public final class Planner {
 
     /** See {@link JobStages#furtherBatch}. While other work waits, a run gives its core back, for Spark to share out. */
     public Optional<TaskBatch> furtherBatch(int job, long run, int mostMaps, TaskReport last) {
-        long stages = jobs.values().stream().mapToLong(JobStages::countStagesAwaitingCores).sum();
+        long stages = jobs.values().stream()
+                .mapToLong(JobStages::countStagesAwaitingCores)
+                .sum();
         return find(job).filter(any -> stages == 1 && !hashing).flatMap(own -> own.furtherBatch(run, mostMaps, last));
     }
 

@@ -1,7 +1,7 @@
 package io.quorate.engine.plan;
 
-import io.quorate.engine.model.SetAsideOrders;
 import io.quorate.engine.model.MachineInfo;
+import io.quorate.engine.model.SetAsideOrders;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;

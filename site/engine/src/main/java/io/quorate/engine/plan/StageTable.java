@@ -109,7 +109,10 @@ final class StageTable {
 
     /** Those that Spark has not wholly started. */
     long countAwaitingCores() {
-        return unfinishedStages.stream().map(batchQueues::get).filter(BatchQueue::awaitsCores).count();
+        return unfinishedStages.stream()
+                .map(batchQueues::get)
+                .filter(BatchQueue::awaitsCores)
+                .count();
     }
 
     /** By Spark task, the only machines that may run it now; empty if any may. */

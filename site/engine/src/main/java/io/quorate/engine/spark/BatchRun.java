@@ -1,6 +1,5 @@
 package io.quorate.engine.spark;
 
-import io.quorate.kernel.SampleExchange;
 import com.google.common.base.Throwables;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.ImmutableList;
@@ -16,6 +15,7 @@ import io.quorate.engine.plan.SegmentSums;
 import io.quorate.engine.plan.TaskReport;
 import io.quorate.engine.task.TaskStreams;
 import io.quorate.kernel.Piece;
+import io.quorate.kernel.SampleExchange;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.Attempt;
 import java.io.IOException;

@@ -135,7 +135,11 @@ final class DriverEndpoint extends SparkListener implements DriverPlugin {
         }
         if (message instanceof Messages.SampleTaken taken) {
             planner.find(taken.job())
-                    .ifPresent(job -> job.samples().offer(taken.sample(), taken.machine(), taken.bounds().stream().findFirst()));
+                    .ifPresent(job -> job.samples()
+                            .offer(
+                                    taken.sample(),
+                                    taken.machine(),
+                                    taken.bounds().stream().findFirst()));
             return true;
         }
         if (message instanceof Messages.WritingStarts writing) {

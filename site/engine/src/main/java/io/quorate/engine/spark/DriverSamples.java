@@ -18,7 +18,8 @@ record DriverSamples(ExecutorAgent.Services services, int job) implements Sample
 
     @Override
     public Optional<byte[]> await(String sample) throws IOException {
-        Messages.SampleWanted question = new Messages.SampleWanted(job, sample, services.machine().name());
+        Messages.SampleWanted question =
+                new Messages.SampleWanted(job, sample, services.machine().name());
         Object answer = services.ask(question);
         for (; answer instanceof SampleAnswer.AskAgain; answer = services.ask(question)) {
             try {
@@ -27,14 +28,19 @@ record DriverSamples(ExecutorAgent.Services services, int job) implements Sample
                 throw new InterruptedIOException("interrupted while other machines took a sample");
             }
         }
-        return answer instanceof SampleAnswer.Agreed agreed ? Optional.of(agreed.bounds().toByteArray()) : Optional.empty();
+        return answer instanceof SampleAnswer.Agreed agreed
+                ? Optional.of(agreed.bounds().toByteArray())
+                : Optional.empty();
     }
 
     @Override
     public void offer(String sample, Optional<byte[]> bounds) {
         try {
             services.ask(new Messages.SampleTaken(
-                    job, sample, services.machine().name(), bounds.map(ByteString::copyFrom).stream().toList()));
+                    job,
+                    sample,
+                    services.machine().name(),
+                    bounds.map(ByteString::copyFrom).stream().toList()));
         } catch (IOException e) {
             LOG.debug("The driver has not heard of a sample, so other machines will take it", e);
         }

@@ -1,10 +1,10 @@
 package io.quorate.engine.spark;
 
-import io.quorate.engine.model.TaskBatch;
-import io.quorate.engine.model.SampleAnswer;
 import com.google.protobuf.ByteString;
 import io.quorate.engine.model.Assignment;
 import io.quorate.engine.model.HeldOutput;
+import io.quorate.engine.model.SampleAnswer;
+import io.quorate.engine.model.TaskBatch;
 import io.quorate.engine.plan.JobStages;
 import io.quorate.engine.plan.TaskReport;
 import io.quorate.engine.task.KeyProbe;

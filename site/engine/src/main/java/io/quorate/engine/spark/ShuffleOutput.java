@@ -1,11 +1,11 @@
 package io.quorate.engine.spark;
 
-import io.quorate.engine.plan.Batching;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.quorate.engine.model.HeldOutput;
+import io.quorate.engine.plan.Batching;
 import io.quorate.kernel.Piece;
 import java.io.IOException;
 import java.io.OutputStream;

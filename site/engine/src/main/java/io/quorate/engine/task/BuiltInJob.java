@@ -1,6 +1,5 @@
 package io.quorate.engine.task;
 
-import io.quorate.kernel.SampleExchange;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
@@ -11,6 +10,7 @@ import io.quorate.engine.model.MachineInfo;
 import io.quorate.engine.model.SetAsideOrders;
 import io.quorate.engine.model.TaskBatch;
 import io.quorate.kernel.Piece;
+import io.quorate.kernel.SampleExchange;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.TaskResult;
@@ -110,8 +110,8 @@ final class BuiltInJob {
                             false,
                             SetAsideOrders.NONE);
                     Progress progress = new Progress();
-                    try (DirectTaskStore taskStore =
-                            new DirectTaskStore(store, jobs, MachineSettings.Compression.NONE, SampleExchange.NONE, progress)) {
+                    try (DirectTaskStore taskStore = new DirectTaskStore(
+                            store, jobs, MachineSettings.Compression.NONE, SampleExchange.NONE, progress)) {
                         TaskExecutor taskExecutor = new KernelTaskExecutor(taskStore, jobs, Optional.empty());
                         new TaskLoop(taskBatch, machine, taskExecutor, progress, streams).run();
                     }

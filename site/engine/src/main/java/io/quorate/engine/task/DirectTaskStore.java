@@ -1,17 +1,13 @@
 package io.quorate.engine.task;
 
-import io.quorate.kernel.input.StoredFile;
-import java.util.function.Supplier;
-import io.quorate.protocol.wire.Manifest;
-import io.quorate.kernel.SampleExchange;
-import io.quorate.kernel.Dataset;
-import java.util.Optional;
-import java.util.Map;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
 import io.quorate.engine.task.MachineSettings.Compression;
+import io.quorate.kernel.Dataset;
+import io.quorate.kernel.SampleExchange;
 import io.quorate.kernel.Split;
+import io.quorate.kernel.input.StoredFile;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.DamagedInput;
 import io.quorate.protocol.wire.Manifest;
@@ -24,6 +20,9 @@ import io.quorate.store.WrongBytesException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** The store for the tasks of one batch, in the executor. It serves them wherever they run. */

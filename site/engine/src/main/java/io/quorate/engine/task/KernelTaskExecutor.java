@@ -1,8 +1,5 @@
 package io.quorate.engine.task;
 
-import io.quorate.kernel.input.StoredFile;
-import io.quorate.kernel.SampleExchange;
-import java.util.Map;
 import com.google.protobuf.ByteString;
 import io.quorate.api.BytesBuilder;
 import io.quorate.api.LineTally;
@@ -22,9 +19,11 @@ import io.quorate.kernel.LoadedJob;
 import io.quorate.kernel.Piece;
 import io.quorate.kernel.PieceSource;
 import io.quorate.kernel.Resources;
+import io.quorate.kernel.SampleExchange;
 import io.quorate.kernel.SetAside;
 import io.quorate.kernel.TaskOutcome;
 import io.quorate.kernel.TaskOutput;
+import io.quorate.kernel.input.StoredFile;
 import io.quorate.protocol.model.JobInputs;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.Counter;
@@ -38,6 +37,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;

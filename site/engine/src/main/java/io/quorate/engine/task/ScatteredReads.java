@@ -3,9 +3,7 @@ package io.quorate.engine.task;
 import static java.util.stream.Collectors.groupingBy;
 
 import com.google.common.collect.Lists;
-import com.google.common.util.concurrent.Futures;
 import io.quorate.kernel.Dataset.Chunk;
-import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.List;
 import java.util.Map;

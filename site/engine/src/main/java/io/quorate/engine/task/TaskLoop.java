@@ -1,12 +1,12 @@
 package io.quorate.engine.task;
 
-import java.util.Optional;
 import io.quorate.engine.model.AttemptOutcome;
 import io.quorate.engine.model.MachineInfo;
 import io.quorate.engine.model.TaskBatch;
 import io.quorate.kernel.Piece;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,8 +40,7 @@ record TaskLoop(
         boolean first = task == tasks.get(0);
         long memoryBytes = shareBytes(machine) / 2 * machine.cores() / (machine.cores() + (taskBatch.paired() ? 1 : 0));
         List<Integer> following = Stream.concat(
-tasks.subList(tasks.indexOf(task) + 1, tasks.size()).stream(),
-                        taskBatch.following().stream())
+                        tasks.subList(tasks.indexOf(task) + 1, tasks.size()).stream(), taskBatch.following().stream())
                 .limit(MOST_FOLLOWING)
                 .toList();
         return new TaskSpec(

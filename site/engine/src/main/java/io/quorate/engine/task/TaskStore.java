@@ -1,14 +1,14 @@
 package io.quorate.engine.task;
 
-import io.quorate.kernel.input.StoredFile;
-import java.util.function.Supplier;
-import io.quorate.kernel.SampleExchange;
-import io.quorate.kernel.Dataset;
-import java.util.Map;
-import java.util.List;
 import com.google.protobuf.ByteString;
+import io.quorate.kernel.Dataset;
+import io.quorate.kernel.SampleExchange;
+import io.quorate.kernel.input.StoredFile;
 import io.quorate.store.ChunksRead;
 import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * All that a running task may do with the site's store: read its job's dataset, and write its own part. A child JVM has

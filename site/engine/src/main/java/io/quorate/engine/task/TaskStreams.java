@@ -1,11 +1,11 @@
 package io.quorate.engine.task;
 
-import io.quorate.engine.model.TaskBatch;
-import java.util.Optional;
-import io.quorate.kernel.SampleExchange;
 import io.quorate.engine.model.AttemptOutcome;
+import io.quorate.engine.model.TaskBatch;
 import io.quorate.kernel.Piece;
+import io.quorate.kernel.SampleExchange;
 import java.io.IOException;
+import java.util.Optional;
 
 /** The input and output of a batch's tasks. All calls come from the tasks' own thread. */
 public interface TaskStreams {
