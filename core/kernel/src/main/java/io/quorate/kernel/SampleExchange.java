@@ -22,6 +22,6 @@ public interface SampleExchange {
     /** The bounds that others have found. If it is empty, this process must take the sample, and offer what it finds. */
     Optional<byte[]> await(String sample) throws IOException;
 
-    /** @param bounds empty if the sample failed */
+    /** The bounds are empty if the sample failed. */
     void offer(String sample, Optional<byte[]> bounds);
 }

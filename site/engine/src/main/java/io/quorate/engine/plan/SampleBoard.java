@@ -49,7 +49,7 @@ public final class SampleBoard {
         return new SampleAnswer.AskAgain();
     }
 
-    /** @param bounds empty if the sample failed there */
+    /** The bounds are empty if the sample failed there. */
     public void offer(String name, String machine, Optional<ByteString> bounds) {
         Sample sample = samples.computeIfAbsent(name, key -> new Sample());
         if (sample.agreed.isEmpty()) {

@@ -25,6 +25,9 @@ final class ShuffleOutput {
     /** A held piece's object, its array's header, and its place in a list. */
     private static final int OVERHEAD_BYTES = 56;
 
+    /** Fewer take less time to fetch than their Spark task takes to start. A longer run would only have more to lose. */
+    private static final int FEW_BLOCKS = 32;
+
     private static final Map<Long, ShuffleOutput> OPEN = new ConcurrentHashMap<>();
 
     private final long run;
@@ -154,7 +157,7 @@ final class ShuffleOutput {
 
     /** How many more maps it would hold, if that made its blocks usefully larger. Maps differ, so it counts on a fifth less. */
     synchronized int roomInMaps() {
-        if (streaming || HeldOutput.makesLargeBlocks(heldBytes, heldBlocks())) {
+        if (streaming || sharedPartitions < FEW_BLOCKS || HeldOutput.makesLargeBlocks(heldBytes, heldBlocks())) {
             return 0;
         }
         long fitting = (limitBytes - heldBytes) / (1 + heldBytes / endedTasks);
