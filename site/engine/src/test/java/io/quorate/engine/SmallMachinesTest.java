@@ -42,11 +42,17 @@ class SmallMachinesTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aJobWritesFewFilesAndIsRightEvenIfOneIsLost(boolean losesFile) throws Exception {
-        Specification.Builder striped = Specification.newBuilder().setStripes(3).addParameters(Parameter.newBuilder().setName("striped"));
+        Specification.Builder striped = Specification.newBuilder()
+                .setStripes(3)
+                .addParameters(Parameter.newBuilder().setName("striped"));
         TestJob job = new TestJob(rig, "few-" + losesFile, 16, TestJob.ordinaryFiles(32), striped);
         List<Path> earlier = rig.files(".data");
-        job.run(tasksOf(job, 0, 1).stream().filter(task -> task % job.layout.tasks() < job.layout.maps()).toList());
-        List<Path> files = rig.files(".data").stream().filter(file -> !earlier.contains(file) && file.toFile().length() > 0).toList();
+        job.run(tasksOf(job, 0, 1).stream()
+                .filter(task -> task % job.layout.tasks() < job.layout.maps())
+                .toList());
+        List<Path> files = rig.files(".data").stream()
+                .filter(file -> !earlier.contains(file) && file.toFile().length() > 0)
+                .toList();
         assertThat(files).hasSizeBetween(1, 2 * MACHINES.length);
         if (losesFile) {
             Files.delete(files.get(0));

@@ -73,7 +73,7 @@ class StripedEngineTest {
             assertThat(part).isNotEmpty();
             joined.append(part);
         }
-        TestJob whole = new TestJob(rig, job.id + "-whole", 2, FILES);
+        TestJob whole = new TestJob(rig, job.id + "-whole", 2, job.files);
         whole.run(whole.all());
         assertThat(joined.toString()).isEqualTo(whole.result());
     }

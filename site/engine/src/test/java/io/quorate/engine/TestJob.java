@@ -43,7 +43,7 @@ final class TestJob {
     final Map<Integer, Attempt> latest = new HashMap<>();
 
     private final Rig rig;
-    private final List<String> files;
+    final List<String> files;
     private final OpenJob opening;
 
     TestJob(Rig rig, String id, int partitions, List<String> files) throws IOException {
