@@ -3,7 +3,7 @@
 Status: Sheaves, backups and the planner's order of maps are superseded by [spark-stages](spark-stages.md). The code is in the history, at `d44eaab`.
 
 [scale.md](scale.md) ends with four sites of eight machines. This page has the decisions on the way to 250; the runs are in
-[docs/scale.md](../docs/scale.md). Machine time was rationed, so we first worked out on paper what would break, then tried one site
+[the page of that time](scale-with-the-former-engine.md). Machine time was rationed, so we first worked out on paper what would break, then tried one site
 alone (f = 0, a quarter of the price), and only then four. All machines are virtual, with one core, and their network is a tunnel
 that uses that core. Every figure is from a single run unless it says otherwise.
 

@@ -251,7 +251,7 @@ The runs are in the files above, and in [nights.txt](../testing/bench/results/ni
 The lab at 0 ms had run fewer jobs than the one at 80 ms and used more CPU, so the difference between them, 0.2 to 0.3 s, flatters the links.
 The corrupt map had one flipped bit, which changes one reduce of 128; a map that is wrong throughout costs them all, as garbage from 50% on does.
 With two machines a site, one that is lost mid-shuffle is half the site: a paused one cost 3.2 to 3.3 attempts a task, so a standby took over, and a killed one 2.3 to 2.4.
-With a tenth of the memory each task's data is still small, and the shuffle stays in the page cache; a reduce that spills to a disk is in [scale.md](../docs/scale.md).
+With a tenth of the memory each task's data is still small, and the shuffle stays in the page cache; a reduce that spills to a disk is in [the page of that time](scale-with-the-former-engine.md).
 
 ## Word count and sort
 
@@ -327,7 +327,7 @@ are different sittings, and the earlier did not touch the memory first, so no ga
 
 The target's shape has been run once, at `5343366` with the former engine, at a 120th of its size: four sites of 250 virtual machines, with 505 GB at each, 91,405 maps and 4,000 partitions. It was certified in
 **38 to 55 s**, and in **73 s** with a site cut off in the shuffle. Workers had one core, and their network is a tunnel that uses that core; speeds vary between machines and
-between days. [scale.md](../docs/scale.md#measured-8-50-and-250-machines-a-site) has the machines, every run, and how to repeat them.
+between days. [the page of that time](scale-with-the-former-engine.md#measured-8-50-and-250-machines-a-site) has the machines, every run, and how to repeat them.
 
 ![MB/s for each core at 8, 50 and 250 machines a site](../docs/images/scaling.svg)
 
@@ -362,7 +362,7 @@ Nearly all of the loss lies between 8 and 50 machines; from 50 to 250 it is 5%. 
 | 6. A reduce costs 1.6 times as much at 250 machines as at 8 | The table above | It gets 3,812 blocks in place of 125. The second merge and most copies are gone: [on one host](many-blocks.md#what-it-comes-to) it costs 25% less. Not run on machines, where the executor accounted for 3 of its 8 s, and the tunnel's process for 1.3; the rest is in the guest's kernel or the hypervisor, and was not told apart |
 | 7. Sites ran their maps in too different an order | 250 machines: the two takeovers | Shorter bundles early in a round, and a standby counts agreed maps. In a model only |
 
-The control plane was no limit: a head used one of its eight cores, and 94% of an executor's Java samples were in tasks ([the profiles](../docs/runs/4x250.txt)).
+The control plane was no limit: a head used one of its eight cores, and 94% of an executor's Java samples were in tasks ([the profiles](../testing/bench/results/former-engine-4x250.txt)).
 [journal/many-machines.md](many-machines.md) has the options and the wrong guesses.
 
 ### To 60 TB
@@ -374,6 +374,6 @@ The control plane was no limit: a head used one of its eight cores, and 94% of a
 | **Not like the target** | It has 15 GB a core: its shuffle goes to the disks, and its reduces of 5 GB are read in slices. Ours stayed mostly in memory |
 
 At the measured 84.5 MB/s a core, the night would take 3 minutes. It will not: a machine would have to read 1.35 GB/s from a disk that gives 1. Disks set the pace, and
-[the simulation](../docs/scale.md#simulated-the-whole-night) that counts them gives **about 5 minutes without faults and 10 with a site dark at the worst moment**, against 15 and 30. That page says which of its
+[the simulation](scale-with-the-former-engine.md#simulated-the-whole-night) that counts them gives **about 5 minutes without faults and 10 with a site dark at the worst moment**, against 15 and 30. That page says which of its
 figures are measured. What the large run
 adds is that the engine, HDFS and the voting keep up with that number of machines and tasks at two to three times the pace that is needed. It says nothing of the disks.

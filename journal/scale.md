@@ -3,7 +3,7 @@
 Status: What it says of the planner is superseded by [spark-stages](spark-stages.md). The code is in the history, at `d44eaab`.
 
 We went from cheap to dear: many tiny tasks on one host, single tasks of the real size, the whole night in simulation, and then separate
-machines. The results are in [docs/scale.md](../docs/scale.md). This page has what was in the way, in the order that we met it. Figures are from
+machines. The results are in [the page of that time](scale-with-the-former-engine.md). This page has what was in the way, in the order that we met it. Figures are from
 a shared and overloaded machine unless they say otherwise.
 
 ## What did not break

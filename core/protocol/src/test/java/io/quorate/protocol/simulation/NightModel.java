@@ -4,7 +4,7 @@ package io.quorate.protocol.simulation;
  * How long the tasks of a night take. Reading overlaps computing, so a task takes the longer of its core's time and its
  * disk's. A scan reads the input once, and the shuffle and the set-aside records are each written once and read once.
  *
- * <p>Every figure is in the table below. docs/scale.md repeats it, with the source of each.
+ * <p>Every figure is in the table below.
  *
  * @param machines at each site
  * @param heapBytes of a coordinator
