@@ -31,6 +31,8 @@ final class RunState {
     boolean stopped;
 
     SetAsideOrders orders = SetAsideOrders.NONE;
+    /** An executor that held part of its input is gone. It may have fetched that part before. */
+    boolean inputLost;
 
     RunState(
             long id,
