@@ -19,6 +19,7 @@ Result: The planner repairs, and avoids a slow machine. A lost machine costs its
 | Paused | A fetch waits 8 s from its last request, and each of a machine's tasks may then try to connect for as long | The fetching thread is interrupted |
 
 **A wrong guess:** at first every overtaken machine was avoided. On 50 separate machines without a fault, 20 of the last maps get a second attempt. So only one machine in 50 is avoided, and at least one.
+The others used to lose their set-aside records, and now keep them unless they are late in reading those too.
 
 The lab showed the first and the fourth row. The others were read from the code. `BadMachineTest` and `SilentMachineTest` count what runs again.
 

@@ -85,11 +85,12 @@ public final class JobStages {
         this.readFailures = new ReadFailures(job, effects);
         this.rounds = reuse.rounds();
         this.lostOutputs = new LostOutputs(rounds, layout.lastRound());
-        this.setAside = new SetAsideTable(reuse, placement, overtaken);
+        this.setAside = new SetAsideTable(reuse, placement);
         this.deferred = new DeferredMaps(rounds, setAside, layout.maps());
         this.stages =
                 new StageTable(executors, batching, placement, isolatedRetries, reporter, reuse, setAside, deferred);
-        this.newSpeculation = round -> new Speculation(round, executors, placement, machinesPerSpeculation, overtaken);
+        this.newSpeculation =
+                round -> new Speculation(round, executors, placement, setAside, machinesPerSpeculation, overtaken);
         suspects.forEach(isolatedRetries::suspect);
     }
 

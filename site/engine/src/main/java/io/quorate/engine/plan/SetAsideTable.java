@@ -6,6 +6,7 @@ import io.quorate.engine.model.SetAsideRange;
 import io.quorate.protocol.model.Stripes;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,7 +23,9 @@ final class SetAsideTable {
     private final Stripes stripes;
     private final Reuse reuse;
     private final Placement placement;
-    private final Set<String> slowMachines;
+    /** No map is tied to these. */
+    private final Set<String> slowMachines = new HashSet<>();
+
     private final boolean preparing;
 
     /** By the coordinator's numbers, the maps that have had an attempt. */
@@ -30,12 +33,10 @@ final class SetAsideTable {
 
     private boolean stopped;
 
-    /** @param slowMachines no map is tied to these. Others add to the set */
-    SetAsideTable(Reuse reuse, Placement placement, Set<String> slowMachines) {
+    SetAsideTable(Reuse reuse, Placement placement) {
         this.stripes = reuse.job().stripes();
         this.reuse = reuse;
         this.placement = placement;
-        this.slowMachines = slowMachines;
         this.preparing = reuse.job().preparing();
         this.stopped = reuse.job().onlyCutsStripes();
     }
@@ -62,6 +63,13 @@ final class SetAsideTable {
                 ? Optional.empty()
                 : reuse.recordsOf(map, scan.stripes())
                         .filter(records -> placement.accepts(request, records.holder()) && !isSlow(records.holder()));
+    }
+
+    /** A late map of a scan is no reason to give up its machine's records: it may have read across the network. */
+    void overtaken(RunState run) {
+        if (run.stage.readsSetAside()) {
+            slowMachines.add(run.machine.name());
+        }
     }
 
     boolean isSlow(MachineInfo machine) {

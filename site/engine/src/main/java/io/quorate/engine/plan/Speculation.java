@@ -27,6 +27,7 @@ final class Speculation {
     private final RoundState round;
     private final ExecutorRegistry executors;
     private final Placement placement;
+    private final SetAsideTable setAside;
     private final int machinesPerAttempt;
 
     /** The tasks that have two attempts, each with its late machine. None gets a third, or a task that hangs would go from machine to machine. */
@@ -43,12 +44,14 @@ final class Speculation {
             RoundState round,
             ExecutorRegistry executors,
             Placement placement,
+            SetAsideTable setAside,
             int machinesPerAttempt,
             Set<String> overtaken) {
         this.overtaken = overtaken;
         this.round = round;
         this.executors = executors;
         this.placement = placement;
+        this.setAside = setAside;
         this.machinesPerAttempt = machinesPerAttempt;
     }
 
@@ -108,6 +111,7 @@ final class Speculation {
                     other.stop();
                     if (other.id < run.id) {
                         overtaken.add(other.machine.name());
+                        setAside.overtaken(other);
                         placement.avoidAsSlow(other.machine.name(), (long) AVOIDED_FACTOR * other.taskTicks);
                     }
                 }

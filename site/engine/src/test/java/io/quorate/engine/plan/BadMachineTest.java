@@ -155,8 +155,7 @@ class BadMachineTest {
         assertThat(placement.acceptable(Stage.Request.PLAIN)).hasSize(MACHINES);
     }
 
-    @Test
-    void aTakeoversMapsReadTheirInputAsSoonAsTheirRecordsAreLost() {
+    private static PaperSite startScan() {
         PaperSite site = new PaperSite(
                 MACHINES,
                 1,
@@ -165,13 +164,62 @@ class BadMachineTest {
                         .setSplitBytes(1 << 20)
                         .setStripes(6)
                         .addPartitions(2));
-        MachineInfo lost = site.machines.get(0);
         site.ask(site.mapsOf(0, 1, 2));
-        site.finishAll();
-        List<Integer> scanned = site.mapsOf(0).stream()
-                .filter(map -> site.reported.get(map).equals(lost.name()))
+        return site;
+    }
+
+    private static List<Integer> scannedBy(PaperSite site, MachineInfo machine) {
+        return site.mapsOf(0).stream()
+                .filter(map -> site.reported.get(map).equals(machine.name()))
                 .toList();
+    }
+
+    /** The oldest runs end only after second attempts have overtaken them. Returns their machines. */
+    private static List<MachineInfo> overtake(PaperSite site, int count) {
+        List<PaperSite.SparkTask> late =
+                IntStream.range(0, count).mapToObj(any -> site.running.remove()).toList();
+        for (int tick = 0; tick < 10; tick++) {
+            site.tick();
+            site.finishAll();
+        }
+        site.running.addAll(late);
+        site.finishAll();
+        return late.stream().map(run -> run.assignment.machine()).toList();
+    }
+
+    @Test
+    void ofTheMachinesThatWereLateInTheScanOnlyTheAvoidedOneLosesItsRecords() {
+        PaperSite site = startScan();
+        IntStream.range(0, 70).forEach(any -> site.finishNext());
+        MachineInfo latest = Iterables.getLast(overtake(site, 3));
         site.splitsRead.clear();
+
+        site.ask(site.mapsOf(3));
+        site.finishAll();
+
+        assertThat(site.splitsRead).isNotEmpty().containsExactlyInAnyOrderElementsOf(scannedBy(site, latest));
+    }
+
+    @Test
+    void everyMachineThatIsLateInReadingItsRecordsLosesThem() {
+        PaperSite site = startScan();
+        site.finishAll();
+        site.ask(site.mapsOf(3));
+        site.splitsRead.clear();
+
+        List<MachineInfo> late = overtake(site, 2);
+
+        assertThat(site.splitsRead)
+                .containsExactlyInAnyOrderElementsOf(
+                        Iterables.concat(scannedBy(site, late.get(0)), scannedBy(site, late.get(1))));
+    }
+
+    @Test
+    void aTakeoversMapsReadTheirInputAsSoonAsTheirRecordsAreLost() {
+        PaperSite site = startScan();
+        site.finishAll();
+        site.splitsRead.clear();
+        MachineInfo lost = site.machines.get(0);
         site.occupy(lost);
         site.ask(site.mapsOf(3));
         // This one keeps the takeover's stage from ending.
@@ -180,6 +228,6 @@ class BadMachineTest {
         site.lose(lost);
         site.finishAll();
 
-        assertThat(site.splitsRead).isNotEmpty().containsExactlyInAnyOrderElementsOf(scanned);
+        assertThat(site.splitsRead).isNotEmpty().containsExactlyInAnyOrderElementsOf(scannedBy(site, lost));
     }
 }
