@@ -12,6 +12,7 @@ Result: The planner repairs, and avoids a slow machine. A lost machine costs its
 |---|---|---|
 | Slow | It was overtaken at the end of a stage, and got tasks of the next. So each round took 2.5 task times, for the site's own stripes and again for the takeover | It is avoided, for ten times as long as its task had run |
 | Slow, with more cores than a tenth of the site's machines | Its tasks got their second attempts a few at a time | The limit counts machines |
+| Slow in a takeover | The maps that were tied to it counted as work for the idle cores, so none got a second attempt | They do not count |
 | Lost, with outputs of an ended stage | Nothing, until a reduce failed to fetch. Spark then ran each old batch again on one core: three maps in a row at the target | `LostOutputs` asks for them at once, in a stage that is cut for all cores |
 | Lost, under running reduces | Spark started the whole stage again. A reduce that was still running on a sound machine was replaced, and suspected of having killed its JVM | Those that still fetch are stopped, and Spark sees no failure. The others go on |
 | Lost, with running tasks | Each ran again in a fresh child JVM, cold and with 40% of the memory, and took its batch along. The round ends with these tasks | A site of ten or more risks a second executor first |
@@ -21,7 +22,7 @@ Result: The planner repairs, and avoids a slow machine. A lost machine costs its
 **A wrong guess:** at first every overtaken machine was avoided. On 50 separate machines without a fault, 20 of the last maps get a second attempt. So only one machine in 50 is avoided, and at least one.
 The others used to lose their set-aside records, and now keep them unless they are late in reading those too.
 
-The lab showed the first and the fourth row. The others were read from the code. `BadMachineTest` and `SilentMachineTest` count what runs again.
+The lab showed the first and the fifth row, and a test the third. The others were read from the code. `BadMachineTest` and `SilentMachineTest` count what runs again.
 
 ## On one host
 

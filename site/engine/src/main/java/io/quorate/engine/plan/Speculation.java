@@ -66,7 +66,8 @@ final class Speculation {
         avoided.add(run.machine.name());
         if (!doubled.containsKey(task)
                 && round.isAssigned(task, run.stage)
-                && round.pendingCount() < executors.cores()
+                // Maps that are tied to a slow machine leave cores idle, however many are pending.
+                && (round.pendingCount() < executors.cores() || run.stage.readsSetAside())
                 && mayDoubleTasksOf(run.machine.name())
                 && placement.acceptable(new Stage.Request(false, avoided)).stream()
                         .anyMatch(other -> !avoided.contains(other.name()))) {
