@@ -1,6 +1,7 @@
 package io.quorate.engine.plan;
 
 import io.quorate.engine.model.MachineInfo;
+import io.quorate.engine.model.SetAsideOrders;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -29,7 +30,7 @@ final class RunState {
 
     boolean stopped;
 
-    boolean setsAside;
+    SetAsideOrders orders = SetAsideOrders.NONE;
     /** An executor that held part of its input is gone. It may have fetched that part before. */
     boolean inputLost;
 

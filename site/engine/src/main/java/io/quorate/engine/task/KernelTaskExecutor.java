@@ -19,9 +19,11 @@ import io.quorate.kernel.LoadedJob;
 import io.quorate.kernel.Piece;
 import io.quorate.kernel.PieceSource;
 import io.quorate.kernel.Resources;
+import io.quorate.kernel.SampleExchange;
 import io.quorate.kernel.SetAside;
 import io.quorate.kernel.TaskOutcome;
 import io.quorate.kernel.TaskOutput;
+import io.quorate.kernel.input.StoredFile;
 import io.quorate.protocol.model.Folders;
 import io.quorate.protocol.model.JobInputs;
 import io.quorate.protocol.model.PartArchive;
@@ -39,6 +41,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -163,6 +166,21 @@ final class KernelTaskExecutor implements TaskExecutor {
         @Override
         public void read(int file, long positionBytes, byte[] target, int offset, int length) throws IOException {
             store.read(spec, file, positionBytes, target, offset, length);
+        }
+
+        @Override
+        public Map<Chunk, byte[]> readTogether(List<Chunk> chunks) throws IOException {
+            return store.readTogether(spec, chunks);
+        }
+
+        @Override
+        public StoredFile file(int file) {
+            return store.file(spec, file, () -> Dataset.super.file(file));
+        }
+
+        @Override
+        public SampleExchange samples() {
+            return store.samples();
         }
     }
 
