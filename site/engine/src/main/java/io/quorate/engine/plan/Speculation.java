@@ -27,6 +27,7 @@ final class Speculation {
     private final RoundState round;
     private final ExecutorRegistry executors;
     private final Placement placement;
+    private final SetAsideTable setAside;
     private final int machinesPerAttempt;
 
     /** The tasks that have two attempts, each with its late machine. None gets a third, or a task that hangs would go from machine to machine. */
@@ -43,12 +44,14 @@ final class Speculation {
             RoundState round,
             ExecutorRegistry executors,
             Placement placement,
+            SetAsideTable setAside,
             int machinesPerAttempt,
             Set<String> overtaken) {
         this.overtaken = overtaken;
         this.round = round;
         this.executors = executors;
         this.placement = placement;
+        this.setAside = setAside;
         this.machinesPerAttempt = machinesPerAttempt;
     }
 
@@ -63,7 +66,8 @@ final class Speculation {
         avoided.add(run.machine.name());
         if (!doubled.containsKey(task)
                 && round.isAssigned(task, run.stage)
-                && round.pendingCount() < executors.cores()
+                // Maps that are tied to a slow machine leave cores idle, however many are pending.
+                && (round.pendingCount() < executors.cores() || run.stage.readsSetAside())
                 && mayDoubleTasksOf(run.machine.name())
                 && placement.acceptable(new Stage.Request(false, avoided)).stream()
                         .anyMatch(other -> !avoided.contains(other.name()))) {
@@ -108,6 +112,7 @@ final class Speculation {
                     other.stop();
                     if (other.id < run.id) {
                         overtaken.add(other.machine.name());
+                        setAside.overtaken(other);
                         placement.avoidAsSlow(other.machine.name(), (long) AVOIDED_FACTOR * other.taskTicks);
                     }
                 }
