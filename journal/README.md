@@ -88,6 +88,9 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [many-blocks](many-blocks.md) | Why does a reduce cost more in 3,812 blocks than in 125? |
 | [slices](slices.md) | How does a reduce take five times its memory without spilling? |
 | [ten-times-the-night](ten-times-the-night.md) | What refuses or slows 900,000 maps on 1,000 machines, and what do ten sites send? |
+| [fifty-machines](fifty-machines.md) | Where do many machines lose their time? |
+| [scale-with-the-former-engine](scale-with-the-former-engine.md) | What did 1,000 machines show with the former engine? |
+| [bad-machines](bad-machines.md) | What does one lost, paused or slow machine at every site cost? |
 
 ## Operating
 
@@ -101,6 +104,8 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [console](console.md) | How does one page say whether tonight will make it? |
 | [rights-of-a-bank](rights-of-a-bank.md) | How is a bank kept to its own folder? |
 | [removal-by-age](removal-by-age.md) | Whose clock says that a result is old? |
+| [folders-with-proof](folders-with-proof.md) | How does a bank verify its folder, and learn nothing of the others? |
+| [watching-deliveries](watching-deliveries.md) | Who knows which deliveries are expected? |
 
 ## Other people's jobs
 
@@ -118,6 +123,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [what-a-task-is-shown](what-a-task-is-shown.md) | How does a task get a cluster's answer without detectors? |
 | [what-a-hadoop-task-is-shown](what-a-hadoop-task-is-shown.md) | How does a Hadoop task get a cluster's answer without a rewriting of its code? |
 | [splits-of-an-input-format](splits-of-an-input-format.md) | Who cuts a Hadoop job's splits, and who decodes its files? |
+| [what-a-task-has-met](what-a-task-has-met.md) | How does the kernel record that a task has met a difference between its sandbox and its machine? |
 
 ## Knowing that it works
 
