@@ -1,5 +1,6 @@
 package io.quorate.cli;
 
+import picocli.CommandLine.Mixin;
 import com.google.gson.JsonArray;
 import com.google.gson.JsonObject;
 import io.quorate.client.Client;
@@ -51,6 +52,9 @@ final class DatasetCommand {
                 description = "Default: 24h.")
         Duration timeout = Duration.ofDays(1);
 
+@Mixin
+PriorityOption priority;
+
         abstract Holding bind(Client client);
 
         /** The job whose result the files are, if they are. */
@@ -60,6 +64,7 @@ final class DatasetCommand {
 
         @Override
         int run(Client client, Terminal terminal) {
+client.hashAt(priority.level);
             Holding holding = bind(client);
             holding.others()
                     .forEach((site, why) -> terminal.warn("site " + site + " is not among the holders: " + why));

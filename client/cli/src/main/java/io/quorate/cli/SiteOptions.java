@@ -1,5 +1,6 @@
 package io.quorate.cli;
 
+import picocli.CommandLine.Mixin;
 import io.quorate.client.JobRequest;
 import io.quorate.protocol.model.Federation;
 import java.util.ArrayList;
@@ -7,7 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Option;
 
-/** The options that say which sites run a job. They are no part of its identity. */
+/** The options that say which sites run a job, and how soon. They are no part of its identity. */
 final class SiteOptions {
     @Option(names = "--prefer", split = ",", paramLabel = "SITE", description = "The sites to make active.")
     List<String> preferred = new ArrayList<>();
@@ -25,13 +26,16 @@ final class SiteOptions {
                     "Sites that share a large job's stripes. f+1 takes the least CPU. Default: all, or those preferred.")
     Optional<Integer> sharingSites = Optional.empty();
 
+@Mixin
+PriorityOption priority;
+
     /** For a command that binds something else before its job. */
     void check(Federation federation) {
         JobRequest.checkSites(federation, preferred, replicas, sharingSites);
     }
 
     void applyTo(JobRequest request) {
-        request.prefer(preferred);
+        request.prefer(preferred).priority(priority.level);
         replicas.ifPresent(request::replicas);
         sharingSites.ifPresent(request::sharingSites);
     }

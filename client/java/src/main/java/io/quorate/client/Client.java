@@ -1,5 +1,6 @@
 package io.quorate.client;
 
+import io.quorate.protocol.model.Priority;
 import com.google.common.collect.Comparators;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -97,6 +98,11 @@ public final class Client implements AutoCloseable {
      */
     public void onWait(Consumer<String> listener) {
         sites.setWaitListener(listener);
+    }
+
+    /** From now on, the sites hash this client's datasets at this priority. High takes the role {@code operate}. */
+    public void hashAt(Priority priority) {
+        datasets.setPriority(priority);
     }
 
     public Notary notary() {

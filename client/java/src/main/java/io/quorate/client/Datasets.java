@@ -1,5 +1,6 @@
 package io.quorate.client;
 
+import io.quorate.protocol.model.Priority;
 import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
@@ -48,12 +49,17 @@ final class Datasets {
 
     /** Fetching one costs a round trip, and a client's next question is often about the same dataset. */
     private volatile Known lastManifest;
+private volatile Priority priority = Priority.NORMAL;
 
     Datasets(Sites sites, Register register, Signer signer) {
         this.sites = sites;
         this.register = register;
         this.signer = signer;
     }
+
+void setPriority(Priority priority) {
+this.priority = priority;
+}
 
     Holding put(String name, Path folder, Deadline deadline) {
         CompletableFuture<Optional<Proposal>> earlier = sites.meanwhile(() -> earlier(name, deadline));
@@ -174,7 +180,7 @@ final class Datasets {
     private Holding deliverAndBind(
             BindDataset.Builder request, LocalDataset local, Optional<String> jobId, boolean bound, Deadline deadline) {
         Surveys surveys =
-                new Surveys(sites, local.root(), Manifests.baseRoots(local.manifest()), Surveys.Reading.EVERY_FILE);
+                new Surveys(sites, local.root(), Manifests.baseRoots(local.manifest()), Surveys.Reading.EVERY_FILE, priority);
         Delivery delivery = new Delivery(local, jobId, surveys);
         // The only point of putting a bound dataset is to refill the others, so that is waited for.
         LongSupplier refilled = bound ? delivery::sentBytes : () -> 0;
@@ -197,7 +203,7 @@ final class Datasets {
             require(expected.get(), bound.get(), "dataset " + name + " is bound already, and", deadline);
         }
         Surveys surveys =
-                new Surveys(sites, root, bound.isPresent() ? Surveys.Reading.EVERY_FILE : Surveys.Reading.NEW_FILES);
+                new Surveys(sites, root, bound.isPresent() ? Surveys.Reading.EVERY_FILE : Surveys.Reading.NEW_FILES, priority);
         boolean repeat = bound.filter(dataset -> dataset.getRoot().equals(root)).isPresent();
         Surveys.Agreement agreement = surveys.collectDelivered("dataset " + name, repeat, deadline);
         BindDataset.Builder request = BindDataset.newBuilder().setName(name).setRoot(root);
@@ -217,7 +223,7 @@ final class Datasets {
     }
 
     Hashing hash(String path, Deadline deadline) {
-        return new Surveys(sites, rootAt(path), Surveys.Reading.NEW_FILES).hashEverywhere(deadline);
+        return new Surveys(sites, rootAt(path), Surveys.Reading.NEW_FILES, priority).hashEverywhere(deadline);
     }
 
     static String rootAt(String path) {

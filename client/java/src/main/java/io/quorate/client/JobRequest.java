@@ -1,5 +1,6 @@
 package io.quorate.client;
 
+import io.quorate.protocol.model.Priority;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.evidence.RequestRules;
@@ -191,6 +192,13 @@ public final class JobRequest {
         SortedSet<String> ids = new TreeSet<>(options.getSupersedesList());
         ids.add(jobId);
         options.clearSupersedes().addAllSupersedes(ids);
+        return this;
+    }
+
+    /** Lower work pauses while this job advances, or while its input is prepared. High takes the role {@code operate}. */
+    @CanIgnoreReturnValue
+    public JobRequest priority(Priority priority) {
+        options.setPriority(priority.number());
         return this;
     }
 

@@ -1,5 +1,6 @@
 package io.quorate.client;
 
+import io.quorate.protocol.model.Priority;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
@@ -242,6 +243,7 @@ final class Submission {
     private Register.Proof offer(
             SubmitJob job, Program program, List<String> through, Canvass<Set<ByteString>> missing) {
         Signed signed = signer.sign(Request.newBuilder()
+.setAsOperator(Priority.of(job.getPriority()) == Priority.HIGH)
                 .setSubmitJob(job.toBuilder().setSubmittedAtMillis(System.currentTimeMillis()))
                 .build());
         Proposal proposal = Proposal.newBuilder()

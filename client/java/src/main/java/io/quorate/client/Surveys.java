@@ -1,5 +1,6 @@
 package io.quorate.client;
 
+import io.quorate.protocol.model.Priority;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
@@ -58,6 +59,7 @@ final class Surveys {
 
     private final Sites sites;
     private final Reading reading;
+private final Priority priority;
     private final String root;
     private final List<String> baseRoots;
     private final int needed;
@@ -68,12 +70,13 @@ final class Surveys {
     /** The sites that were up when enough others had answered. */
     private Set<String> upAtTheEnd = Set.of();
 
-    Surveys(Sites sites, String root, Reading reading) {
-        this(sites, root, List.of(), reading);
+    Surveys(Sites sites, String root, Reading reading, Priority priority) {
+        this(sites, root, List.of(), reading, priority);
     }
 
     /** @param baseRoots those that the manifest of a derived dataset names */
-    Surveys(Sites sites, String root, List<String> baseRoots, Reading reading) {
+    Surveys(Sites sites, String root, List<String> baseRoots, Reading reading, Priority priority) {
+this.priority = priority;
         this.baseRoots = baseRoots;
         this.reading = reading;
         this.sites = sites;
@@ -109,6 +112,7 @@ final class Surveys {
         return SurveyRequest.newBuilder()
                 .setRoot(root)
                 .setOnlyNewFiles(how == Reading.NEW_FILES)
+.setPriority(priority.number())
                 .setDerived(!baseRoots.isEmpty());
     }
 

@@ -1,5 +1,6 @@
 package io.quorate.engine;
 
+import io.quorate.protocol.model.Priority;
 import io.quorate.engine.ControlServer.Connection;
 import io.quorate.engine.model.Assignment;
 import io.quorate.engine.model.DriverStatus;
@@ -241,6 +242,7 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
             case CLOSE_JOB -> closeJobs(command.getCloseJob()::equals);
             case KEEP_JOBS ->
                 closeJobs(Predicate.not(Set.copyOf(command.getKeepJobs().getIdsList())::contains));
+case PAUSE_BELOW -> planner.preemption().pauseBelow(Priority.of(command.getPauseBelow()));
             case QUARANTINE -> planner.quarantine(command.getQuarantine().getNamesList());
             case SURVEY -> survey(command.getSurvey());
             case CHECKSUM -> checksum(command.getChecksum());
@@ -275,11 +277,12 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
     }
 
     private void survey(SurveyFiles request) {
-        survey(
-                request,
-                listed -> listed,
-                answer -> act(
-                        () -> send(EngineEvent.newBuilder().setSurveyed(answer).build())));
+        Priority priority = Priority.of(request.getPriority());
+        planner.preemption().workBegan(priority);
+        survey(request, listed -> listed, answer -> act(() -> {
+            planner.preemption().workEnded(priority);
+            send(EngineEvent.newBuilder().setSurveyed(answer).build());
+        }));
     }
 
     void survey(SurveyFiles request, UnaryOperator<HashingResult.Listed> afterListing, Consumer<Surveyed> answer) {

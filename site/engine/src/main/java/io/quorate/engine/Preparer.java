@@ -1,5 +1,6 @@
 package io.quorate.engine;
 
+import io.quorate.protocol.model.Priority;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -85,7 +86,7 @@ final class Preparer {
 
     /** Returns at once. It is a survey whose new files are mapped after the listing. That hashes what the maps did not. */
     void prepare(PrepareFiles request) {
-        inTurn(request.getRequest(), request.getRoot(), id -> {
+        inTurn(request.getRequest(), request.getRoot(), Priority.of(request.getPriority()), id -> {
             Prepared.Builder answer = Prepared.newBuilder().setRequest(request.getRequest());
             long[] rememberedBytes = {0};
             UnaryOperator<HashingResult.Listed> mapping = listed -> {
@@ -151,7 +152,7 @@ final class Preparer {
 
     /** Returns at once. The sample runs the job's code, so it is taken by a job of one map. */
     void cut(CutStripes request) {
-        inTurn(request.getRequest(), request.getRoot(), id -> {
+        inTurn(request.getRequest(), request.getRoot(), Priority.of(request.getPriority()), id -> {
             StripesCut.Builder answer = StripesCut.newBuilder();
             try {
                 List<ManifestFile> files = request.getFilesCount() > 0
@@ -171,6 +172,7 @@ final class Preparer {
                                                 .mapToLong(ManifestFile::getLengthBytes)
                                                 .max()
                                                 .orElseThrow()))
+.setPriority(request.getPriority())
                         .addStripes(0)
                         .build();
                 if (request.getSpecification().getStripes() > 1) {
@@ -184,12 +186,14 @@ final class Preparer {
     }
 
     /** No client can give a job such an ID. */
-    private void inTurn(long request, String root, Function<String, EngineEvent.Builder> work) {
+    private void inTurn(long request, String root, Priority priority, Function<String, EngineEvent.Builder> work) {
         wanted.add(request);
         String id = locks.intern("prepare:" + root.replaceAll("\\W", "-"));
         threads.execute(() -> {
             synchronized (id) {
-                EngineEvent answer = work.apply(id).build();
+engine.tell(planner -> planner.preemption().workBegan(priority));
+EngineEvent answer = work.apply(id).build();
+engine.tell(planner -> planner.preemption().workEnded(priority));
                 wanted.remove(request);
                 engine.act(() -> engine.send(answer));
             }

@@ -1,5 +1,6 @@
 package io.quorate.engine;
 
+import io.quorate.protocol.model.Priority;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -124,6 +125,11 @@ final class TestJob {
     void open() {
         rig.send(EngineCommand.newBuilder().setOpenJob(opening));
     }
+
+void reopenAt(Priority priority) {
+close();
+rig.send(EngineCommand.newBuilder().setOpenJob(opening.toBuilder().setPriority(priority.number())));
+}
 
     void close() {
         rig.send(EngineCommand.newBuilder().setCloseJob(id));

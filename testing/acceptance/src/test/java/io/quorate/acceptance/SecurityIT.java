@@ -1,5 +1,10 @@
 package io.quorate.acceptance;
 
+import io.quorate.protocol.evidence.Requests;
+import io.quorate.transport.wire.SurveyRequest;
+import io.quorate.protocol.wire.CutStripes;
+import io.quorate.protocol.wire.PrepareFiles;
+import io.quorate.protocol.model.Priority;
 import static com.google.common.base.Preconditions.checkState;
 import static io.grpc.Status.Code.INVALID_ARGUMENT;
 import static io.grpc.Status.Code.PERMISSION_DENIED;
@@ -276,6 +281,23 @@ class SecurityIT {
                         .call(PeerServiceGrpc.getDeliverMethod(), ByteString.EMPTY)
                         .getCode())
                 .isEqualTo(PERMISSION_DENIED);
+    }
+
+    @Test
+    void aHighPriorityTakesTheRoleOperate() throws IOException {
+        int high = Priority.HIGH.number();
+        Receipt receipt = Receipt.parseFrom(Files.readAllBytes(lab.get("prey").resolve("_RECEIPT")));
+        Request.Builder request = Requests.read(Proposal.parseFrom(receipt.getBinding().getProposal()).getJob().getRequest()).toBuilder().setAsOperator(true);
+        request.getSubmitJobBuilder().setId("pushy").setPriority(high);
+        Proposal.Builder job = Proposal.newBuilder().setName(Names.JOB + "pushy");
+        job.getJobBuilder().setRequest(sign(submitter, request.build()));
+
+        assertRefused(submitter, job, "takes the role 'operate'");
+        assertThat(List.of(
+          as(submitter).call(FileServiceGrpc.getSurveyMethod(), SurveyRequest.newBuilder().setPriority(high).build().toByteString()),
+          as(submitter).call(FileServiceGrpc.getCutMethod(), CutStripes.newBuilder().setPriority(high).build().toByteString()),
+          as(submitter).call(FileServiceGrpc.getPrepareMethod(), PrepareFiles.newBuilder().setPriority(high).build().toByteString())))
+          .extracting(Status::getCode).containsOnly(PERMISSION_DENIED);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.quorate.protocol.site;
 
+import io.quorate.protocol.model.Priority;
 import com.google.common.collect.Sets;
 import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
@@ -105,6 +106,7 @@ public final class Site implements SiteCore {
             trust.allocation(List.of(), "");
             trust.machineProblems(Map.of());
             jobs.engineWorksOn(List.of());
+jobs.enginePrepares(Priority.LOW);
         } else if (event instanceof Event.EngineAttached) {
             engineAbsence = Optional.empty();
             if (started) {
@@ -148,6 +150,8 @@ public final class Site implements SiteCore {
             trust.machineProblems(event.getMachineProblems().getByNameMap());
         } else if (event.hasWorking()) {
             jobs.engineWorksOn(event.getWorking().getIdsList());
+} else if (event.hasPreparingAt() && Priority.isValid(event.getPreparingAt())) {
+jobs.enginePrepares(Priority.of(event.getPreparingAt()));
         } else if (event.hasSurveyed()) {
             custody.surveyed(event.getSurveyed(), clock.millis());
         }

@@ -1,5 +1,7 @@
 package io.quorate.protocol.site;
 
+import io.quorate.protocol.wire.SubmitJob;
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.custody.Custody;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.Stripes;
@@ -59,7 +61,7 @@ final class Vacancies {
         }
         return proposal.hasJob()
                 ? holdJob(
-                        proposal.getName(), Requests.submitOf(proposal.getJob()).getSpecification(), nowMillis)
+                        proposal.getName(), Requests.submitOf(proposal.getJob()), nowMillis)
                 : Optional.empty();
     }
 
@@ -77,22 +79,27 @@ final class Vacancies {
         return Optional.empty();
     }
 
-    private Optional<SiteCore.Answer> holdJob(String name, Specification specification, long nowMillis) {
+    private Optional<SiteCore.Answer> holdJob(String name, SubmitJob job, long nowMillis) {
         holds.entrySet()
                 .removeIf(held -> nowMillis > held.getValue().untilMillis() || register.isDecided(held.getKey()));
-        if (!holds.containsKey(name) && jobs.count() + holds.size() >= limits.capacity()) {
+        if (!holds.containsKey(name) && jobs.count() + holds.size() >= limitFor(job, limits.capacity())) {
             return queueIsFull(limits.capacity() + " jobs that have not ended");
         }
-        Hold hold = new Hold(nowMillis + HOLD_MILLIS, Requests.heapBytesOf(specification));
+        Hold hold = new Hold(nowMillis + HOLD_MILLIS, Requests.heapBytesOf(job.getSpecification()));
         long othersBytes = holds.entrySet().stream()
                 .filter(held -> !held.getKey().equals(name))
                 .mapToLong(held -> held.getValue().specificationBytes())
                 .sum();
-        if (jobs.specificationBytes() + othersBytes + hold.specificationBytes() > limits.specificationBytes()) {
+        if (jobs.specificationBytes() + othersBytes + hold.specificationBytes() > limitFor(job, limits.specificationBytes())) {
             return queueIsFull("jobs that have very many parameters or shipped files");
         }
         holds.put(name, hold);
         return Optional.empty();
+    }
+
+    /** A high priority has an eighth more, so that lower jobs cannot keep it out by filling the queue. */
+    private static long limitFor(SubmitJob job, long limit) {
+        return Priority.of(job.getPriority()) == Priority.HIGH ? limit + Math.max(1, limit / 8) : limit;
     }
 
     private static Optional<SiteCore.Answer> queueIsFull(String contents) {

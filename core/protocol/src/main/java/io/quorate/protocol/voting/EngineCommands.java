@@ -23,7 +23,7 @@ final class EngineCommands {
     private final Map<Manner, RunTasks.Builder> unsent = new LinkedHashMap<>();
     private boolean opened;
 
-    /** Why the engine must not have the job for now: see {@link ScratchTurns}. */
+    /** Why the engine must not have the job for now: see {@link ScratchAllocation}. */
     private Optional<String> suspension = Optional.empty();
 
     EngineCommands(OpenJob open, Outbox outbox) {
@@ -37,6 +37,7 @@ final class EngineCommands {
         OpenJob.Builder open = OpenJob.newBuilder()
                 .setJobId(job.getId())
                 .setSpecification(job.getSpecification())
+.setPriority(job.getPriority())
                 .setDatasetRoot(dataset.getRoot());
         datasets.stream().skip(1).forEach(more -> open.addMoreRoots(more.getRoot()));
         if (!job.getNoReuse()) {

@@ -71,12 +71,16 @@ final class Forecast {
     /** Whether a standby that starts any later would miss the deadline. */
     boolean isLastMomentForStandby() {
         return job.deadlineMillis() > 0
-                && clock.millis() + (long) (runMillis() * SAFETY_FACTOR) + COMMIT_MILLIS >= job.deadlineMillis();
+                && clock.millis() + (long) (runMillis() * SAFETY_FACTOR) + COMMIT_MILLIS >= dueAtMillis();
     }
+
+private long dueAtMillis() {
+return job.deadlineMillis() - clock.pausedMillis();
+}
 
     Optional<String> warning() {
         long finishMillis = Math.max(runMillis(), clock.millis());
-        if (job.deadlineMillis() <= 0 || finishMillis <= job.deadlineMillis()) {
+        if (job.deadlineMillis() <= 0 || finishMillis <= dueAtMillis()) {
             return Optional.empty();
         }
         return Optional.of("the deadline of " + Texts.seconds(job.deadlineMillis())

@@ -55,6 +55,12 @@ final class Job {
 
     private static final long LEAST_BYTES_TO_LEAVE_OUTPUTS = 256 << 20;
 
+    /** A job whose tasks run for longer than this, and of which nothing ends, makes way for others. */
+    static final long LONGEST_TASK_MILLIS = 1_800_000;
+
+    /** A job that has no work here keeps the cores so long after its last agreement, since it may need them for a takeover. */
+    private static final long LONGEST_IDLE_MILLIS = 120_000;
+
     private final Surroundings site;
     private final BoundJob job;
     private final Stripes numbers;
@@ -75,11 +81,16 @@ final class Job {
     private boolean hasOutcome;
     private boolean hasWaitedForScratch;
 
-    /** When a task last got its first output, or the engine was given the job. */
-    private long outputAtMillis;
+    /** When a task last got its first output here or was agreed, or the job got its memory or scratch space. */
+    private long advancedAtMillis;
 
-    /** When the engine last had tasks that it could be expected to finish. */
-    private long workedAtMillis;
+    private long tasksAgreed;
+
+    /** A job that has just got its memory is taken for mended, until it stalls again. */
+    private boolean hasNewAgreement = true;
+
+    /** What the job has last left its cores to. */
+    private Optional<String> pausedFor = Optional.empty();
 
     /** @param pendingElsewhere the sum of {@link #pendingBytesOf} over the other open jobs */
     Job(
@@ -97,6 +108,7 @@ final class Job {
         log = new VoteLog(context.outbox(), job.id());
         JobRecord record = log.readRecord(journal);
         clock = new JobClock(context.timing(), nowMillis, record.getElapsedMillis());
+advancedAtMillis = clock.millis();
         tallies = new Tallies(
                 job.ranges(),
                 bound.stream()
@@ -187,7 +199,7 @@ final class Job {
             }
             Stripe stripe = stripes.get(numbers.stripeOf(task));
             if (stripe.recovery().isFirstOutput(inStripe.build())) {
-                outputAtMillis = clock.millis();
+                advancedAtMillis = clock.millis();
             }
             stripe.onAttempt(inStripe.build());
         }
@@ -215,26 +227,39 @@ final class Job {
         stripes.forEach(Stripe::inputRepaired);
     }
 
-    /** Keeps the job from the engine until {@link #resume}. Its results stay, and are still voted for. */
-    void suspend(String reason) {
-        if (usesScratch()) {
-            note("Site " + site.context().self()
-                    + " drops the job's intermediate data, since its scratch disks are full.");
+    /** Stops the job's clock until {@link #regainCores}. The engine pauses its tasks by itself. */
+    void leaveCoresTo(String other) {
+        if (pausedFor.isEmpty()) {
+            note("Site " + site.context().self() + " pauses the job for " + other
+                    + ", which has a higher priority. The times here leave out this pause and any later one.");
         }
-        hasWaitedForScratch = true;
-        engine.suspend(reason);
+        pausedFor = Optional.of(other);
+        clock.setPaused(true);
     }
 
-    void resume() {
+    void regainCores() {
+        clock.setPaused(false);
+    }
+
+    /** Keeps the job from the engine until {@link #regainScratch}. Its results stay, and are still voted for. */
+    void leaveScratchTo(String other) {
+        if (usesScratch()) {
+            note("Site " + site.context().self()
+                    + " drops the job's intermediate data, since its scratch disks are full and " + other + " comes first.");
+        }
+        hasWaitedForScratch = true;
+        engine.suspend("the scratch disks cannot hold all running jobs, so this one waits for " + other);
+    }
+
+    void regainScratch() {
         if (engine.resume()) {
             engineReplaced();
             roomWasMade();
-            outputAtMillis = clock.millis();
         }
     }
 
     void roomWasMade() {
-        workedAtMillis = clock.millis();
+        advancedAtMillis = clock.millis();
         stripes.forEach(stripe -> stripe.recovery().releaseStuck());
     }
 
@@ -254,24 +279,42 @@ final class Job {
         return stripes.stream().anyMatch(stripe -> stripe.wantsAnything() && holds.test(stripe.recovery()));
     }
 
-    long millisIdle() {
-        return clock.millis() - workedAtMillis;
+    boolean waitsForScratch() {
+        return engine.suspension().isPresent() && needsEngine();
     }
 
-    long millisWithoutOutput() {
-        return clock.millis() - outputAtMillis;
+    /** Whether this site sees for itself that the job advances: its own engine is at work on it, or tasks get agreed. */
+    boolean advances() {
+        return !waitsForScratch()
+                && !hasStoppedFor(
+                        clock.allowanceMillisAt(0),
+                        inAnyRun(Recovery::isAtWork) ? LONGEST_TASK_MILLIS : LONGEST_IDLE_MILLIS);
     }
 
-    Optional<String> reasonToStepAside() {
-        return claims.get(0).reasonToStepAside();
+    /** Whether the job has not advanced for so long that it is worth risking what the engine has computed. */
+    boolean standsStill(long longestTaskMillis) {
+        return !waitsForScratch() && hasStoppedFor(clock.allowanceMillisAt(advancedAtMillis), longestTaskMillis);
     }
 
-    String id() {
-        return job.id();
+    private boolean hasStoppedFor(long ifStalledMillis, long otherwiseMillis) {
+        long millis = clock.millis() - advancedAtMillis;
+        return millis > otherwiseMillis || (millis > ifStalledMillis && !inAnyRun(Recovery::isAtWork) && isStalled());
     }
 
-    long inputBytes() {
-        return site.host().inputBytes(job.id());
+    /** Whether a task has been agreed since this was last asked. */
+    boolean takeNewAgreement() {
+        boolean hadOne = hasNewAgreement;
+        hasNewAgreement = false;
+        return hadOne;
+    }
+
+    private void countAgreements() {
+        long agreed = tallies.sum(Tally::mapsAgreed) + tallies.sum(Tally::reducesAgreed);
+        if (agreed > tasksAgreed) {
+            tasksAgreed = agreed;
+            hasNewAgreement = true;
+            advancedAtMillis = clock.millis();
+        }
     }
 
     List<Signed> statements() {
@@ -293,13 +336,14 @@ final class Job {
                 quota::isLeft, task -> stripes.get(numbers.stripeOf(task)).takeStance(numbers.taskInStripe(task)));
         stripes.forEach(Stripe::advance);
         quota.renew();
-        takeovers.advance();
+if (!clock.isPaused()) {
+takeovers.advance();
+}
         standstill.advance();
         stripes.forEach(Stripe::followTakeover);
         boolean mayAsk = engineAttached && stripes.stream().anyMatch(Stripe::wantsAnything) && hasWhatTasksRead();
         act(mayAsk);
-        outputAtMillis = engine.isOpened() ? outputAtMillis : clock.millis();
-        workedAtMillis = inAnyRun(Recovery::isAtWork) ? clock.millis() : workedAtMillis;
+countAgreements();
         engine.flush();
         announcer.flush();
         exchange.askForWhatIsMissing(site.presence(), stripes.get(0).standby().lineup()::claimOf);
@@ -372,10 +416,6 @@ final class Job {
         return intake.pendingBytesOf(peer);
     }
 
-    Stripes numbers() {
-        return numbers;
-    }
-
     /** Whether no stripe can move. A job with one stripe that is stuck keeps its place until the others are certified. */
     boolean isStalled() {
         return standstill.reason().isPresent() || unfinished().stream().allMatch(Stripe::isStalled);
@@ -384,11 +424,6 @@ final class Job {
     /** With a standby left, a job that seems stalled may only be waiting for a busy site. */
     boolean isStalledAtEverySite() {
         return !standstill.hasAStandbyLeft() && isStalled();
-    }
-
-    /** How long the job may stand still before it is worth giving up what the engine has computed. */
-    long patienceMillis() {
-        return clock.allowanceMillis();
     }
 
     /** When all are certified, only the register can hold the job up, and each of them can tell why. */
@@ -402,7 +437,7 @@ final class Job {
     }
 
     boolean needsQuickHeartbeats() {
-        return takeovers.needQuickHeartbeats();
+        return !clock.isPaused() && takeovers.needQuickHeartbeats();
     }
 
     void blameTheSilent() {
@@ -463,6 +498,13 @@ final class Job {
                 .findFirst()
                 .or(standstill::reason)
                 .ifPresent(view::setStallReason);
+whyWaiting().ifPresent(reason -> view.setWaitReason(reason).addWarnings(reason));
         return view.build();
+    }
+
+    private Optional<String> whyWaiting() {
+        return clock.isPaused()
+                ? pausedFor.map(other -> "the job waits for " + other + ", which has a higher priority")
+                : engine.suspension().filter(any -> needsEngine());
     }
 }

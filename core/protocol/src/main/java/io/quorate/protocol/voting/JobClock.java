@@ -2,7 +2,7 @@ package io.quorate.protocol.voting;
 
 import io.quorate.protocol.core.Timing;
 
-/** The time since this site learned of a job's binding, less the time that it was down. */
+/** The time since this site learned of a job's binding, less the time that the site was down or the job was paused. */
 final class JobClock {
     /** Saving less than this share of a job's time is not worth the risk of a false alarm. */
     private static final double NEGLIGIBLE_SHARE = 0.05;
@@ -10,6 +10,8 @@ final class JobClock {
     private final LagAllowance allowance;
     private final long originMillis;
     private long elapsedMillis;
+private long pausedMillis;
+private boolean isPaused;
 
     JobClock(Timing timing, long nowMillis, long elapsedMillis) {
         this.allowance = LagAllowance.of(timing);
@@ -18,8 +20,25 @@ final class JobClock {
     }
 
     void advanceTo(long nowMillis) {
-        elapsedMillis = nowMillis - originMillis;
-    }
+        if (isPaused) {
+ pausedMillis = nowMillis - originMillis - elapsedMillis;
+} else {
+ elapsedMillis = nowMillis - originMillis - pausedMillis;
+}
+}
+
+void setPaused(boolean paused) {
+ isPaused = paused;
+}
+
+boolean isPaused() {
+return isPaused;
+}
+
+/** Nobody is blamed for this time, but it counts towards a deadline. */
+long pausedMillis() {
+return pausedMillis;
+}
 
     long millis() {
         return elapsedMillis;

@@ -1,132 +1,209 @@
 package io.quorate.protocol.voting;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
-import com.google.common.collect.SortedSetMultimap;
-import com.google.common.collect.TreeMultimap;
-import io.quorate.protocol.wire.JobView;
+import io.quorate.protocol.core.Context;
+import io.quorate.protocol.core.Recovered;
+import io.quorate.protocol.model.Priority;
+import io.quorate.protocol.wire.Deferral;
+import io.quorate.protocol.wire.DeferralRecord;
+import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.OpenJob;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /**
- * The jobs that are bound and have not begun at this site. Such a job has no clock yet, so nobody is blamed for its wait.
+ * All jobs that are bound and have no outcome, in one order: by priority, and then by the time at which their clients
+ * signed them. A job gives up whatever one ahead of it lacks.
  *
- * <p>The register puts jobs in no order, and sites may learn of them in different ones. So a site begins its oldest
- * job when it has room, and any job as soon as a peer has begun it. Whatever one correct site runs, all soon do, and no
- * two can wait for each other.
+ * <pre>
+ * cores    to a higher priority that advances   its running tasks stop, and so does its clock
+ * scratch  see {@link ScratchAllocation}        it also loses its intermediate data
+ * memory   see {@link MemoryAllocation}         it keeps only its votes, in the journal
+ * </pre>
  *
- * <p>A running job takes memory for each of its tasks, and a liar could claim to have begun them all. So one peer's word
- * begins jobs only up to a number of tasks. The rest wait until those end, or until f+1 peers have begun them. No job
- * begins, on anyone's word, unless the {@link JobOrder} has memory for it.
+ * A job may stand still for ever, so such a job goes to the back until it advances again: see {@link Deferrals}. The first
+ * job waits for no other at any correct site, and either ends or is deferred. So no jobs can wait for each other.
  */
 final class JobQueue {
-    /** One job more than this many tasks. At about a kilobyte each, they take 64 MiB once they have all run. */
-    private static final int MAX_TASKS_ON_ONE_PEERS_WORD = 1 << 16;
+    /** How long a deferred job at first leaves its memory or scratch space to a lower priority, before it tries again. */
+    private static final long RETRY_MILLIS = 60_000;
 
-    private record Charge(String peer, int tasks) {}
+    private final Context context;
+    private final Map<String, DeferralRecord> recovered;
+    private final SortedMap<String, QueuedJob> jobs = new TreeMap<>();
+    private final MemoryAllocation memory;
+    private final ScratchAllocation scratch = new ScratchAllocation();
 
-    record Waiting(List<BoundJob> stripes, OpenJob open) {
-        BoundJob job() {
-            return stripes.get(0);
-        }
+    /** Without those that can never have memory here. */
+    private List<QueuedJob> order = List.of();
+
+    private List<QueuedJob> admitted = List.of();
+    private Priority enginesOwnWork = Priority.LOW;
+    private Priority toldToEngine = Priority.LOW;
+
+    JobQueue(Context context, QueueLimits limits, Recovered journal) {
+        this.context = context;
+        memory = new MemoryAllocation(context.federation().witnesses(), limits);
+        recovered = journal.readAll(Deferrals.PREFIX, DeferralRecord.parser());
     }
 
-    private final Map<String, Waiting> waiting = new LinkedHashMap<>();
-    private final SortedSetMultimap<String, String> claimants = TreeMultimap.create();
-
-    /** For the jobs that were begun on one peer's word and have not ended, by ID. */
-    private final Map<String, Charge> charges = new HashMap<>();
-
-    private final Multiset<String> chargedTasks = HashMultiset.create();
-    private final int witnesses;
-    private final QueueLimits limits;
-
-    JobQueue(int witnesses, QueueLimits limits) {
-        this.limits = limits;
-        this.witnesses = witnesses;
+    QueuedJob add(List<BoundJob> stripes, OpenJob command, long submittedAtMillis) {
+        String id = command.getJobId();
+        DeferralRecord record = recovered.getOrDefault(id + "/", DeferralRecord.getDefaultInstance());
+        jobs.put(id, new QueuedJob(stripes, command, submittedAtMillis, new Deferrals(context, id, record)));
+        sort();
+        return jobs.get(id);
     }
 
-    /** The job is new, or has been suspended. */
-    void add(Waiting job) {
-        remove(job.job().id());
-        waiting.put(job.job().id(), job);
-    }
-
-    /** The job has ended, whether or not it had begun here. */
+    /** The job has ended, whether or not it was ever added. */
     void remove(String jobId) {
-        waiting.remove(jobId);
-        claimants.removeAll(jobId);
-        Optional.ofNullable(charges.remove(jobId))
-                .ifPresent(charge -> chargedTasks.remove(charge.peer(), charge.tasks()));
-    }
-
-    /** A peer has spoken of the job, which need not be waiting. */
-    void heardOf(String jobId, String peer) {
-        if (waiting.containsKey(jobId)) {
-            claimants.put(jobId, peer);
+        Optional<Deferral> asked = Optional.ofNullable(jobs.remove(jobId)).flatMap(job -> job.deferrals.request());
+        if (recovered.remove(jobId + "/") != null || asked.isPresent()) {
+            context.outbox().erase(Deferrals.PREFIX + jobId + "/");
         }
+        release(jobId);
+        sort();
     }
 
-    /** Oldest first. */
+    /** The job has left the memory. */
+    void release(String jobId) {
+        find(jobId).ifPresent(job -> job.open = Optional.empty());
+        memory.release(jobId);
+        scratch.release(jobId);
+    }
+
+    private void sort() {
+        order = jobs.values().stream().filter(memory::fitsAlone).sorted(QueuedJob.ORDER).toList();
+        admitted = memory.admit(order);
+    }
+
     Set<String> ids() {
-        return Collections.unmodifiableSet(waiting.keySet());
+        return jobs.keySet();
     }
 
-    /**
-     * The jobs to begin now, if the site has room for so many more, with so many tasks. Those that peers run use it up
-     * first. A job that has too many tasks lets later ones pass.
-     */
-    List<Waiting> takeDue(long room, long roomForTasks, Predicate<String> hasMemory) {
-        Set<String> due = new LinkedHashSet<>();
-        for (String id : claimants.keySet()) {
-            if (hasMemory.test(id) && (claimants.get(id).size() >= witnesses || chargeAClaimant(id))) {
-                due.add(id);
+    Optional<QueuedJob> find(String jobId) {
+        return Optional.ofNullable(jobs.get(jobId));
+    }
+
+    boolean isAdmitted(String jobId) {
+        return admitted.contains(jobs.get(jobId));
+    }
+
+    /** A peer has spoken of the job, which need not be bound. */
+    void heardOf(String jobId, String peer) {
+        find(jobId).filter(job -> job.open.isEmpty()).ifPresent(job -> memory.heardOf(jobId, peer));
+    }
+
+    void heard(String peer, Deferral deferral) {
+        find(deferral.getJobId()).ifPresent(job -> move(job, () -> job.deferrals.heard(peer, deferral)));
+    }
+
+    private void move(QueuedJob job, Runnable decision) {
+        int rank = job.deferrals.rank();
+        decision.run();
+        if (job.deferrals.rank() != rank) {
+            sort();
+        }
+    }
+
+    List<Deferral> deferrals() {
+        return jobs.values().stream().flatMap(job -> job.deferrals.request().stream()).toList();
+    }
+
+    void diskWasFull() {
+        scratch.diskWasFull();
+    }
+
+    /** The highest priority at which the engine hashes or prepares input for a client. */
+    void enginePrepares(Priority priority) {
+        enginesOwnWork = priority;
+    }
+
+    void engineAttached() {
+        toldToEngine = Priority.LOW;
+    }
+
+    /** The jobs to begin now. */
+    List<QueuedJob> takeDue(Predicate<String> canBegin, Predicate<Job> keepsPlace) {
+        return memory.takeDue(admitted.stream().filter(job -> canBegin.test(job.id())).toList(), keepsPlace);
+    }
+
+    /** @param isOtherWorkDue see {@link ScratchAllocation#advance} */
+    void advance(boolean engineAttached, boolean isOtherWorkDue, long nowMillis) {
+        List<QueuedJob> open = order.stream().filter(job -> job.open.isPresent()).toList();
+        if (engineAttached) {
+            scratch.advance(open, isOtherWorkDue);
+        }
+        Priority highest = shareCores(open);
+        if (engineAttached && highest != toldToEngine) {
+            toldToEngine = highest;
+            context.outbox()
+                    .command(EngineCommand.newBuilder().setPauseBelow(highest.number()).build());
+        }
+        order.forEach(job -> move(job, () -> watch(job, open, nowMillis)));
+    }
+
+    /** Returns the highest priority that advances. No peer's word counts for that, so no liar can stop a clock. */
+    private Priority shareCores(List<QueuedJob> open) {
+        Priority highest = Priority.LOW;
+        String first = "";
+        for (QueuedJob job : open) {
+            if (job.priority().isAbove(highest) && job.is(Job::advances)) {
+                highest = job.priority();
+                first = job.id();
             }
         }
-        long tasksLeft = roomForTasks - due.stream().mapToLong(this::tasksOf).sum();
-        for (String id : ids()) {
-            if (due.size() < room && tasksOf(id) <= tasksLeft && hasMemory.test(id) && due.add(id)) {
-                tasksLeft -= tasksOf(id);
+        for (QueuedJob queued : open) {
+            Job job = queued.open.orElseThrow();
+            if (highest.isAbove(queued.priority())) {
+                job.leaveCoresTo("job " + first);
+            } else if (enginesOwnWork.isAbove(queued.priority())) {
+                job.leaveCoresTo("the hashing or preparing of input");
+            } else {
+                job.regainCores();
             }
         }
-        due.forEach(claimants::removeAll);
-        return due.stream().map(waiting::remove).toList();
+        return highest;
     }
 
-    /** False if none of the peers that claim to run the job has tasks to spare. */
-    private boolean chargeAClaimant(String jobId) {
-        for (String peer : claimants.get(jobId)) {
-            if (chargedTasks.count(peer) < MAX_TASKS_ON_ONE_PEERS_WORD && tasksOf(jobId) <= limits.tasks()) {
-                int tasks = tasksOf(jobId) + QueueLimits.TASKS_PER_STRIPE;
-                charges.put(jobId, new Charge(peer, tasks));
-                chargedTasks.add(peer, tasks);
-                return true;
-            }
+    private void watch(QueuedJob job, List<QueuedJob> open, long nowMillis) {
+        Deferrals deferrals = job.deferrals;
+        boolean standsStill = job.is(each -> each.standsStill(deferrals.stretch(Job.LONGEST_TASK_MILLIS)));
+        boolean isMended = job.is(Job::takeNewAgreement) && !standsStill;
+        List<QueuedJob> behind = standsStill ? order.subList(order.indexOf(job) + 1, order.size()) : List.of();
+        if (!behind.isEmpty()) {
+            long patienceMillis = behind.stream()
+                    .mapToLong(other -> other.deferrals.stretch(context.timing().allowanceMillis()))
+                    .min()
+                    .orElseThrow();
+            deferrals.deferAfter(patienceMillis, nowMillis);
+        } else if (deferrals.isDeferred() && isMended) {
+            deferrals.recallAfter(0, nowMillis);
+        } else if (deferrals.isDeferred()
+                && (job.open.isEmpty() || job.is(Job::waitsForScratch))
+                && open.stream().anyMatch(job::outranks)) {
+            // It cannot show that it is mended.
+            deferrals.recallAfter(deferrals.stretch(RETRY_MILLIS), nowMillis);
+        } else {
+            deferrals.stay();
         }
-        return false;
     }
 
-    private int tasksOf(String jobId) {
-        return limits.shareOf(waiting.get(jobId).job().stripes());
-    }
-
-    Optional<JobView.Builder> view(String jobId) {
-        return Optional.ofNullable(waiting.get(jobId))
-                .map(
-                        each -> JobViews.join(each.stripes().stream()
-                                        .map(JobViews::unbegun)
-                                        .toList())
-                                .addWarnings(
-                                        tasksOf(jobId) <= limits.tasks()
-                                                ? "the job waits in the queue until others have ended"
-                                                : "the job waits in the queue, since it has more tasks than this site has memory for; cancel it, or give every coordinator a larger heap"));
+    /** For a job that is not in memory. */
+    String whyWaiting(QueuedJob job) {
+        if (!memory.fitsAlone(job)) {
+            return "the job waits in the queue, since it has more tasks than this site has memory for; cancel it, or give every coordinator a larger heap";
+        }
+        return "the job waits in the queue"
+                + order.stream()
+                        .filter(other -> other.open.isPresent())
+                        .findFirst()
+                        .map(other -> " behind job " + other.id())
+                        .orElse("")
+                + (admitted.contains(job) ? ", until a running job has ended" : ", until there is memory for it");
     }
 }

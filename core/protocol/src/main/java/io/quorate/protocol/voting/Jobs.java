@@ -1,5 +1,6 @@
 package io.quorate.protocol.voting;
 
+import io.quorate.protocol.model.Priority;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
@@ -51,17 +52,8 @@ public final class Jobs {
     private final SortedMap<String, Job> open = new TreeMap<>();
     private final EarlyMessages early = new EarlyMessages();
     private final JobQueue queue;
-    private final QueueLimits limits;
     private final LateJobs late;
-    private final ScratchTurns scratch = new ScratchTurns();
-    private final JobOrder order;
     private final SuspendedJobs suspended;
-
-    /** What the open jobs were begun from, by ID. */
-    private final Map<String, JobQueue.Waiting> begun = new HashMap<>();
-
-    /** The parts that {@link #recomputeSigned} has promised, which a suspension must not forget. */
-    private final Map<String, BitSet> owed = new HashMap<>();
 
     /** Of the jobs that are bound and have no outcome, by ID. */
     private final Map<String, Long> specificationBytes = new HashMap<>();
@@ -105,10 +97,8 @@ public final class Jobs {
 
     public Jobs(Context context, Presence presence, Trust trust, Host host, QueueLimits limits, Recovered journal) {
         this.context = context;
-        this.limits = limits;
-        queue = new JobQueue(context.federation().witnesses(), limits);
+        queue = new JobQueue(context, limits, journal);
         late = new LateJobs(context, host);
-        order = new JobOrder(context, limits, journal);
         suspended = new SuspendedJobs(context, journal);
         history = new History(context.archive());
         site = new Surroundings(context, presence, trust, history, host);
@@ -123,7 +113,7 @@ public final class Jobs {
         return blobs;
     }
 
-    /** Queues the job. One that had begun before a restart does not wait, nor does one with a deadline if its tasks fit. */
+    /** Queues the job. One that had begun before a restart does not wait. */
     public void begin(JobBinding binding, List<BindDataset> datasets, long nowMillis) {
         List<BoundJob> stripes = BoundJob.stripesOf(binding, context.federation());
         OpenJob command = EngineCommands.toOpen(Requests.submitOf(binding), datasets);
@@ -131,30 +121,24 @@ public final class Jobs {
         late.bound(bound.id(), bound.specification());
         arrivals++;
         specificationBytes.put(bound.id(), Requests.heapBytesOf(bound.specification()));
-        order.add(bound, Requests.submitOf(binding).getSubmittedAtMillis());
+        QueuedJob job = queue.add(stripes, command, Requests.submitOf(binding).getSubmittedAtMillis());
         if (suspended.find(bound.id()).isPresent()) {
             recoveredVotes(bound.id()).clear();
         }
-        JobQueue.Waiting job = new JobQueue.Waiting(stripes, command);
-        if (!recoveredVotes(bound.id()).isEmpty()
-                || (bound.deadlineMillis() > 0
-                        && order.isAdmitted(bound.id())
-                        && suspended.find(bound.id()).isEmpty()
-                        && limits.shareOf(bound.stripes()) <= roomForTasks(List.copyOf(open.values())))) {
+if (!recoveredVotes(bound.id()).isEmpty()) {
             start(job, nowMillis);
         } else {
-            queue.add(job);
             early.sendersOn(bound.id()).forEach(peer -> queue.heardOf(bound.id(), peer));
         }
     }
 
-    private void start(JobQueue.Waiting due, long nowMillis) {
-        String id = due.job().id();
+    private void start(QueuedJob due, long nowMillis) {
+        String id = due.id();
         boolean resumes = suspended.find(id).isPresent();
         Job job = new Job(
                 resumes ? site.with(suspended.nextIncarnation()) : site,
-                due.stripes(),
-                due.open(),
+                due.stripes,
+                due.command,
                 resumes ? suspended.votesOf(id) : votes,
                 peer -> pendingBytesBeside(id, peer),
                 name -> jobsBeside(id, name),
@@ -162,9 +146,9 @@ public final class Jobs {
         recoveredVotes(id).clear();
         suspended.remove(id);
         open.put(id, job);
-        begun.put(id, due);
+        due.open = Optional.of(job);
         arrivals++;
-        job.recomputeSigned(owed.getOrDefault(id, new BitSet()));
+        job.recomputeSigned(due.owed);
         early.deliver(id, (from, message) -> job.onMessage(from, message, nowMillis));
     }
 
@@ -172,11 +156,10 @@ public final class Jobs {
     private void suspend(String id, long nowMillis) {
         open.get(id).advance(nowMillis, false);
         Job job = open.remove(id);
-        job.note("Site " + context.self() + " suspends the job: it is stalled or was submitted later than another, and"
+        job.note("Site " + context.self() + " suspends the job: another is ahead of it in the queue, and"
                 + " there is no memory for both. Its intermediate data will be computed again.");
         suspended.add(id, job);
-        scratch.ended(id);
-        queue.add(begun.remove(id));
+queue.release(id);
         context.outbox().command(EngineCommand.newBuilder().setCloseJob(id).build());
     }
 
@@ -185,10 +168,12 @@ public final class Jobs {
         return suspended.resumptions();
     }
 
-    /** A stalled job takes next to none of a site's time, so it is no excuse for lag in another. */
+    /** A job that is stalled or has a lower priority takes next to none of a site's time, so it is no excuse for lag. */
     private int jobsBeside(String jobId, String name) {
+QueuedJob job = queue.find(jobId).orElseThrow();
         return (int) open.entrySet().stream()
                 .filter(each -> !each.getKey().equals(jobId) && !stalled.contains(each.getKey()))
+.filter(each -> !job.outranks(queue.find(each.getKey()).orElseThrow()))
                 .filter(each -> each.getValue().isActiveAt(name))
                 .count();
     }
@@ -228,13 +213,9 @@ public final class Jobs {
         site.trust().jobEnded(bound.id());
         recoveredVotes(bound.id()).clear();
         queue.remove(bound.id());
-        order.remove(bound.id());
         suspended.remove(bound.id());
-        begun.remove(bound.id());
-        owed.remove(bound.id());
         specificationBytes.remove(bound.id());
         late.ended(bound.id());
-        scratch.ended(bound.id());
         job.ifPresent(ended -> ended.keepOutputs(outcome, binding));
         context.outbox().erase(VoteLog.prefixOf(bound.id()));
         context.outbox()
@@ -248,7 +229,7 @@ public final class Jobs {
 
     /** Those that are bound and have no outcome. */
     public int count() {
-        return open.size() + queue.ids().size();
+        return queue.ids().size();
     }
 
     /** The heap that their specifications take. */
@@ -273,22 +254,33 @@ public final class Jobs {
 
     void onHeartbeat(String from, Heartbeat heartbeat) {
         site.presence().claimed(from, heartbeat.getImpediment());
-        heartbeat.getDeferralsList().forEach(deferral -> order.heard(from, deferral));
+        heartbeat.getDeferralsList().forEach(deferral -> queue.heard(from, deferral));
         heartbeat.getJobsList().forEach(claim -> queue.heardOf(claim.getJobId(), from));
         heartbeat.getJobsList().forEach(claim -> find(claim.getJobId()).ifPresent(job -> job.onProgress(from, claim)));
     }
 
     public void onAttempt(Attempt attempt, long nowMillis) {
+if (attempt.getTrouble().getScratchFull()) {
+queue.diskWasFull();
+}
         find(attempt.getJobId()).ifPresent(job -> job.onAttempt(attempt, nowMillis));
     }
 
     public void onMended(Mended mended) {
+if (mended.getScratchFull()) {
+queue.diskWasFull();
+}
         find(mended.getJobId()).ifPresent(job -> job.onMended(mended));
     }
 
     /** The engine has work of these jobs, and its tasks advance. */
     public void engineWorksOn(List<String> jobIds) {
         working = Set.copyOf(jobIds);
+    }
+
+    /** The highest priority at which the engine hashes or prepares input. */
+    public void enginePrepares(Priority priority) {
+        queue.enginePrepares(priority);
     }
 
     public void inputRepaired(String jobId) {
@@ -306,7 +298,7 @@ public final class Jobs {
     /** The site has signed for these parts and lost them. False if the job has not begun here. */
     public boolean recomputeSigned(String jobId, BitSet parts) {
         find(jobId).ifPresent(job -> {
-            owed.computeIfAbsent(jobId, any -> new BitSet()).or(parts);
+            queue.find(jobId).orElseThrow().owed.or(parts);
             job.recomputeSigned(parts);
         });
         return isOpen(jobId);
@@ -314,7 +306,7 @@ public final class Jobs {
 
     /** Adds to what {@code quorate explain} tells of the job. */
     public void note(String jobId, String sentence) {
-        if (queue.ids().contains(jobId)) {
+        if (isUnended(jobId) && !isOpen(jobId)) {
             history.note(jobId, 0, sentence);
             return;
         }
@@ -323,58 +315,28 @@ public final class Jobs {
 
     /** Whatever the engine still holds is reported again when it is asked for, so nothing is assumed of it. */
     public void engineAttached() {
-        var kept = new TreeSet<>(open.keySet());
-        kept.addAll(queue.ids());
+        var kept = new TreeSet<>(queue.ids());
         kept.addAll(site.host().recomputingJobs());
         context.outbox()
                 .command(EngineCommand.newBuilder()
                         .setKeepJobs(JobIds.newBuilder().addAllIds(kept))
                         .build());
         site.trust().tellEngine();
+queue.engineAttached();
         open.values().forEach(Job::engineReplaced);
     }
 
     public void advance(long nowMillis, boolean engineAttached) {
         late.advance(nowMillis);
         suspended.advance();
-        open.keySet().stream().filter(id -> !order.isAdmitted(id)).toList().forEach(id -> suspend(id, nowMillis));
-        followQueue(nowMillis);
-        if (engineAttached) {
-            boolean isOtherWorkDue =
-                    !queue.ids().isEmpty() || !site.host().recomputingJobs().isEmpty();
-            scratch.advance(open.values(), isOtherWorkDue, nowMillis);
-        }
+        open.keySet().stream().filter(id -> !queue.isAdmitted(id)).toList().forEach(id -> suspend(id, nowMillis));
+        // A stalled job may stay so for ever, and gives up its place, unless the next would stall for the same reason.
+        boolean isQueueBlocked = open.size() < count() && obstacleToEveryJob().isPresent();
+        queue.takeDue(suspended::isSynced, job -> isQueueBlocked || !job.isStalled()).forEach(due -> start(due, nowMillis));
+        queue.advance(engineAttached, isQueueBlocked || !site.host().recomputingJobs().isEmpty(), nowMillis);
         stalled = Set.copyOf(Maps.filterValues(open, Job::isStalledAtEverySite).keySet());
         open.forEach((id, job) -> job.claims().get(0).engineWorks(working.contains(id)));
         open.values().forEach(job -> job.advance(nowMillis, engineAttached));
-    }
-
-    private void followQueue(long nowMillis) {
-        List<Job> placed = queue.ids().isEmpty() ? List.copyOf(open.values()) : jobsWithAPlace();
-        List<JobQueue.Waiting> due = queue.takeDue(
-                limits.running() - placed.size(),
-                roomForTasks(placed),
-                id -> order.isAdmitted(id) && suspended.isSynced(id));
-        open.forEach((id, job) ->
-                order.watch(id, order.isAnyKeptOut() && !placed.contains(job), job.patienceMillis(), nowMillis));
-        due.forEach(each -> start(each, nowMillis));
-    }
-
-    /** A stalled job may stay so for ever, and gives up its place, unless the next would stall for the same reason. */
-    private List<Job> jobsWithAPlace() {
-        boolean countAll = obstacleToEveryJob().isPresent();
-        return open.values().stream()
-                .filter(job -> countAll || !job.isStalled())
-                .toList();
-    }
-
-    /** Stalled jobs keep their memory, so they may only take as much again as the others. */
-    private long roomForTasks(List<Job> placed) {
-        return Math.min(limits.tasks() - tasksOf(placed), 2 * limits.tasks() - tasksOf(open.values()));
-    }
-
-    private long tasksOf(Collection<Job> jobs) {
-        return jobs.stream().mapToLong(job -> limits.shareOf(job.numbers())).sum();
     }
 
     private Optional<String> obstacleToEveryJob() {
@@ -391,12 +353,15 @@ public final class Jobs {
                 : Optional.empty();
     }
 
-    private Optional<JobView> queuedView(String jobId) {
-        return queue.view(jobId)
-                .map(view -> view.setStallReason(obstacleToEveryJob()
-                                .map(obstacle -> "the job waits in the queue, and " + obstacle)
-                                .orElse(""))
-                        .build());
+    private JobView queuedView(QueuedJob job) {
+        String reason = queue.whyWaiting(job);
+        return JobViews.join(job.stripes.stream().map(JobViews::unbegun).toList())
+                .setWaitReason(reason)
+                .addWarnings(reason)
+                .setStallReason(obstacleToEveryJob()
+                        .map(obstacle -> "the job waits in the queue, and " + obstacle)
+                        .orElse(""))
+                .build();
     }
 
     /** Whether the job is bound and has no outcome, in memory or not. */
@@ -423,7 +388,7 @@ public final class Jobs {
     }
 
     List<Deferral> deferrals() {
-        return order.requests();
+        return queue.deferrals();
     }
 
     List<JobProgress> progress() {
@@ -436,7 +401,7 @@ public final class Jobs {
     public Optional<JobView> view(String jobId, boolean withIncidents) {
         return find(jobId)
                 .map(Job::view)
-                .or(() -> queuedView(jobId))
+                .or(() -> queue.find(jobId).map(this::queuedView))
                 .or(() -> history.lastView(jobId))
                 .map(view -> view.toBuilder()
                         .setSentBytes(view.getSentBytes() + site.host().bulkBytesSent(jobId))

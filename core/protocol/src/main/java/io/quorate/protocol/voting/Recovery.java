@@ -382,7 +382,7 @@ final class Recovery {
 
     /** Why a standby should take this site's place: it keeps losing a vote, or cannot run a task. */
     Optional<String> reasonToStepAside() {
-        if (engine.suspension().isPresent() && needsEngine()) {
+        if (engine.suspension().isPresent() && needsEngine() && !clock.isPaused()) {
             return engine.suspension();
         }
         for (int task = stuck.nextSetBit(0); task >= 0; task = stuck.nextSetBit(task + 1)) {

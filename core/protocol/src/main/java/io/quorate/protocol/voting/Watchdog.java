@@ -19,7 +19,7 @@ import java.util.function.ToIntFunction;
  * overdue one allowance later. With a run time of 100 s a standby begins at 140 s, and the job ends by 240 s. While
  * votes keep coming and nothing is disputed, the standby waits longer, until 158 s at most.
  *
- * <p>A site that is active in other jobs that have not stalled is timed by a slower clock: with two jobs, at half speed.
+ * <p>A site that is active in other jobs, which have neither stalled nor a lower priority, is timed by a slower clock: with two jobs, at half speed.
  */
 final class Watchdog {
     private static final long NEVER = Long.MAX_VALUE >> 16;

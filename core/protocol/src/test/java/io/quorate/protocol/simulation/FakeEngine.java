@@ -1,5 +1,7 @@
 package io.quorate.protocol.simulation;
 
+import java.util.LinkedHashSet;
+import io.quorate.protocol.model.Priority;
 import static com.google.common.base.Preconditions.checkState;
 import static io.quorate.protocol.simulation.Violation.Promise.ENGINE_CONTRACT;
 import static io.quorate.protocol.simulation.Violation.require;
@@ -55,6 +57,14 @@ final class FakeEngine {
     private int advancing;
 
     private boolean looksAtWork;
+
+    /** The tasks that one slot computes together. */
+    private record Run(OpenedJob open, List<Integer> tasks, Machine machine, int life, boolean hangs, long number) {}
+
+    private final Set<Run> runs = new LinkedHashSet<>();
+    private long runsStarted;
+    private Priority pauseBelow = Priority.LOW;
+    private Priority preparingAt = Priority.LOW;
 
     /** The maps whose outputs are kept from before the job, each with its error, which is 0 if it is right. */
     final Map<Integer, Long> kept = new HashMap<>();
@@ -130,8 +140,16 @@ final class FakeEngine {
             case OPEN_JOB -> open(command.getOpenJob());
             case RUN_TASKS -> ask(command.getRunTasks());
             case CLOSE_JOB -> jobs.remove(command.getCloseJob());
-            case KEEP_JOBS -> jobs.keySet().retainAll(command.getKeepJobs().getIdsList());
+            case KEEP_JOBS -> {
+// It is the first command of a new connection.
+pauseBelow = Priority.LOW;
+jobs.keySet().retainAll(command.getKeepJobs().getIdsList());
+}
             case QUARANTINE -> quarantined = Set.copyOf(command.getQuarantine().getNamesList());
+case PAUSE_BELOW -> {
+setPriorities(Priority.of(command.getPauseBelow()), preparingAt);
+return;
+}
             case KEEP_OUTPUTS -> {
                 kept.keySet().removeAll(command.getKeepOutputs().getDoubtfulTasksList());
                 keepCommands.add(command.getKeepOutputs());
@@ -139,6 +157,37 @@ final class FakeEngine {
             default -> throw new Violation(ENGINE_CONTRACT, node + " sent its engine " + command);
         }
         startTasks();
+    }
+
+    /** A client has input prepared. Low ends that. */
+    void prepareAt(Priority priority) {
+        setPriorities(pauseBelow, priority);
+        node.fromEngine(EngineEvent.newBuilder().setPreparingAt(priority.number()).build());
+    }
+
+    private void setPriorities(Priority ofJobs, Priority ofPreparations) {
+        List<OpenedJob> paused = jobs.values().stream().filter(this::isPaused).toList();
+        pauseBelow = ofJobs;
+        preparingAt = ofPreparations;
+        List<Run> stopped = runs.stream().filter(run -> isPaused(run.open())).toList();
+        for (Run run : stopped) {
+            end(run);
+            run.tasks().forEach(run.open().waiting::set);
+        }
+        if (!stopped.isEmpty() || !paused.isEmpty()) {
+            startTasks();
+        }
+    }
+
+    private boolean isPaused(OpenedJob open) {
+        return pauseBelow.isAbove(open.priority) || preparingAt.isAbove(open.priority);
+    }
+
+    private void end(Run run) {
+        runs.remove(run);
+        advancing -= run.hangs() ? 0 : 1;
+        run.tasks().forEach(run.open().running::clear);
+        run.machine().running -= run.machine().life == run.life() ? 1 : 0;
     }
 
     void announceMachines() {
@@ -195,6 +244,7 @@ final class FakeEngine {
         jobs.computeIfAbsent(command.getJobId(), id -> new OpenedJob(id, world.jobOf(command.getSpecification())))
                         .reuses =
                 command.getReusePrepared();
+jobs.get(command.getJobId()).priority = Priority.of(command.getPriority());
         if (preparing != null) {
             drawKeptMaps(jobs.get(command.getJobId()).job);
         }
@@ -258,6 +308,7 @@ final class FakeEngine {
 
     private void startTasks() {
         List<OpenedJob> inTurn = new ArrayList<>(jobs.values());
+inTurn.removeIf(this::isPaused);
         inTurn.sort(Comparator.comparingInt(open -> sharesFairly ? open.running.cardinality() : 0));
         for (OpenedJob open : inTurn) {
             boolean changed = !open.waiting.isEmpty();
@@ -370,12 +421,13 @@ final class FakeEngine {
             ends.add(() -> finish(open, attempt, author, defect, inputError));
         }
         machine.running++;
+Run run = new Run(open, tasks, machine, machine.life, hangs, runsStarted++);
+runs.add(run);
         if (hangs) {
             return;
         }
         advancing++;
         lookAtWorkLater();
-        int life = machine.life;
         int stripes = open.job.stripes().count();
         DoubleUnaryOperator cost = scanner.isPresent() ? part -> part * SET_ASIDE_MAP_COST : mapCost;
         double share =
@@ -385,15 +437,14 @@ final class FakeEngine {
                 * (100 + world.dice().between(0, jitterPercent))
                 / 10_000;
         world.timeline().after(millis, () -> {
-            advancing--;
-            tasks.forEach(open.running::clear);
-            if (machine.life != life) {
+if (!runs.contains(run)) {
+return;
+}
+end(run);
+            if (machine.life != run.life()) {
                 tasks.forEach(open.waiting::set);
-            } else {
-                machine.running--;
-                if (jobs.get(open.id) == open) {
+            } else if (jobs.get(open.id) == open) {
                     ends.forEach(Runnable::run);
-                }
             }
             startTasks();
         });

@@ -1,5 +1,6 @@
 package io.quorate.protocol.simulation;
 
+import io.quorate.protocol.model.Priority;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.evidence.Statements;
 import io.quorate.protocol.model.CounterChecksums;
@@ -195,6 +196,11 @@ final class FakeJob {
         request.setSubmittedAtMillis(millis);
         return this;
     }
+
+FakeJob withPriority(Priority priority) {
+request.setPriority(priority.number());
+return this;
+}
 
     FakeJob withReplicas(int replicas) {
         request.setReplicas(replicas);

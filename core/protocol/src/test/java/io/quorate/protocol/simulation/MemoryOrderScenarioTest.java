@@ -80,7 +80,6 @@ class MemoryOrderScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a deferral is never taken back", withExceptions = AssertionError.class)
     void aDeferredJobThatRunsAgainKeepsItsMemoryWhenALaterOneIsBound() {
         limitScratchTo(60);
         FakeJob deferred = bind(

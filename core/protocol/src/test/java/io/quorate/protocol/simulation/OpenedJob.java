@@ -1,5 +1,6 @@
 package io.quorate.protocol.simulation;
 
+import io.quorate.protocol.model.Priority;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Stripes;
@@ -27,6 +28,8 @@ final class OpenedJob {
     final BitSet rotten = new BitSet();
 
     boolean reuses;
+
+Priority priority = Priority.NORMAL;
 
     private final Stripes stripes;
     private final TaskLayout layout;

@@ -167,9 +167,6 @@ class ScratchScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a site believes a task that says that a disk is full",
-            withExceptions = AssertionError.class)
     void norDoesAJobThatOnlySaysThatTheDisksAreFull() {
         scenario = new Scenario();
         for (Node node : scenario.world.nodes()) {

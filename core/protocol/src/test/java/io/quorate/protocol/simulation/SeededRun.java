@@ -1,5 +1,6 @@
 package io.quorate.protocol.simulation;
 
+import java.util.OptionalInt;
 import static io.quorate.protocol.simulation.Violation.Promise.COMPLETION;
 import static io.quorate.protocol.simulation.Violation.Promise.OUTPUT_IS_STORED;
 
@@ -38,6 +39,7 @@ final class SeededRun {
     private boolean amplifying;
     private boolean guessing;
     private boolean replacingDisks;
+private boolean hasLittleScratch;
 
     SeededRun(long seed) {
         dice = new Dice(seed);
@@ -64,6 +66,17 @@ final class SeededRun {
     SeededRun withLittleMemory() {
         world.hasLittleMemory = true;
         world.queueLimits = new QueueLimits(32, 256, 3 << 20);
+        return this;
+    }
+
+    SeededRun withPriorities() {
+        world.drawsPriorities = true;
+        return this;
+    }
+
+    /** The scratch disks hold all stripes of the largest job, and no more. */
+    SeededRun withLittleScratch() {
+        hasLittleScratch = true;
         return this;
     }
 
@@ -129,6 +142,13 @@ final class SeededRun {
             world.timeline().runFor(WARM_UP_MILLIS);
         }
         workload.start();
+if (hasLittleScratch) {
+OptionalInt outputs = workload.jobs().stream().mapToInt(job -> job.stripes().tasks()).max();
+for (Node node : world.nodes()) {
+node.engine().scratchOutputs = outputs;
+node.engine().sharesFairly = true;
+}
+}
         if (housekeeping) {
             world.timeline().after(dice.below(chaosMillis), () -> world.client().removeOutput("job-1"));
         }

@@ -59,6 +59,20 @@ public final class Seeds {
         });
     }
 
+    /** Jobs compete for cores, and by turns also for places, memory, scratch space, or the last two. */
+    static Seeds withPriorities() {
+        return new Seeds(seed -> {
+            SeededRun run = new SeededRun(seed).withPriorities();
+            return switch (Math.floorMod(seed, 5)) {
+                case 1 -> run.withHousekeeping();
+                case 2 -> run.withLittleMemory();
+                case 3 -> run.withLittleScratch();
+                case 4 -> run.withLittleMemory().withLittleScratch();
+                default -> run;
+            };
+        });
+    }
+
     static SeededRun guessingRun(long seed) {
         SeededRun run = new SeededRun(seed).withGuessers();
         return seed % 3 == 0 ? run.withKeptMaps(seed) : run;
@@ -70,6 +84,7 @@ public final class Seeds {
             case "--full" -> new Seeds(Seeds::fullRun);
             case "--disks" -> replacingDisks();
             case "--memory" -> withLittleMemory();
+case "--priorities" -> withPriorities();
             case "--guessing" -> new Seeds(Seeds::guessingRun);
             default -> new Seeds();
         };

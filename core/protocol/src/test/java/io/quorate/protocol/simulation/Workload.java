@@ -1,5 +1,6 @@
 package io.quorate.protocol.simulation;
 
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.wire.FailureKind;
 import io.quorate.protocol.wire.Specification;
@@ -37,7 +38,8 @@ final class Workload {
         if (dice.chance(0.1)) {
             raceForADatasetName();
         }
-        for (int count = world.hasLittleMemory ? 3 : dice.anyScale(1, 3), index = 1; index <= count; index++) {
+        int count = world.drawsPriorities ? 4 : world.hasLittleMemory ? 3 : dice.anyScale(1, 3);
+for (int index = 1; index <= count; index++) {
             plan("job-" + index);
         }
     }
@@ -147,6 +149,9 @@ final class Workload {
                             ? federation.witnesses()
                             : dice.between(federation.witnesses(), federation.size()));
         }
+if (world.drawsPriorities) {
+job.withPriority(dice.pick(List.of(Priority.values())));
+}
         return job;
     }
 }

@@ -1,5 +1,6 @@
 package io.quorate.protocol.evidence;
 
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.model.ClientRole;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Names;
@@ -49,11 +50,14 @@ public final class Authority {
     }
 
     private static ClientRole needed(String client, Proposal proposal, Function<String, Optional<Proposal>> decided) {
+        if (proposal.hasJob()) {
+ return Priority.of(Requests.submitOf(proposal.getJob()).getPriority()).role();
+}
         boolean cancelsOwnJob = proposal.hasCancelled()
                 && decided.apply(Names.JOB + Names.subjectOf(proposal.getName()))
                         .flatMap(Authority::requestIn)
                         .filter(submission -> submission.getSigner().equals(client))
                         .isPresent();
-        return proposal.hasDataset() || proposal.hasJob() || cancelsOwnJob ? ClientRole.SUBMIT : ClientRole.OPERATE;
+        return proposal.hasDataset() || cancelsOwnJob ? ClientRole.SUBMIT : ClientRole.OPERATE;
     }
 }

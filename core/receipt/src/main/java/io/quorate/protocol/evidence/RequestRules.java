@@ -1,5 +1,6 @@
 package io.quorate.protocol.evidence;
 
+import io.quorate.protocol.model.Priority;
 import static io.quorate.protocol.evidence.Flaw.require;
 
 import com.google.common.collect.Comparators;
@@ -146,6 +147,7 @@ public final class RequestRules {
         require(
                 job.getDeadlineMillis() >= 0 && job.getDeadlineMillis() <= Limits.MAX_DEADLINE_MILLIS,
                 "a deadline is at most a year away");
+require(Priority.isValid(job.getPriority()), Priority.RULE);
     }
 
     /** Why the options that choose sites cannot be met. */

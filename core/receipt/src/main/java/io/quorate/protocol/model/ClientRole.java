@@ -11,7 +11,7 @@ public enum ClientRole {
     READ,
     /** Add datasets, submit jobs, and cancel its own. */
     SUBMIT,
-    /** Cancel anyone's job, remove datasets and output, and release machines. */
+    /** Cancel anyone's job, remove datasets and output, release machines, and ask for a high priority. */
     OPERATE;
 
     public static ClientRole parse(String text) {

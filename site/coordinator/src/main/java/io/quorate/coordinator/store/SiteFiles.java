@@ -1,5 +1,7 @@
 package io.quorate.coordinator.store;
 
+import io.grpc.Status;
+import io.quorate.protocol.model.Priority;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
@@ -151,7 +153,7 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
 
     @Override
     public void survey(SurveyRequest request, StreamObserver<SurveyReply> reply) {
-        answer(reply, () -> request.getDerived() ? derivedSurveys.answer(request) : surveys.answer(request));
+        answerAt(request.getPriority(), reply, () -> request.getDerived() ? derivedSurveys.answer(request) : surveys.answer(request));
     }
 
     @Override
@@ -166,16 +168,28 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
 
     @Override
     public void cut(CutStripes request, StreamObserver<StripesCut> reply) {
-        answer(reply, () -> preparations.cut(request));
+        answerAt(request.getPriority(), reply, () -> preparations.cut(request));
     }
 
     @Override
     public void prepare(PrepareFiles request, StreamObserver<SurveyReply> reply) {
-        answer(reply, () -> preparations.prepare(request));
+        answerAt(request.getPriority(), reply, () -> preparations.prepare(request));
     }
 
     private interface Work<T> {
         CompletableFuture<T> start() throws IOException;
+    }
+
+    /** For work that makes that of a lower priority pause. */
+    private <T> void answerAt(int priority, StreamObserver<T> reply, Work<T> work) {
+        answer(reply, () -> {
+            if (Priority.of(priority) == Priority.HIGH && !host.callerRole().includes(Priority.HIGH.role())) {
+                throw Status.PERMISSION_DENIED
+                        .withDescription("not authorised: a high priority takes the role '" + Priority.HIGH.role() + "'")
+                        .asRuntimeException();
+            }
+            return work.start();
+        });
     }
 
     private static <T> void answer(StreamObserver<T> reply, Work<T> work) {

@@ -54,6 +54,7 @@ final class Surveys {
         SurveyFiles files = SurveyFiles.newBuilder()
                 .setRoot(root)
                 .setOnlyNewFiles(request.getOnlyNewFiles())
+.setPriority(request.getPriority())
                 .build();
         return surveyOf(files).thenApply(surveyed -> {
             if (request.getAsListed()

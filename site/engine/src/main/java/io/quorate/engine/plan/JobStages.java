@@ -1,5 +1,6 @@
 package io.quorate.engine.plan;
 
+import io.quorate.protocol.model.Priority;
 import static com.google.common.base.Preconditions.checkState;
 import static io.quorate.engine.plan.AttemptReporter.trouble;
 
@@ -41,6 +42,7 @@ public final class JobStages {
     private static final int RETRY_TICKS = 10;
 
     private final JobHandle job;
+private final Priority priority;
     private final TaskLayout layout;
     private final ExecutorRegistry executors;
     private final AttemptReporter reporter;
@@ -66,15 +68,18 @@ public final class JobStages {
 
     private long ticks;
     private boolean windingDown;
+private boolean paused;
 
     JobStages(
             Reuse reuse,
+Priority priority,
             Collection<Integer> suspects,
             ExecutorRegistry executors,
             PlannerEffects effects,
             int machinesPerSpeculation) {
         this.job = reuse.job();
         this.reuse = reuse;
+this.priority = priority;
         this.layout = job.layout();
         this.executors = executors;
         this.reporter = new AttemptReporter(job, effects);
@@ -168,7 +173,9 @@ public final class JobStages {
             }
         }
         dropWaitingIfWindingDown();
-        stages.submitWaiting(false);
+if (!paused) {
+stages.submitWaiting(false);
+}
     }
 
     /** While few machines are slow, only their runs give tasks up, so that the others keep their large batches. */
@@ -190,6 +197,31 @@ public final class JobStages {
 
     private void withdraw(Stage stage) {
         stages.withdraw(stage, runs.values());
+    }
+
+    /**
+     * A paused job keeps its outputs. Its running tasks are stopped, and wait for a new stage with all the others.
+     *
+     * @return whether the pause has begun now
+     */
+    boolean follow(Preemption preemption) {
+        boolean wasPaused = paused;
+        paused = preemption.pauses(priority);
+        if (!paused || wasPaused) {
+            return false;
+        }
+        runs.values().forEach(RunState::stop);
+        stages.all().forEach(this::withdraw);
+        return true;
+    }
+
+    boolean isPaused() {
+        return paused;
+    }
+
+    /** A job has left its scratch space to this one, which should not go on avoiding the machines that it found full. */
+    void roomWasMade() {
+        placement.forgiveSoon();
     }
 
     /** The running tasks end, and no other starts. */
@@ -215,7 +247,9 @@ public final class JobStages {
         deferred.step(
                 () -> rounds.all().stream().mapToInt(RoundState::assignedCount).sum() < executors.cores());
         dropWaitingIfWindingDown();
-        stages.step();
+if (!paused) {
+stages.step();
+}
     }
 
     /** The runs whose task another run has ended first. */
@@ -273,7 +307,7 @@ public final class JobStages {
         int batch = queue.batchOf(sparkTask, machine.get().host());
         Optional<Long> earlier = Optional.ofNullable(latestRuns.put(batchId, runId));
         earlier.ifPresent(id -> replaceRun(id, stage));
-        boolean fits = stages.inputIsCurrent(stage)
+        boolean fits = !paused && stages.inputIsCurrent(stage)
                 && placement.accepts(stage.request(), machine.get())
                 && !(stage.readsSetAside() && setAside.isSlow(machine.get()));
         if (!fits && !stages.assignedTasks(stage, batch).isEmpty()) {

@@ -1,5 +1,6 @@
 package io.quorate.engine.plan;
 
+import io.quorate.protocol.model.Priority;
 import io.quorate.engine.model.DriverStatus;
 import io.quorate.engine.model.JobHandle;
 import io.quorate.engine.model.MachineInfo;
@@ -42,6 +43,7 @@ public final class Planner {
     private final MachineHealth health = new MachineHealth();
     private final SchedulerHealth scheduler = new SchedulerHealth();
     private final WorkingJobs working = new WorkingJobs();
+private final Preemption preemption = new Preemption();
     private final Map<String, JobStages> jobs = new LinkedHashMap<>();
     private final Map<String, Preparation> preparations = new LinkedHashMap<>();
     private final PlannerEffects effects = new PlannerEffects();
@@ -92,7 +94,7 @@ public final class Planner {
                     request.getDatasetRoot(),
                     List.copyOf(request.getMoreRootsList()),
                     false);
-            return new JobStages(new Reuse(job, request, kept), suspects, executors, effects, machinesPerSpeculation);
+            return new JobStages(new Reuse(job, request, kept), Priority.of(request.getPriority()), suspects, executors, effects, machinesPerSpeculation);
         });
     }
 
@@ -101,7 +103,7 @@ public final class Planner {
         JobHandle job = new JobHandle(++lastSerial, id, request.getSpecification(), request.getRoot(), List.of(), true);
         PlannerEffects own = new PlannerEffects(effects.stages(), new ArrayList<>());
         Reuse none = new Reuse(job, OpenJob.getDefaultInstance(), kept);
-        jobs.put(id, new JobStages(none, List.of(), executors, own, machinesPerSpeculation));
+        jobs.put(id, new JobStages(none, Priority.of(request.getPriority()), List.of(), executors, own, machinesPerSpeculation));
         preparations.put(id, new Preparation(request, files, jobs.get(id), kept, own.events()));
         return preparations.get(id);
     }
@@ -131,10 +133,18 @@ public final class Planner {
 
     public void close(JobHandle job) {
         preparations.remove(job.id());
-        Reuse reuse = jobs.remove(job.id()).reuse();
+JobStages closed = jobs.remove(job.id());
+if (closed.isPaused()) {
+jobs.values().forEach(JobStages::roomWasMade);
+}
+Reuse reuse = closed.reuse();
         reuse.close();
         announceKept(!reuse.inUse().isEmpty());
     }
+
+public Preemption preemption() {
+return preemption;
+}
 
     public KeptMaps kept() {
         return kept;
@@ -284,6 +294,7 @@ public final class Planner {
     /** Tells a coordinator that has just connected how the machines are. */
     public void connected() {
         working.connected();
+preemption.connected();
         announcedProblems = Map.of();
         announceProblems();
         announceMachines();
@@ -349,6 +360,10 @@ public final class Planner {
         boolean contended =
                 hashing || jobs.values().stream().anyMatch(job -> !job.job().preparing() && job.hasUnfinishedStage());
         preparations.values().forEach(preparation -> preparation.tick(contended));
+collectStoppedRuns();
+}
+
+private void collectStoppedRuns() {
         stoppedRuns = jobs.values().stream()
                 .flatMap(job -> job.stoppedRuns().stream())
                 .toList();
@@ -378,6 +393,12 @@ public final class Planner {
 
     /** Returns all that has followed since the last step. */
     public PlannerEffects step() {
+preemption.takeNews().ifPresent(effects.events()::add);
+for (JobStages job : jobs.values()) {
+if (job.follow(preemption)) {
+collectStoppedRuns();
+}
+}
         jobs.values().forEach(JobStages::step);
         PlannerEffects taken = new PlannerEffects(List.copyOf(effects.stages()), List.copyOf(effects.events()));
         effects.stages().clear();

@@ -1,5 +1,6 @@
 package io.quorate.engine.plan;
 
+import io.quorate.protocol.model.Priority;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -62,6 +63,13 @@ class PlannerPropertiesTest {
         history.check(history::passTimeOrChangeExecutors);
     }
 
+    @Property(tries = 500, shrinking = ShrinkingMode.OFF)
+    void soItIsWhereTheJobIsPausedAtAnyMoment(@ForAll long seed) {
+        FakeSpark spark = new FakeSpark(new Planner(Optional.empty(), 1));
+        History history = new History(spark, seed, seed % 2 == 0 ? 12 : 150, "a1", "a2", "a3");
+        history.check(history::pauseOrResume);
+    }
+
     private static final class History {
         private final FakeSpark spark;
         private final Random random;
@@ -93,6 +101,7 @@ class PlannerPropertiesTest {
                 spark.make(isFault ? this::disturb : any(moves));
             }
             machines.stream().filter(name -> !spark.hasExecutor(name)).forEach(this::join);
+pauseBelow(Priority.LOW);
             spark.spoiling.clear();
             answerEveryRequest();
             for (int round = 0; round <= layout.lastRound(); round++) {
@@ -141,6 +150,24 @@ class PlannerPropertiesTest {
             spark.finishAll();
             spark.tick(TICKS_TO_RETRY);
             spark.finishAll();
+        }
+
+        void pauseOrResume() {
+            int fate = random.nextInt(40);
+            if (fate == 0) {
+                pauseBelow(Priority.HIGH);
+                int stages = spark.stages.size();
+                spark.tick(random.nextInt(3));
+                assertThat(spark.stages).as("the stages of a paused job").hasSize(stages);
+            } else if (fate < 6) {
+                pauseBelow(Priority.NORMAL);
+            } else if (fate < 9) {
+                spark.tick(1);
+            }
+        }
+
+        private void pauseBelow(Priority priority) {
+            spark.make(() -> spark.planner.preemption().pauseBelow(priority));
         }
 
         void passTimeOrChangeExecutors() {

@@ -1,0 +1,53 @@
+package io.quorate.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.protocol.model.Priority;
+import io.quorate.protocol.wire.EngineCommand;
+import io.quorate.protocol.wire.EngineEvent;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A real cluster with one core, which a task would never leave. */
+class PreemptionTest {
+    @Test
+    void aHighJobStopsATaskOfAnyRoundWhichThenRunsAgainAndNothingElseDoes(@TempDir Path folder) throws Exception {
+        try (StandaloneCluster cluster = new StandaloneCluster(folder.resolve("spark"))) {
+            cluster.start(1, "a1");
+            try (Rig rig = cluster.startEngine(folder)) {
+                rig.awaitMachines("a1");
+                TestJob night = new TestJob(rig, "night", 2, TestJob.ordinaryFiles(2));
+                night.reopenAt(Priority.HIGH);
+                TestJob report = new TestJob(rig, "report", 4, TestJob.ordinaryFiles(48));
+
+                for (int round = 0; round <= 2; round++) {
+                    // Map 2 is not the first of its batch, so the stopped run holds outputs that the reduces need.
+                    int slow = round == 0 ? 2 : report.layout.first(round);
+                    report.arm(slow, "HOLD");
+                    report.arm(slow, "SLOW_ON_a1");
+                    report.ask(report.round(round), false);
+                    report.awaitHeld(slow);
+                    Files.delete(report.fault(slow, "HOLD"));
+
+                    rig.send(EngineCommand.newBuilder().setPauseBelow(Priority.HIGH.number()));
+                    night.run(night.round(round));
+                    List<Integer> left = report.round(round).stream().filter(task -> !report.computed().contains(task)).toList();
+                    assertThat(left).contains(slow);
+
+                    Files.delete(report.fault(slow, "SLOW_ON_a1"));
+                    rig.send(EngineCommand.newBuilder().setPauseBelow(Priority.LOW.number()));
+                    report.await(left);
+                }
+
+                report.run(report.all());
+                night.assertRightAndNeverFailed();
+                report.assertRightAndNeverFailed();
+                assertThat(report.computed()).containsExactlyInAnyOrderElementsOf(report.all());
+                assertThat(rig.events).noneMatch(EngineEvent::hasMended);
+            }
+        }
+    }
+}
