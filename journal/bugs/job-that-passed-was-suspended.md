@@ -31,4 +31,4 @@ A job that does not fit beside a waiting one now waits too, even if it has a dea
 ## What remains
 
 A deferral is never taken back, as the same tester saw by reading. A job that stalled, was deferred and runs again comes after every new job, and is suspended for each that does not fit beside it.
-Sites would have to agree that the job is mended, and on which jobs were bound before that. This is not built. `aDeferredJobThatRunsAgainKeepsItsMemoryWhenALaterOneIsBound` shows it.
+Sites would have to agree that the job is mended, and on which jobs were bound before that. `aDeferredJobThatRunsAgainKeepsItsMemoryWhenALaterOneIsBound` showed it. [One queue](../one-queue.md) has since mended that.

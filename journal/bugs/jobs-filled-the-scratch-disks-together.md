@@ -10,7 +10,7 @@ Jobs were admitted by their number and their heap. No intermediate data was free
 
 ## The fix
 
-The engine marks the trouble of a task that lacked space. Once such a task is stuck, `ScratchTurns` lets the site's jobs [take turns](../../docs/internals/protocol.md#full-scratch-disks).
+The engine marks the trouble of a task that lacked space. Once such a task is stuck, the site's jobs take turns. [One queue](../one-queue.md) has since taken over the turns described here.
 A job gives way by being closed in the engine, which also frees the kept maps that it was using. It later starts as it would under a new engine, so no rule of voting has changed.
 
 Admitting jobs by their size was no option, since nobody knows how much a mapper will emit. The shared order only saves time: sites may meet a full disk with different jobs open,
@@ -30,7 +30,7 @@ A full store, or a job that only prints a full disk's error, starts turns too. T
 ## What is left
 
 A tester showed on running processes that a job can forge the report of a full disk, and so suspend the others. In the simulation a sound job then takes 199 s. No cure was tried: a site cannot tell that report from a quota that only the task meets.
-`ScratchScenarioTest.norDoesAJobThatOnlySaysThatTheDisksAreFull` is expected to fail.
+`ScratchScenarioTest.norDoesAJobThatOnlySaysThatTheDisksAreFull` showed it, and passes since there is one queue.
 
 Striped jobs needed [one more rule](takeovers-outgrew-a-turn.md). A tester suspects that a lone correction can stall because the few maps that it reuses keep their whole shuffle on the disk.
 That was not shown: the control, without reuse, stalled too.

@@ -1,6 +1,5 @@
 package io.quorate.cli;
 
-import picocli.CommandLine.Mixin;
 import com.google.gson.JsonArray;
 import com.google.gson.JsonObject;
 import io.quorate.client.Client;
@@ -19,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -52,8 +52,8 @@ final class DatasetCommand {
                 description = "Default: 24h.")
         Duration timeout = Duration.ofDays(1);
 
-@Mixin
-PriorityOption priority;
+        @Mixin
+        PriorityOption priority;
 
         abstract Holding bind(Client client);
 
@@ -64,7 +64,7 @@ PriorityOption priority;
 
         @Override
         int run(Client client, Terminal terminal) {
-client.hashAt(priority.level);
+            client.hashAt(priority.level);
             Holding holding = bind(client);
             holding.others()
                     .forEach((site, why) -> terminal.warn("site " + site + " is not among the holders: " + why));

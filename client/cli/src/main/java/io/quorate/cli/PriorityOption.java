@@ -1,24 +1,28 @@
 package io.quorate.cli;
 
-import java.util.Arrays;
-import picocli.CommandLine.TypeConversionException;
-import picocli.CommandLine.ITypeConverter;
 import io.quorate.protocol.model.Priority;
+import java.util.Arrays;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
 
 /** For the commands that have the sites compute. */
 final class PriorityOption {
     @Option(
             names = "--priority",
             paramLabel = "LEVEL",
-converter = Level.class,
-            description = "low, normal or high. Lower work pauses meanwhile. high takes the role operate. Default: normal.")
+            converter = Level.class,
+            description =
+                    "low, normal or high. Lower work pauses meanwhile. high takes the role operate. Default: normal.")
     Priority level = Priority.NORMAL;
 
-static final class Level implements ITypeConverter<Priority> {
-@Override
-public Priority convert(String text) {
-return Arrays.stream(Priority.values()).filter(each -> each.toString().equals(text)).findFirst().orElseThrow(() -> new TypeConversionException(Priority.RULE + ", not '" + text + "'"));
-}
-}
+    static final class Level implements ITypeConverter<Priority> {
+        @Override
+        public Priority convert(String text) {
+            return Arrays.stream(Priority.values())
+                    .filter(each -> each.toString().equals(text))
+                    .findFirst()
+                    .orElseThrow(() -> new TypeConversionException(Priority.RULE + ", not '" + text + "'"));
+        }
+    }
 }

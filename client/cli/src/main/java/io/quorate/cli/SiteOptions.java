@@ -1,11 +1,11 @@
 package io.quorate.cli;
 
-import picocli.CommandLine.Mixin;
 import io.quorate.client.JobRequest;
 import io.quorate.protocol.model.Federation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that say which sites run a job, and how soon. They are no part of its identity. */
@@ -26,8 +26,8 @@ final class SiteOptions {
                     "Sites that share a large job's stripes. f+1 takes the least CPU. Default: all, or those preferred.")
     Optional<Integer> sharingSites = Optional.empty();
 
-@Mixin
-PriorityOption priority;
+    @Mixin
+    PriorityOption priority;
 
     /** For a command that binds something else before its job. */
     void check(Federation federation) {

@@ -1,6 +1,5 @@
 package io.quorate.client;
 
-import io.quorate.protocol.model.Priority;
 import com.google.common.collect.Comparators;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -9,6 +8,7 @@ import io.grpc.Deadline;
 import io.quorate.protocol.model.Corrections;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Notary;
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.model.Signer;
 import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.SiteView;

@@ -1,6 +1,5 @@
 package io.quorate.client;
 
-import io.quorate.protocol.model.Priority;
 import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
@@ -13,6 +12,7 @@ import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.model.Signer;
 import io.quorate.protocol.wire.BindDataset;
 import io.quorate.protocol.wire.DatasetBinding;
@@ -49,7 +49,8 @@ final class Datasets {
 
     /** Fetching one costs a round trip, and a client's next question is often about the same dataset. */
     private volatile Known lastManifest;
-private volatile Priority priority = Priority.NORMAL;
+
+    private volatile Priority priority = Priority.NORMAL;
 
     Datasets(Sites sites, Register register, Signer signer) {
         this.sites = sites;
@@ -57,9 +58,9 @@ private volatile Priority priority = Priority.NORMAL;
         this.signer = signer;
     }
 
-void setPriority(Priority priority) {
-this.priority = priority;
-}
+    void setPriority(Priority priority) {
+        this.priority = priority;
+    }
 
     Holding put(String name, Path folder, Deadline deadline) {
         CompletableFuture<Optional<Proposal>> earlier = sites.meanwhile(() -> earlier(name, deadline));
@@ -179,8 +180,8 @@ this.priority = priority;
 
     private Holding deliverAndBind(
             BindDataset.Builder request, LocalDataset local, Optional<String> jobId, boolean bound, Deadline deadline) {
-        Surveys surveys =
-                new Surveys(sites, local.root(), Manifests.baseRoots(local.manifest()), Surveys.Reading.EVERY_FILE, priority);
+        Surveys surveys = new Surveys(
+                sites, local.root(), Manifests.baseRoots(local.manifest()), Surveys.Reading.EVERY_FILE, priority);
         Delivery delivery = new Delivery(local, jobId, surveys);
         // The only point of putting a bound dataset is to refill the others, so that is waited for.
         LongSupplier refilled = bound ? delivery::sentBytes : () -> 0;
@@ -202,8 +203,8 @@ this.priority = priority;
         if (bound.isPresent() && expected.isPresent()) {
             require(expected.get(), bound.get(), "dataset " + name + " is bound already, and", deadline);
         }
-        Surveys surveys =
-                new Surveys(sites, root, bound.isPresent() ? Surveys.Reading.EVERY_FILE : Surveys.Reading.NEW_FILES, priority);
+        Surveys surveys = new Surveys(
+                sites, root, bound.isPresent() ? Surveys.Reading.EVERY_FILE : Surveys.Reading.NEW_FILES, priority);
         boolean repeat = bound.filter(dataset -> dataset.getRoot().equals(root)).isPresent();
         Surveys.Agreement agreement = surveys.collectDelivered("dataset " + name, repeat, deadline);
         BindDataset.Builder request = BindDataset.newBuilder().setName(name).setRoot(root);

@@ -1,10 +1,10 @@
 package io.quorate.client;
 
-import io.quorate.protocol.model.Priority;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.wire.SubmitJob;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,6 +1,5 @@
 package io.quorate.client;
 
-import io.quorate.protocol.model.Priority;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import com.google.common.math.LongMath;
@@ -9,6 +8,7 @@ import io.grpc.Deadline;
 import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.model.StripeOrders;
 import io.quorate.protocol.wire.CutStripes;
 import io.quorate.protocol.wire.FileVerdicts;
@@ -99,7 +99,8 @@ final class Preparation {
                 .choose(program, any -> true, warnings::add);
         Optional<Specification> layout = kept.map(each -> program.with(each.brief()))
                 .or(() -> fixLayout(awaitEnough(samples).answers()));
-        Surveys surveys = new Surveys(sites, root, Surveys.Reading.NEW_FILES, Priority.of(request.options.getPriority()));
+        Surveys surveys =
+                new Surveys(sites, root, Surveys.Reading.NEW_FILES, Priority.of(request.options.getPriority()));
         if (layout.isEmpty() && !(hasTooFewKeys && program.judgesFiles())) {
             return new PreparedInput(layout, surveys.hashEverywhere(deadline), InvalidFiles.NONE, warnings);
         }
@@ -108,7 +109,7 @@ final class Preparation {
                 .setRoot(root)
                 .setSpecification(program.forMaps(layout.orElseGet(() -> program.layoutFor(LEAST_ASSUMED_BYTES, 1))))
                 .setMaxRejected(program.rejectLimit())
-.setPriority(request.options.getPriority())
+                .setPriority(request.options.getPriority())
                 .setKeepNothing(layout.isEmpty())
                 .build();
         List<String> ready = views.answers().keySet().stream()
@@ -188,7 +189,7 @@ final class Preparation {
         Optional<List<ByteString>> starts = cut(CutStripes.newBuilder()
                 .setRoot(root)
                 .setSpecification(layout)
-.setPriority(request.options.getPriority())
+                .setPriority(request.options.getPriority())
                 .addAllFiles(files)
                 .build());
         // However large the invalid files are, they say nothing about the keys of the night.

@@ -1,6 +1,5 @@
 package io.quorate.client;
 
-import io.quorate.protocol.model.Priority;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
@@ -12,6 +11,7 @@ import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.JobInputs;
 import io.quorate.protocol.model.MapPacking;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.model.Signer;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.wire.BindDataset;
@@ -243,7 +243,7 @@ final class Submission {
     private Register.Proof offer(
             SubmitJob job, Program program, List<String> through, Canvass<Set<ByteString>> missing) {
         Signed signed = signer.sign(Request.newBuilder()
-.setAsOperator(Priority.of(job.getPriority()) == Priority.HIGH)
+                .setAsOperator(Priority.of(job.getPriority()) == Priority.HIGH)
                 .setSubmitJob(job.toBuilder().setSubmittedAtMillis(System.currentTimeMillis()))
                 .build());
         Proposal proposal = Proposal.newBuilder()

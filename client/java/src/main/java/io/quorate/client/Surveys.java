@@ -1,6 +1,5 @@
 package io.quorate.client;
 
-import io.quorate.protocol.model.Priority;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
@@ -9,6 +8,7 @@ import io.grpc.Deadline;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.wire.HoldingStatement;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.SiteView;
@@ -59,7 +59,7 @@ final class Surveys {
 
     private final Sites sites;
     private final Reading reading;
-private final Priority priority;
+    private final Priority priority;
     private final String root;
     private final List<String> baseRoots;
     private final int needed;
@@ -76,7 +76,7 @@ private final Priority priority;
 
     /** @param baseRoots those that the manifest of a derived dataset names */
     Surveys(Sites sites, String root, List<String> baseRoots, Reading reading, Priority priority) {
-this.priority = priority;
+        this.priority = priority;
         this.baseRoots = baseRoots;
         this.reading = reading;
         this.sites = sites;
@@ -112,7 +112,7 @@ this.priority = priority;
         return SurveyRequest.newBuilder()
                 .setRoot(root)
                 .setOnlyNewFiles(how == Reading.NEW_FILES)
-.setPriority(priority.number())
+                .setPriority(priority.number())
                 .setDerived(!baseRoots.isEmpty());
     }
 

@@ -1,6 +1,5 @@
 package io.quorate.engine;
 
-import io.quorate.protocol.model.Priority;
 import io.quorate.engine.ControlServer.Connection;
 import io.quorate.engine.model.Assignment;
 import io.quorate.engine.model.DriverStatus;
@@ -13,6 +12,7 @@ import io.quorate.engine.plan.Preparation;
 import io.quorate.engine.plan.Stage;
 import io.quorate.engine.spark.DynamicAllocation;
 import io.quorate.engine.spark.SparkDriver;
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.wire.ChecksumFiles;
 import io.quorate.protocol.wire.EngineCommand;
@@ -242,7 +242,7 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
             case CLOSE_JOB -> closeJobs(command.getCloseJob()::equals);
             case KEEP_JOBS ->
                 closeJobs(Predicate.not(Set.copyOf(command.getKeepJobs().getIdsList())::contains));
-case PAUSE_BELOW -> planner.preemption().pauseBelow(Priority.of(command.getPauseBelow()));
+            case PAUSE_BELOW -> planner.preemption().pauseBelow(Priority.of(command.getPauseBelow()));
             case QUARANTINE -> planner.quarantine(command.getQuarantine().getNamesList());
             case SURVEY -> survey(command.getSurvey());
             case CHECKSUM -> checksum(command.getChecksum());
@@ -279,10 +279,13 @@ case PAUSE_BELOW -> planner.preemption().pauseBelow(Priority.of(command.getPause
     private void survey(SurveyFiles request) {
         Priority priority = Priority.of(request.getPriority());
         planner.preemption().workBegan(priority);
-        survey(request, listed -> listed, answer -> act(() -> {
-            planner.preemption().workEnded(priority);
-            send(EngineEvent.newBuilder().setSurveyed(answer).build());
-        }));
+        survey(
+                request,
+                listed -> listed,
+                answer -> act(() -> {
+                    planner.preemption().workEnded(priority);
+                    send(EngineEvent.newBuilder().setSurveyed(answer).build());
+                }));
     }
 
     void survey(SurveyFiles request, UnaryOperator<HashingResult.Listed> afterListing, Consumer<Surveyed> answer) {

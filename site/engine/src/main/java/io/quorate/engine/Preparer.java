@@ -1,6 +1,5 @@
 package io.quorate.engine;
 
-import io.quorate.protocol.model.Priority;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -19,6 +18,7 @@ import io.quorate.engine.plan.Preparation;
 import io.quorate.engine.plan.PreparedFiles;
 import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.wire.CutStripes;
 import io.quorate.protocol.wire.EngineEvent;
 import io.quorate.protocol.wire.Manifest;
@@ -172,7 +172,7 @@ final class Preparer {
                                                 .mapToLong(ManifestFile::getLengthBytes)
                                                 .max()
                                                 .orElseThrow()))
-.setPriority(request.getPriority())
+                        .setPriority(request.getPriority())
                         .addStripes(0)
                         .build();
                 if (request.getSpecification().getStripes() > 1) {
@@ -191,9 +191,9 @@ final class Preparer {
         String id = locks.intern("prepare:" + root.replaceAll("\\W", "-"));
         threads.execute(() -> {
             synchronized (id) {
-engine.tell(planner -> planner.preemption().workBegan(priority));
-EngineEvent answer = work.apply(id).build();
-engine.tell(planner -> planner.preemption().workEnded(priority));
+                engine.tell(planner -> planner.preemption().workBegan(priority));
+                EngineEvent answer = work.apply(id).build();
+                engine.tell(planner -> planner.preemption().workEnded(priority));
                 wanted.remove(request);
                 engine.act(() -> engine.send(answer));
             }

@@ -34,7 +34,9 @@ class PreemptionTest {
 
                     rig.send(EngineCommand.newBuilder().setPauseBelow(Priority.HIGH.number()));
                     night.run(night.round(round));
-                    List<Integer> left = report.round(round).stream().filter(task -> !report.computed().contains(task)).toList();
+                    List<Integer> left = report.round(round).stream()
+                            .filter(task -> !report.computed().contains(task))
+                            .toList();
                     assertThat(left).contains(slow);
 
                     Files.delete(report.fault(slow, "SLOW_ON_a1"));

@@ -1,12 +1,12 @@
 package io.quorate.engine;
 
-import io.quorate.protocol.model.Priority;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.quorate.engine.scripted.Neighbours;
 import io.quorate.engine.scripted.ScriptedJob;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.EngineCommand;
@@ -126,10 +126,10 @@ final class TestJob {
         rig.send(EngineCommand.newBuilder().setOpenJob(opening));
     }
 
-void reopenAt(Priority priority) {
-close();
-rig.send(EngineCommand.newBuilder().setOpenJob(opening.toBuilder().setPriority(priority.number())));
-}
+    void reopenAt(Priority priority) {
+        close();
+        rig.send(EngineCommand.newBuilder().setOpenJob(opening.toBuilder().setPriority(priority.number())));
+    }
 
     void close() {
         rig.send(EngineCommand.newBuilder().setCloseJob(id));

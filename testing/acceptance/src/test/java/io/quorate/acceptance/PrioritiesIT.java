@@ -26,7 +26,9 @@ class PrioritiesIT {
     @BeforeAll
     static void putOneFileForEachTask() {
         lab = Lab.shared(Labs.EMBEDDED);
-        lab.put("ad-hoc", IntStream.range(0, 4).boxed().collect(Collectors.toMap(file -> "f" + file, file -> file + "\n")));
+        lab.put(
+                "ad-hoc",
+                IntStream.range(0, 4).boxed().collect(Collectors.toMap(file -> "f" + file, file -> file + "\n")));
     }
 
     @AfterEach
@@ -39,13 +41,21 @@ class PrioritiesIT {
     @Test
     void theNightIsPreparedHashedAndSettledBesideTwoGreedyJobsThoughASiteIsLost() {
         String expected = lab.generate("urgent", "--size 8M --seed 40");
-        String root = lab.run("dataset show urgent --json").expect(0).json().get("root").getAsString();
+        String root = lab.run("dataset show urgent --json")
+                .expect(0)
+                .json()
+                .get("root")
+                .getAsString();
         startGreedy("greedy-1");
         startGreedy("greedy-2");
 
-        lab.run("prepare %s --job settlement --partitions 12 --priority high --timeout 4m", root).expect(0);
+        lab.run("prepare %s --job settlement --partitions 12 --priority high --timeout 4m", root)
+                .expect(0);
         awaitFullCores();
-        lab.run("dataset derive urgent-again --from urgent --put %s --priority high --timeout 4m", lab.write("late", Map.of("empty", ""))).expect(0);
+        lab.run(
+                        "dataset derive urgent-again --from urgent --put %s --priority high --timeout 4m",
+                        lab.write("late", Map.of("empty", "")))
+                .expect(0);
         awaitFullCores();
         lab.run("lab cut b").expect(0);
         Finished.Status night = lab.commit("urgent", "--input urgent --job settlement --priority high");
@@ -53,7 +63,8 @@ class PrioritiesIT {
         assertThat(lab.result("urgent")).isEqualTo(expected);
         assertThat(night.disputes()).isZero();
         // The priority is no part of the job's identity.
-        assertThat(lab.commit("urgent", "--input urgent --job settlement --priority low").resultDigest())
+        assertThat(lab.commit("urgent", "--input urgent --job settlement --priority low")
+                        .resultDigest())
                 .isEqualTo(night.resultDigest());
         lab.run("lab heal").expect(0);
         awaitFullCores();
@@ -77,12 +88,15 @@ class PrioritiesIT {
 
     @Test
     void anUnknownPriorityIsRefused() {
-        assertThat(lab.run("submit hasty --input ad-hoc --job sort --priority urgent").expect(2).err())
+        assertThat(lab.run("submit hasty --input ad-hoc --job sort --priority urgent")
+                        .expect(2)
+                        .err())
                 .contains("low, normal or high");
     }
 
     private static void startGreedy(String id) {
-        lab.run("submit %s --input ad-hoc --replicas 4 --detach --reducer cat --mapper %s", id, "exec " + SLEEP).expect(0);
+        lab.run("submit %s --input ad-hoc --replicas 4 --detach --reducer cat --mapper %s", id, "exec " + SLEEP)
+                .expect(0);
         awaitFullCores();
     }
 
@@ -91,6 +105,8 @@ class PrioritiesIT {
     }
 
     private static long greedyTasks() {
-        return ProcessHandle.allProcesses().filter(process -> Lab.commandLine(process).startsWith(SLEEP)).count();
+        return ProcessHandle.allProcesses()
+                .filter(process -> Lab.commandLine(process).startsWith(SLEEP))
+                .count();
     }
 }

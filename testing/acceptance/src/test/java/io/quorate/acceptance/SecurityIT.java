@@ -1,10 +1,5 @@
 package io.quorate.acceptance;
 
-import io.quorate.protocol.evidence.Requests;
-import io.quorate.transport.wire.SurveyRequest;
-import io.quorate.protocol.wire.CutStripes;
-import io.quorate.protocol.wire.PrepareFiles;
-import io.quorate.protocol.model.Priority;
 import static com.google.common.base.Preconditions.checkState;
 import static io.grpc.Status.Code.INVALID_ARGUMENT;
 import static io.grpc.Status.Code.PERMISSION_DENIED;
@@ -27,8 +22,12 @@ import io.quorate.acceptance.harness.Lab;
 import io.quorate.acceptance.harness.Ports;
 import io.quorate.acceptance.harness.SparkRequest;
 import io.quorate.acceptance.harness.SparkStranger;
+import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.ClientRole;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.model.Priority;
+import io.quorate.protocol.wire.CutStripes;
+import io.quorate.protocol.wire.PrepareFiles;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Receipt;
 import io.quorate.protocol.wire.RemoveDataset;
@@ -44,6 +43,7 @@ import io.quorate.transport.wire.DoctorServiceGrpc;
 import io.quorate.transport.wire.FileServiceGrpc;
 import io.quorate.transport.wire.OfferRequest;
 import io.quorate.transport.wire.PeerServiceGrpc;
+import io.quorate.transport.wire.SurveyRequest;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -287,17 +287,39 @@ class SecurityIT {
     void aHighPriorityTakesTheRoleOperate() throws IOException {
         int high = Priority.HIGH.number();
         Receipt receipt = Receipt.parseFrom(Files.readAllBytes(lab.get("prey").resolve("_RECEIPT")));
-        Request.Builder request = Requests.read(Proposal.parseFrom(receipt.getBinding().getProposal()).getJob().getRequest()).toBuilder().setAsOperator(true);
+        Request.Builder request = Request.newBuilder()
+                .setSubmitJob(Requests.submitOf(
+                        Proposal.parseFrom(receipt.getBinding().getProposal()).getJob()))
+                .setAsOperator(true);
         request.getSubmitJobBuilder().setId("pushy").setPriority(high);
         Proposal.Builder job = Proposal.newBuilder().setName(Names.JOB + "pushy");
         job.getJobBuilder().setRequest(sign(submitter, request.build()));
 
         assertRefused(submitter, job, "takes the role 'operate'");
         assertThat(List.of(
-          as(submitter).call(FileServiceGrpc.getSurveyMethod(), SurveyRequest.newBuilder().setPriority(high).build().toByteString()),
-          as(submitter).call(FileServiceGrpc.getCutMethod(), CutStripes.newBuilder().setPriority(high).build().toByteString()),
-          as(submitter).call(FileServiceGrpc.getPrepareMethod(), PrepareFiles.newBuilder().setPriority(high).build().toByteString())))
-          .extracting(Status::getCode).containsOnly(PERMISSION_DENIED);
+                        as(submitter)
+                                .call(
+                                        FileServiceGrpc.getSurveyMethod(),
+                                        SurveyRequest.newBuilder()
+                                                .setPriority(high)
+                                                .build()
+                                                .toByteString()),
+                        as(submitter)
+                                .call(
+                                        FileServiceGrpc.getCutMethod(),
+                                        CutStripes.newBuilder()
+                                                .setPriority(high)
+                                                .build()
+                                                .toByteString()),
+                        as(submitter)
+                                .call(
+                                        FileServiceGrpc.getPrepareMethod(),
+                                        PrepareFiles.newBuilder()
+                                                .setPriority(high)
+                                                .build()
+                                                .toByteString())))
+                .extracting(Status::getCode)
+                .containsOnly(PERMISSION_DENIED);
     }
 
     @Test

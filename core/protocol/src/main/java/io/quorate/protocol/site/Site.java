@@ -1,6 +1,5 @@
 package io.quorate.protocol.site;
 
-import io.quorate.protocol.model.Priority;
 import com.google.common.collect.Sets;
 import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
@@ -13,6 +12,7 @@ import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.evidence.Verdict;
 import io.quorate.protocol.model.Corrections;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.register.Register;
 import io.quorate.protocol.register.StoreMirror;
 import io.quorate.protocol.voting.Heartbeats;
@@ -106,7 +106,7 @@ public final class Site implements SiteCore {
             trust.allocation(List.of(), "");
             trust.machineProblems(Map.of());
             jobs.engineWorksOn(List.of());
-jobs.enginePrepares(Priority.LOW);
+            jobs.enginePrepares(Priority.LOW);
         } else if (event instanceof Event.EngineAttached) {
             engineAbsence = Optional.empty();
             if (started) {
@@ -150,8 +150,8 @@ jobs.enginePrepares(Priority.LOW);
             trust.machineProblems(event.getMachineProblems().getByNameMap());
         } else if (event.hasWorking()) {
             jobs.engineWorksOn(event.getWorking().getIdsList());
-} else if (event.hasPreparingAt() && Priority.isValid(event.getPreparingAt())) {
-jobs.enginePrepares(Priority.of(event.getPreparingAt()));
+        } else if (event.hasPreparingAt() && Priority.isValid(event.getPreparingAt())) {
+            jobs.enginePrepares(Priority.of(event.getPreparingAt()));
         } else if (event.hasSurveyed()) {
             custody.surveyed(event.getSurveyed(), clock.millis());
         }

@@ -1,15 +1,14 @@
 package io.quorate.protocol.site;
 
-import io.quorate.protocol.wire.SubmitJob;
-import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.custody.Custody;
 import io.quorate.protocol.evidence.Requests;
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.register.Register;
 import io.quorate.protocol.voting.Jobs;
 import io.quorate.protocol.voting.QueueLimits;
 import io.quorate.protocol.wire.Proposal;
-import io.quorate.protocol.wire.Specification;
+import io.quorate.protocol.wire.SubmitJob;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -60,8 +59,7 @@ final class Vacancies {
             return Optional.of(new SiteCore.NotYet("too many requests wait for a decision; try again later"));
         }
         return proposal.hasJob()
-                ? holdJob(
-                        proposal.getName(), Requests.submitOf(proposal.getJob()), nowMillis)
+                ? holdJob(proposal.getName(), Requests.submitOf(proposal.getJob()), nowMillis)
                 : Optional.empty();
     }
 
@@ -90,7 +88,8 @@ final class Vacancies {
                 .filter(held -> !held.getKey().equals(name))
                 .mapToLong(held -> held.getValue().specificationBytes())
                 .sum();
-        if (jobs.specificationBytes() + othersBytes + hold.specificationBytes() > limitFor(job, limits.specificationBytes())) {
+        if (jobs.specificationBytes() + othersBytes + hold.specificationBytes()
+                > limitFor(job, limits.specificationBytes())) {
             return queueIsFull("jobs that have very many parameters or shipped files");
         }
         holds.put(name, hold);

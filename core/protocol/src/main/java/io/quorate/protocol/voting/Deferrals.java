@@ -88,7 +88,10 @@ final class Deferrals {
     }
 
     private DeferralRecord record() {
-        return DeferralRecord.newBuilder().setAsked(askedHere()).setDeferrals(moves).build();
+        return DeferralRecord.newBuilder()
+                .setAsked(askedHere())
+                .setDeferrals(moves)
+                .build();
     }
 
     private int askedHere() {
@@ -107,6 +110,9 @@ final class Deferrals {
     Optional<Deferral> request() {
         return askedHere() == 0
                 ? Optional.empty()
-                : Optional.of(Deferral.newBuilder().setJobId(jobId).setAsked(askedHere()).build());
+                : Optional.of(Deferral.newBuilder()
+                        .setJobId(jobId)
+                        .setAsked(askedHere())
+                        .build());
     }
 }

@@ -37,7 +37,7 @@ final class EngineCommands {
         OpenJob.Builder open = OpenJob.newBuilder()
                 .setJobId(job.getId())
                 .setSpecification(job.getSpecification())
-.setPriority(job.getPriority())
+                .setPriority(job.getPriority())
                 .setDatasetRoot(dataset.getRoot());
         datasets.stream().skip(1).forEach(more -> open.addMoreRoots(more.getRoot()));
         if (!job.getNoReuse()) {

@@ -74,9 +74,9 @@ final class Forecast {
                 && clock.millis() + (long) (runMillis() * SAFETY_FACTOR) + COMMIT_MILLIS >= dueAtMillis();
     }
 
-private long dueAtMillis() {
-return job.deadlineMillis() - clock.pausedMillis();
-}
+    private long dueAtMillis() {
+        return job.deadlineMillis() - clock.pausedMillis();
+    }
 
     Optional<String> warning() {
         long finishMillis = Math.max(runMillis(), clock.millis());

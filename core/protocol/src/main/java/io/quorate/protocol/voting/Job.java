@@ -89,6 +89,9 @@ final class Job {
     /** A job that has just got its memory is taken for mended, until it stalls again. */
     private boolean hasNewAgreement = true;
 
+    /** Why the job was stalled when it lost its scratch space. Only a new agreement shows that this is mended. */
+    private Optional<String> earlierStall = Optional.empty();
+
     /** What the job has last left its cores to. */
     private Optional<String> pausedFor = Optional.empty();
 
@@ -108,7 +111,7 @@ final class Job {
         log = new VoteLog(context.outbox(), job.id());
         JobRecord record = log.readRecord(journal);
         clock = new JobClock(context.timing(), nowMillis, record.getElapsedMillis());
-advancedAtMillis = clock.millis();
+        advancedAtMillis = clock.millis();
         tallies = new Tallies(
                 job.ranges(),
                 bound.stream()
@@ -244,8 +247,10 @@ advancedAtMillis = clock.millis();
     /** Keeps the job from the engine until {@link #regainScratch}. Its results stay, and are still voted for. */
     void leaveScratchTo(String other) {
         if (usesScratch()) {
+            earlierStall = stallReason();
             note("Site " + site.context().self()
-                    + " drops the job's intermediate data, since its scratch disks are full and " + other + " comes first.");
+                    + " drops the job's intermediate data, since its scratch disks are full and " + other
+                    + " comes first.");
         }
         hasWaitedForScratch = true;
         engine.suspend("the scratch disks cannot hold all running jobs, so this one waits for " + other);
@@ -313,6 +318,7 @@ advancedAtMillis = clock.millis();
         if (agreed > tasksAgreed) {
             tasksAgreed = agreed;
             hasNewAgreement = true;
+            earlierStall = Optional.empty();
             advancedAtMillis = clock.millis();
         }
     }
@@ -336,14 +342,14 @@ advancedAtMillis = clock.millis();
                 quota::isLeft, task -> stripes.get(numbers.stripeOf(task)).takeStance(numbers.taskInStripe(task)));
         stripes.forEach(Stripe::advance);
         quota.renew();
-if (!clock.isPaused()) {
-takeovers.advance();
-}
+        if (!clock.isPaused()) {
+            takeovers.advance();
+        }
         standstill.advance();
         stripes.forEach(Stripe::followTakeover);
         boolean mayAsk = engineAttached && stripes.stream().anyMatch(Stripe::wantsAnything) && hasWhatTasksRead();
         act(mayAsk);
-countAgreements();
+        countAgreements();
         engine.flush();
         announcer.flush();
         exchange.askForWhatIsMissing(site.presence(), stripes.get(0).standby().lineup()::claimOf);
@@ -493,13 +499,17 @@ countAgreements();
     JobView view() {
         JobView.Builder view =
                 JobViews.join(stripeViews()).setSentBytes(sentBytes()).setTimes(times());
-        unfinished().stream()
-                .flatMap(stripe -> stripe.stallReason().stream())
-                .findFirst()
-                .or(standstill::reason)
-                .ifPresent(view::setStallReason);
-whyWaiting().ifPresent(reason -> view.setWaitReason(reason).addWarnings(reason));
+        stallReason().ifPresent(view::setStallReason);
+        whyWaiting().ifPresent(reason -> view.setWaitReason(reason).addWarnings(reason));
         return view.build();
+    }
+
+    private Optional<String> stallReason() {
+        return earlierStall
+                .or(() -> unfinished().stream()
+                        .flatMap(stripe -> stripe.stallReason().stream())
+                        .findFirst())
+                .or(standstill::reason);
     }
 
     private Optional<String> whyWaiting() {

@@ -10,8 +10,8 @@ final class JobClock {
     private final LagAllowance allowance;
     private final long originMillis;
     private long elapsedMillis;
-private long pausedMillis;
-private boolean isPaused;
+    private long pausedMillis;
+    private boolean isPaused;
 
     JobClock(Timing timing, long nowMillis, long elapsedMillis) {
         this.allowance = LagAllowance.of(timing);
@@ -21,24 +21,24 @@ private boolean isPaused;
 
     void advanceTo(long nowMillis) {
         if (isPaused) {
- pausedMillis = nowMillis - originMillis - elapsedMillis;
-} else {
- elapsedMillis = nowMillis - originMillis - pausedMillis;
-}
-}
+            pausedMillis = nowMillis - originMillis - elapsedMillis;
+        } else {
+            elapsedMillis = nowMillis - originMillis - pausedMillis;
+        }
+    }
 
-void setPaused(boolean paused) {
- isPaused = paused;
-}
+    void setPaused(boolean paused) {
+        isPaused = paused;
+    }
 
-boolean isPaused() {
-return isPaused;
-}
+    boolean isPaused() {
+        return isPaused;
+    }
 
-/** Nobody is blamed for this time, but it counts towards a deadline. */
-long pausedMillis() {
-return pausedMillis;
-}
+    /** Nobody is blamed for this time, but it counts towards a deadline. */
+    long pausedMillis() {
+        return pausedMillis;
+    }
 
     long millis() {
         return elapsedMillis;

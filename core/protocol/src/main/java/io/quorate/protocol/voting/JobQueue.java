@@ -77,7 +77,10 @@ final class JobQueue {
     }
 
     private void sort() {
-        order = jobs.values().stream().filter(memory::fitsAlone).sorted(QueuedJob.ORDER).toList();
+        order = jobs.values().stream()
+                .filter(memory::fitsAlone)
+                .sorted(QueuedJob.ORDER)
+                .toList();
         admitted = memory.admit(order);
     }
 
@@ -111,7 +114,9 @@ final class JobQueue {
     }
 
     List<Deferral> deferrals() {
-        return jobs.values().stream().flatMap(job -> job.deferrals.request().stream()).toList();
+        return jobs.values().stream()
+                .flatMap(job -> job.deferrals.request().stream())
+                .toList();
     }
 
     void diskWasFull() {
@@ -129,12 +134,14 @@ final class JobQueue {
 
     /** The jobs to begin now. */
     List<QueuedJob> takeDue(Predicate<String> canBegin, Predicate<Job> keepsPlace) {
-        return memory.takeDue(admitted.stream().filter(job -> canBegin.test(job.id())).toList(), keepsPlace);
+        return memory.takeDue(
+                admitted.stream().filter(job -> canBegin.test(job.id())).toList(), keepsPlace);
     }
 
     /** @param isOtherWorkDue see {@link ScratchAllocation#advance} */
     void advance(boolean engineAttached, boolean isOtherWorkDue, long nowMillis) {
-        List<QueuedJob> open = order.stream().filter(job -> job.open.isPresent()).toList();
+        List<QueuedJob> open =
+                order.stream().filter(job -> job.open.isPresent()).toList();
         if (engineAttached) {
             scratch.advance(open, isOtherWorkDue);
         }
@@ -142,7 +149,9 @@ final class JobQueue {
         if (engineAttached && highest != toldToEngine) {
             toldToEngine = highest;
             context.outbox()
-                    .command(EngineCommand.newBuilder().setPauseBelow(highest.number()).build());
+                    .command(EngineCommand.newBuilder()
+                            .setPauseBelow(highest.number())
+                            .build());
         }
         order.forEach(job -> move(job, () -> watch(job, open, nowMillis)));
     }

@@ -1,6 +1,5 @@
 package io.quorate.protocol.voting;
 
-import io.quorate.protocol.model.Priority;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
@@ -8,6 +7,7 @@ import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.evidence.JobOutput;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.BindDataset;
 import io.quorate.protocol.wire.Counter;
@@ -31,7 +31,6 @@ import io.quorate.protocol.wire.Suspension;
 import io.quorate.protocol.wire.VotingMessage;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -125,7 +124,7 @@ public final class Jobs {
         if (suspended.find(bound.id()).isPresent()) {
             recoveredVotes(bound.id()).clear();
         }
-if (!recoveredVotes(bound.id()).isEmpty()) {
+        if (!recoveredVotes(bound.id()).isEmpty()) {
             start(job, nowMillis);
         } else {
             early.sendersOn(bound.id()).forEach(peer -> queue.heardOf(bound.id(), peer));
@@ -159,7 +158,7 @@ if (!recoveredVotes(bound.id()).isEmpty()) {
         job.note("Site " + context.self() + " suspends the job: another is ahead of it in the queue, and"
                 + " there is no memory for both. Its intermediate data will be computed again.");
         suspended.add(id, job);
-queue.release(id);
+        queue.release(id);
         context.outbox().command(EngineCommand.newBuilder().setCloseJob(id).build());
     }
 
@@ -170,10 +169,10 @@ queue.release(id);
 
     /** A job that is stalled or has a lower priority takes next to none of a site's time, so it is no excuse for lag. */
     private int jobsBeside(String jobId, String name) {
-QueuedJob job = queue.find(jobId).orElseThrow();
+        QueuedJob job = queue.find(jobId).orElseThrow();
         return (int) open.entrySet().stream()
                 .filter(each -> !each.getKey().equals(jobId) && !stalled.contains(each.getKey()))
-.filter(each -> !job.outranks(queue.find(each.getKey()).orElseThrow()))
+                .filter(each -> !job.outranks(queue.find(each.getKey()).orElseThrow()))
                 .filter(each -> each.getValue().isActiveAt(name))
                 .count();
     }
@@ -260,16 +259,16 @@ QueuedJob job = queue.find(jobId).orElseThrow();
     }
 
     public void onAttempt(Attempt attempt, long nowMillis) {
-if (attempt.getTrouble().getScratchFull()) {
-queue.diskWasFull();
-}
+        if (attempt.getTrouble().getScratchFull()) {
+            queue.diskWasFull();
+        }
         find(attempt.getJobId()).ifPresent(job -> job.onAttempt(attempt, nowMillis));
     }
 
     public void onMended(Mended mended) {
-if (mended.getScratchFull()) {
-queue.diskWasFull();
-}
+        if (mended.getScratchFull()) {
+            queue.diskWasFull();
+        }
         find(mended.getJobId()).ifPresent(job -> job.onMended(mended));
     }
 
@@ -322,7 +321,7 @@ queue.diskWasFull();
                         .setKeepJobs(JobIds.newBuilder().addAllIds(kept))
                         .build());
         site.trust().tellEngine();
-queue.engineAttached();
+        queue.engineAttached();
         open.values().forEach(Job::engineReplaced);
     }
 
@@ -332,8 +331,10 @@ queue.engineAttached();
         open.keySet().stream().filter(id -> !queue.isAdmitted(id)).toList().forEach(id -> suspend(id, nowMillis));
         // A stalled job may stay so for ever, and gives up its place, unless the next would stall for the same reason.
         boolean isQueueBlocked = open.size() < count() && obstacleToEveryJob().isPresent();
-        queue.takeDue(suspended::isSynced, job -> isQueueBlocked || !job.isStalled()).forEach(due -> start(due, nowMillis));
-        queue.advance(engineAttached, isQueueBlocked || !site.host().recomputingJobs().isEmpty(), nowMillis);
+        queue.takeDue(suspended::isSynced, job -> isQueueBlocked || !job.isStalled())
+                .forEach(due -> start(due, nowMillis));
+        queue.advance(
+                engineAttached, isQueueBlocked || !site.host().recomputingJobs().isEmpty(), nowMillis);
         stalled = Set.copyOf(Maps.filterValues(open, Job::isStalledAtEverySite).keySet());
         open.forEach((id, job) -> job.claims().get(0).engineWorks(working.contains(id)));
         open.values().forEach(job -> job.advance(nowMillis, engineAttached));

@@ -50,7 +50,8 @@ final class MemoryAllocation {
         // Bit n is set if some of the earlier jobs weigh n together, and n is at most the capacity.
         BigInteger loads = BigInteger.ONE;
         for (QueuedJob job : order) {
-            BigInteger loadsWithIt = loads.shiftLeft(QueueLimits.weightOf(job.bound().stripes()));
+            BigInteger loadsWithIt =
+                    loads.shiftLeft(QueueLimits.weightOf(job.bound().stripes()));
             if (loadsWithIt.bitLength() - 1 <= capacity) {
                 admitted.add(job);
             } else {
@@ -78,7 +79,8 @@ final class MemoryAllocation {
      * @param keepsPlace whether a job in memory counts as running
      */
     List<QueuedJob> takeDue(List<QueuedJob> admitted, Predicate<Job> keepsPlace) {
-        List<QueuedJob> waiting = admitted.stream().filter(job -> job.open.isEmpty()).toList();
+        List<QueuedJob> waiting =
+                admitted.stream().filter(job -> job.open.isEmpty()).toList();
         if (waiting.isEmpty()) {
             return waiting;
         }
@@ -114,7 +116,10 @@ final class MemoryAllocation {
     }
 
     private long tasksBeside(QueuedJob job, List<QueuedJob> others) {
-        return others.stream().filter(other -> !job.outranks(other)).mapToLong(this::tasksOf).sum();
+        return others.stream()
+                .filter(other -> !job.outranks(other))
+                .mapToLong(this::tasksOf)
+                .sum();
     }
 
     /** False if none of the peers that claim to run the job has tasks to spare. */

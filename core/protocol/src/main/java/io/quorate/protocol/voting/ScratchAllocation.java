@@ -45,8 +45,10 @@ final class ScratchAllocation {
      * @param isOtherWorkDue whether ended jobs are being recomputed, or full disks may be why no job can begin
      */
     void advance(List<QueuedJob> order, boolean isOtherWorkDue) {
-        List<QueuedJob> users = order.stream().filter(job -> job.is(Job::usesScratch)).toList();
-        Optional<QueuedJob> needy = users.stream().filter(job -> job.is(Job::lacksScratch)).findFirst();
+        List<QueuedJob> users =
+                order.stream().filter(job -> job.is(Job::usesScratch)).toList();
+        Optional<QueuedJob> needy =
+                users.stream().filter(job -> job.is(Job::lacksScratch)).findFirst();
         boolean isFull = wasADiskFull || needy.isPresent();
         wasADiskFull = false;
         List<QueuedJob> ahead = new ArrayList<>();
@@ -73,7 +75,9 @@ final class ScratchAllocation {
         cramped.add(job.id());
         gaveWayTo.putAll(
                 job.id(),
-                ahead.isEmpty() ? List.of(OTHER_WORK) : ahead.stream().map(QueuedJob::id).toList());
+                ahead.isEmpty()
+                        ? List.of(OTHER_WORK)
+                        : ahead.stream().map(QueuedJob::id).toList());
         waitOrResume(job, ahead, true);
         for (QueuedJob other : ahead) {
             if (other.is(Job::lacksScratch)) {

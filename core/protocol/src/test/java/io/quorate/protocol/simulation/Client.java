@@ -1,8 +1,8 @@
 package io.quorate.protocol.simulation;
 
-import io.quorate.protocol.model.Priority;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.wire.CancelJob;
 import io.quorate.protocol.wire.DatasetBinding;
 import io.quorate.protocol.wire.HoldingStatement;
@@ -63,7 +63,9 @@ final class Client {
     void submit(FakeJob job, boolean viaOneSite) {
         world.define(job);
         awaited.add(Names.OUTCOME + job.id());
-        Signed request = sign(Request.newBuilder().setSubmitJob(job.request()).setAsOperator(job.request().getPriority() == Priority.HIGH.number()));
+        Signed request = sign(Request.newBuilder()
+                .setSubmitJob(job.request())
+                .setAsOperator(job.request().getPriority() == Priority.HIGH.number()));
         insist(
                 named(Names.JOB + job.id()).setJob(JobBinding.newBuilder().setRequest(request)),
                 List.of(job.specification().getCodeDigest()),

@@ -1,13 +1,12 @@
 package io.quorate.protocol.simulation;
 
-import java.util.LinkedHashSet;
-import io.quorate.protocol.model.Priority;
 import static com.google.common.base.Preconditions.checkState;
 import static io.quorate.protocol.simulation.Violation.Promise.ENGINE_CONTRACT;
 import static io.quorate.protocol.simulation.Violation.require;
 
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.CounterChecksums;
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.simulation.Machine.Defect;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.Counter;
@@ -28,6 +27,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -141,15 +141,15 @@ final class FakeEngine {
             case RUN_TASKS -> ask(command.getRunTasks());
             case CLOSE_JOB -> jobs.remove(command.getCloseJob());
             case KEEP_JOBS -> {
-// It is the first command of a new connection.
-pauseBelow = Priority.LOW;
-jobs.keySet().retainAll(command.getKeepJobs().getIdsList());
-}
+                // It is the first command of a new connection.
+                pauseBelow = Priority.LOW;
+                jobs.keySet().retainAll(command.getKeepJobs().getIdsList());
+            }
             case QUARANTINE -> quarantined = Set.copyOf(command.getQuarantine().getNamesList());
-case PAUSE_BELOW -> {
-setPriorities(Priority.of(command.getPauseBelow()), preparingAt);
-return;
-}
+            case PAUSE_BELOW -> {
+                setPriorities(Priority.of(command.getPauseBelow()), preparingAt);
+                return;
+            }
             case KEEP_OUTPUTS -> {
                 kept.keySet().removeAll(command.getKeepOutputs().getDoubtfulTasksList());
                 keepCommands.add(command.getKeepOutputs());
@@ -162,7 +162,8 @@ return;
     /** A client has input prepared. Low ends that. */
     void prepareAt(Priority priority) {
         setPriorities(pauseBelow, priority);
-        node.fromEngine(EngineEvent.newBuilder().setPreparingAt(priority.number()).build());
+        node.fromEngine(
+                EngineEvent.newBuilder().setPreparingAt(priority.number()).build());
     }
 
     private void setPriorities(Priority ofJobs, Priority ofPreparations) {
@@ -244,7 +245,7 @@ return;
         jobs.computeIfAbsent(command.getJobId(), id -> new OpenedJob(id, world.jobOf(command.getSpecification())))
                         .reuses =
                 command.getReusePrepared();
-jobs.get(command.getJobId()).priority = Priority.of(command.getPriority());
+        jobs.get(command.getJobId()).priority = Priority.of(command.getPriority());
         if (preparing != null) {
             drawKeptMaps(jobs.get(command.getJobId()).job);
         }
@@ -308,7 +309,7 @@ jobs.get(command.getJobId()).priority = Priority.of(command.getPriority());
 
     private void startTasks() {
         List<OpenedJob> inTurn = new ArrayList<>(jobs.values());
-inTurn.removeIf(this::isPaused);
+        inTurn.removeIf(this::isPaused);
         inTurn.sort(Comparator.comparingInt(open -> sharesFairly ? open.running.cardinality() : 0));
         for (OpenedJob open : inTurn) {
             boolean changed = !open.waiting.isEmpty();
@@ -421,8 +422,8 @@ inTurn.removeIf(this::isPaused);
             ends.add(() -> finish(open, attempt, author, defect, inputError));
         }
         machine.running++;
-Run run = new Run(open, tasks, machine, machine.life, hangs, runsStarted++);
-runs.add(run);
+        Run run = new Run(open, tasks, machine, machine.life, hangs, runsStarted++);
+        runs.add(run);
         if (hangs) {
             return;
         }
@@ -437,14 +438,14 @@ runs.add(run);
                 * (100 + world.dice().between(0, jitterPercent))
                 / 10_000;
         world.timeline().after(millis, () -> {
-if (!runs.contains(run)) {
-return;
-}
-end(run);
+            if (!runs.contains(run)) {
+                return;
+            }
+            end(run);
             if (machine.life != run.life()) {
                 tasks.forEach(open.waiting::set);
             } else if (jobs.get(open.id) == open) {
-                    ends.forEach(Runnable::run);
+                ends.forEach(Runnable::run);
             }
             startTasks();
         });

@@ -1,11 +1,11 @@
 package io.quorate.protocol.simulation;
 
-import io.quorate.protocol.model.Priority;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.evidence.Statements;
 import io.quorate.protocol.model.CounterChecksums;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Hasher;
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.voting.TaskRanges;
@@ -197,10 +197,10 @@ final class FakeJob {
         return this;
     }
 
-FakeJob withPriority(Priority priority) {
-request.setPriority(priority.number());
-return this;
-}
+    FakeJob withPriority(Priority priority) {
+        request.setPriority(priority.number());
+        return this;
+    }
 
     FakeJob withReplicas(int replicas) {
         request.setReplicas(replicas);

@@ -1,8 +1,8 @@
 package io.quorate.protocol.simulation;
 
-import io.quorate.protocol.model.Priority;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.RunTasks;
@@ -29,7 +29,7 @@ final class OpenedJob {
 
     boolean reuses;
 
-Priority priority = Priority.NORMAL;
+    Priority priority = Priority.NORMAL;
 
     private final Stripes stripes;
     private final TaskLayout layout;

@@ -54,7 +54,10 @@ class PriorityScenarioTest {
 
     private long runTheNight(Fault fault) {
         if (fault == Fault.WITHHOLDING_LIAR) {
-            scenario.site("b").turnByzantine().withheld.addAll(List.of(Liar.Withheld.STATEMENTS, Liar.Withheld.REGISTER));
+            scenario.site("b")
+                    .turnByzantine()
+                    .withheld
+                    .addAll(List.of(Liar.Withheld.STATEMENTS, Liar.Withheld.REGISTER));
         }
         FakeJob night = scenario.submit(night());
         if (fault == Fault.LOST_SITE) {
@@ -76,7 +79,9 @@ class PriorityScenarioTest {
         for (FakeJob job : greedy) {
             scenario.awaitCommit(job);
             for (String site : scenario.world.federation().sites()) {
-                assertThat(attempts(site, job)).hasSize(job.stripes().tasks() / 2).allMatch(Attempt::hasResult);
+                assertThat(attempts(site, job))
+                        .hasSize(job.stripes().tasks() / 2)
+                        .allMatch(Attempt::hasResult);
                 assertThat(scenario.distrustedBy(site)).isEmpty();
             }
         }
@@ -101,16 +106,28 @@ class PriorityScenarioTest {
         FakeJob stalled = bind(scenario.job("stalled").withPriority(HIGH).nondeterministicAt(0));
         scenario.pass(5 * MINUTE);
         Node liar = scenario.site("b");
-        liar.turnByzantine().withheld.addAll(List.of(Liar.Withheld.STATEMENTS, Liar.Withheld.REGISTER, Liar.Withheld.HEARTBEATS));
+        liar.turnByzantine()
+                .withheld
+                .addAll(List.of(Liar.Withheld.STATEMENTS, Liar.Withheld.REGISTER, Liar.Withheld.HEARTBEATS));
         FakeJob report = scenario.submit(scenario.job("report"));
 
         for (int beat = 0; beat < 60; beat++) {
             Heartbeat.Builder plea = Heartbeat.newBuilder();
             for (String id : List.of(stalled.id(), "unheard-of")) {
-                plea.addJobsBuilder().setJobId(id).setRunning(true).setWorking(true).setAttempts(beat).setSettled(beat);
+                plea.addJobsBuilder()
+                        .setJobId(id)
+                        .setRunning(true)
+                        .setWorking(true)
+                        .setAttempts(beat)
+                        .setSettled(beat);
             }
             for (String site : List.of("a", "c", "d")) {
-                scenario.world.network().send(liar, site, PeerMessage.newBuilder().setHeartbeat(plea).build());
+                scenario.world
+                        .network()
+                        .send(
+                                liar,
+                                site,
+                                PeerMessage.newBuilder().setHeartbeat(plea).build());
             }
             scenario.pass(500);
         }
@@ -230,11 +247,13 @@ class PriorityScenarioTest {
         SubmitJob high = night().request();
 
         assertThat(offer(high, false).toString()).contains("Refused", "role 'operate'");
-        assertThat(offer(high.toBuilder().setPriority(2).build(), true).toString()).contains("Refused", Priority.RULE);
+        assertThat(offer(high.toBuilder().setPriority(2).build(), true).toString())
+                .contains("Refused", Priority.RULE);
     }
 
     private SiteCore.Answer offer(SubmitJob job, boolean asOperator) {
-        Request request = Request.newBuilder().setSubmitJob(job).setAsOperator(asOperator).build();
+        Request request =
+                Request.newBuilder().setSubmitJob(job).setAsOperator(asOperator).build();
         Proposal proposal = Proposal.newBuilder()
                 .setName(Names.JOB + job.getId())
                 .setJob(JobBinding.newBuilder().setRequest(scenario.world.keys().sign(Keys.CLIENT, request)))
@@ -256,7 +275,8 @@ class PriorityScenarioTest {
 
     private List<FakeJob> greedy(int count) {
         return IntStream.range(0, count)
-                .mapToObj(index -> bind(scenario.stripedJob("greedy-" + index, 6, List.of(2, 1)).taking(5 * MINUTE)))
+                .mapToObj(index -> bind(
+                        scenario.stripedJob("greedy-" + index, 6, List.of(2, 1)).taking(5 * MINUTE)))
                 .toList();
     }
 
@@ -268,6 +288,8 @@ class PriorityScenarioTest {
     }
 
     private List<Attempt> attempts(String site, FakeJob job) {
-        return scenario.attempts(site).stream().filter(each -> each.getJobId().equals(job.id())).toList();
+        return scenario.attempts(site).stream()
+                .filter(each -> each.getJobId().equals(job.id()))
+                .toList();
     }
 }

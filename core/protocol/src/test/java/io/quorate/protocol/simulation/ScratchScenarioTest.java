@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every site's scratch disks hold one job's intermediate data and a fifth more. No site is faulty. */
 class ScratchScenarioTest {

@@ -1,6 +1,5 @@
 package io.quorate.protocol.simulation;
 
-import java.util.OptionalInt;
 import static io.quorate.protocol.simulation.Violation.Promise.COMPLETION;
 import static io.quorate.protocol.simulation.Violation.Promise.OUTPUT_IS_STORED;
 
@@ -12,6 +11,7 @@ import io.quorate.protocol.wire.JobView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -39,7 +39,7 @@ final class SeededRun {
     private boolean amplifying;
     private boolean guessing;
     private boolean replacingDisks;
-private boolean hasLittleScratch;
+    private boolean hasLittleScratch;
 
     SeededRun(long seed) {
         dice = new Dice(seed);
@@ -142,13 +142,15 @@ private boolean hasLittleScratch;
             world.timeline().runFor(WARM_UP_MILLIS);
         }
         workload.start();
-if (hasLittleScratch) {
-OptionalInt outputs = workload.jobs().stream().mapToInt(job -> job.stripes().tasks()).max();
-for (Node node : world.nodes()) {
-node.engine().scratchOutputs = outputs;
-node.engine().sharesFairly = true;
-}
-}
+        if (hasLittleScratch) {
+            OptionalInt outputs = workload.jobs().stream()
+                    .mapToInt(job -> job.stripes().tasks())
+                    .max();
+            for (Node node : world.nodes()) {
+                node.engine().scratchOutputs = outputs;
+                node.engine().sharesFairly = true;
+            }
+        }
         if (housekeeping) {
             world.timeline().after(dice.below(chaosMillis), () -> world.client().removeOutput("job-1"));
         }

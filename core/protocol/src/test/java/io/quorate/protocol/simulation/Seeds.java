@@ -84,7 +84,7 @@ public final class Seeds {
             case "--full" -> new Seeds(Seeds::fullRun);
             case "--disks" -> replacingDisks();
             case "--memory" -> withLittleMemory();
-case "--priorities" -> withPriorities();
+            case "--priorities" -> withPriorities();
             case "--guessing" -> new Seeds(Seeds::guessingRun);
             default -> new Seeds();
         };

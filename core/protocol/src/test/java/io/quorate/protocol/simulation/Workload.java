@@ -1,7 +1,7 @@
 package io.quorate.protocol.simulation;
 
-import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.wire.FailureKind;
 import io.quorate.protocol.wire.Specification;
 import java.util.ArrayList;
@@ -39,7 +39,7 @@ final class Workload {
             raceForADatasetName();
         }
         int count = world.drawsPriorities ? 4 : world.hasLittleMemory ? 3 : dice.anyScale(1, 3);
-for (int index = 1; index <= count; index++) {
+        for (int index = 1; index <= count; index++) {
             plan("job-" + index);
         }
     }
@@ -149,9 +149,9 @@ for (int index = 1; index <= count; index++) {
                             ? federation.witnesses()
                             : dice.between(federation.witnesses(), federation.size()));
         }
-if (world.drawsPriorities) {
-job.withPriority(dice.pick(List.of(Priority.values())));
-}
+        if (world.drawsPriorities) {
+            job.withPriority(dice.pick(List.of(Priority.values())));
+        }
         return job;
     }
 }

@@ -49,8 +49,8 @@ final class World {
     /** Every seed then has three jobs, of which a site's memory holds one. */
     boolean hasLittleMemory;
 
-/** Four jobs of any priorities compete. */
-boolean drawsPriorities;
+    /** Four jobs of any priorities compete. */
+    boolean drawsPriorities;
 
     /** Read by each site as it starts. With none, every job that has ended rests whenever it can. */
     int recentJobs;

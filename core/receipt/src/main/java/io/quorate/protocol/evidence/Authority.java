@@ -1,9 +1,9 @@
 package io.quorate.protocol.evidence;
 
-import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.model.ClientRole;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Signed;
 import java.util.Optional;
@@ -51,8 +51,9 @@ public final class Authority {
 
     private static ClientRole needed(String client, Proposal proposal, Function<String, Optional<Proposal>> decided) {
         if (proposal.hasJob()) {
- return Priority.of(Requests.submitOf(proposal.getJob()).getPriority()).role();
-}
+            return Priority.of(Requests.submitOf(proposal.getJob()).getPriority())
+                    .role();
+        }
         boolean cancelsOwnJob = proposal.hasCancelled()
                 && decided.apply(Names.JOB + Names.subjectOf(proposal.getName()))
                         .flatMap(Authority::requestIn)

@@ -1,6 +1,5 @@
 package io.quorate.protocol.evidence;
 
-import io.quorate.protocol.model.Priority;
 import static io.quorate.protocol.evidence.Flaw.require;
 
 import com.google.common.collect.Comparators;
@@ -10,6 +9,7 @@ import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.JobInputs;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.wire.BindDataset;
 import io.quorate.protocol.wire.JobInput;
 import io.quorate.protocol.wire.Parameter;
@@ -147,7 +147,7 @@ public final class RequestRules {
         require(
                 job.getDeadlineMillis() >= 0 && job.getDeadlineMillis() <= Limits.MAX_DEADLINE_MILLIS,
                 "a deadline is at most a year away");
-require(Priority.isValid(job.getPriority()), Priority.RULE);
+        require(Priority.isValid(job.getPriority()), Priority.RULE);
     }
 
     /** Why the options that choose sites cannot be met. */

@@ -56,7 +56,7 @@ final class JobAdvice {
                 advise(
                         "This site is catching up with its peers. The job does not wait for it. To ask the others:",
                         "status %s");
-            case QUEUED -> advise("Nothing: it begins when another job ends. To see those:", "jobs");
+            case QUEUED -> advise("Nothing: it goes on when the jobs ahead of it end. To see those:", "jobs");
             case STALLED -> onStall();
             case LATE, OVERDUE -> {
                 advice.add(new Advice("Tell whoever waits for the result. Leave the job running:"

@@ -71,7 +71,7 @@ record JobSummary(
         ON_TIME,
         /** It has no deadline. */
         RUNNING,
-        /** It waits for other jobs to end. */
+        /** It waits for other jobs, which the reason names. */
         QUEUED,
         FAILED,
         CANCELLED,
@@ -124,8 +124,9 @@ record JobSummary(
                 job.at().or(() -> seen.chart().map(chart -> now.minusMillis(chart.getElapsedMillis())));
         Optional<Instant> deadline = deadline(job, submittedAt);
         Optional<String> stall = seen.view().map(JobView::getStallReason).flatMap(Texts::unlessEmpty);
+        Optional<String> wait = seen.view().map(JobView::getWaitReason).flatMap(Texts::unlessEmpty);
         Optional<Estimate> estimate = seen.chart()
-                .filter(any -> stall.isEmpty())
+                .filter(any -> stall.isEmpty() && wait.isEmpty())
                 .flatMap(chart -> Estimate.of(chart, reports, stripes, federation.witnesses()));
         Optional<Instant> expectedAt = estimate.map(each -> now.plusMillis(each.remainingMillis()));
         Optional<Instant> safeUntil =
@@ -136,7 +137,7 @@ record JobSummary(
             verdict = Verdict.STALLED;
         } else if (seen.view().isEmpty()) {
             verdict = Verdict.UNKNOWN;
-        } else if (seen.chart().isEmpty()) {
+        } else if (seen.chart().isEmpty() || wait.isPresent()) {
             verdict = Verdict.QUEUED;
         } else if (isAfter(Optional.of(now), deadline)) {
             verdict = Verdict.OVERDUE;
@@ -159,7 +160,7 @@ record JobSummary(
                 job.subject(),
                 stall.isPresent() ? State.STALLED : State.RUNNING,
                 verdict,
-                stall,
+                stall.or(() -> wait),
                 JobInputs.describe(specification),
                 specification.getClassName(),
                 job.order().orElseThrow().client(),

@@ -59,7 +59,7 @@ final class DerivedSurveys {
                     surveys.answer(SurveyRequest.newBuilder()
                             .setRoot(root)
                             .setOnlyNewFiles(!root.equals(ownRoot))
-.setPriority(request.getPriority())
+                            .setPriority(request.getPriority())
                             .build()));
         }
         return CompletableFuture.allOf(replies.values().toArray(CompletableFuture<?>[]::new))

@@ -1,14 +1,14 @@
 package io.quorate.coordinator.store;
 
-import io.grpc.Status;
-import io.quorate.protocol.model.Priority;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.quorate.protocol.model.ClientRole;
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.model.Signer;
 import io.quorate.protocol.wire.ChecksumFiles;
 import io.quorate.protocol.wire.Checksummed;
@@ -153,7 +153,10 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
 
     @Override
     public void survey(SurveyRequest request, StreamObserver<SurveyReply> reply) {
-        answerAt(request.getPriority(), reply, () -> request.getDerived() ? derivedSurveys.answer(request) : surveys.answer(request));
+        answerAt(
+                request.getPriority(),
+                reply,
+                () -> request.getDerived() ? derivedSurveys.answer(request) : surveys.answer(request));
     }
 
     @Override
@@ -185,7 +188,8 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
         answer(reply, () -> {
             if (Priority.of(priority) == Priority.HIGH && !host.callerRole().includes(Priority.HIGH.role())) {
                 throw Status.PERMISSION_DENIED
-                        .withDescription("not authorised: a high priority takes the role '" + Priority.HIGH.role() + "'")
+                        .withDescription(
+                                "not authorised: a high priority takes the role '" + Priority.HIGH.role() + "'")
                         .asRuntimeException();
             }
             return work.start();

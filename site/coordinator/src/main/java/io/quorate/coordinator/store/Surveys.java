@@ -54,7 +54,7 @@ final class Surveys {
         SurveyFiles files = SurveyFiles.newBuilder()
                 .setRoot(root)
                 .setOnlyNewFiles(request.getOnlyNewFiles())
-.setPriority(request.getPriority())
+                .setPriority(request.getPriority())
                 .build();
         return surveyOf(files).thenApply(surveyed -> {
             if (request.getAsListed()

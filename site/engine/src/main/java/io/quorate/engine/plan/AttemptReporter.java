@@ -53,7 +53,7 @@ record AttemptReporter(JobHandle job, PlannerEffects effects) {
                 .setJobId(job.id())
                 .setTask(job.jobTask(run.tasks.element(), run.stage.stripes().get(0)))
                 .setDescription(description)
-.setScratchFull(DiskErrors.in(description).isPresent())
+                .setScratchFull(DiskErrors.in(description).isPresent())
                 .setMachineWithDiskError(run.machine.name());
         effects.events().add(EngineEvent.newBuilder().setMended(notice).build());
     }

@@ -1,6 +1,5 @@
 package io.quorate.engine.plan;
 
-import io.quorate.protocol.model.Priority;
 import static com.google.common.base.Preconditions.checkState;
 import static io.quorate.engine.plan.AttemptReporter.trouble;
 
@@ -13,6 +12,7 @@ import io.quorate.engine.model.SetAsideOrders;
 import io.quorate.engine.model.ShuffleId;
 import io.quorate.engine.model.TaskBatch;
 import io.quorate.engine.plan.RunState.BatchId;
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.Attempt;
@@ -42,7 +42,7 @@ public final class JobStages {
     private static final int RETRY_TICKS = 10;
 
     private final JobHandle job;
-private final Priority priority;
+    private final Priority priority;
     private final TaskLayout layout;
     private final ExecutorRegistry executors;
     private final AttemptReporter reporter;
@@ -68,18 +68,18 @@ private final Priority priority;
 
     private long ticks;
     private boolean windingDown;
-private boolean paused;
+    private boolean paused;
 
     JobStages(
             Reuse reuse,
-Priority priority,
+            Priority priority,
             Collection<Integer> suspects,
             ExecutorRegistry executors,
             PlannerEffects effects,
             int machinesPerSpeculation) {
         this.job = reuse.job();
         this.reuse = reuse;
-this.priority = priority;
+        this.priority = priority;
         this.layout = job.layout();
         this.executors = executors;
         this.reporter = new AttemptReporter(job, effects);
@@ -173,9 +173,9 @@ this.priority = priority;
             }
         }
         dropWaitingIfWindingDown();
-if (!paused) {
-stages.submitWaiting(false);
-}
+        if (!paused) {
+            stages.submitWaiting(false);
+        }
     }
 
     /** While few machines are slow, only their runs give tasks up, so that the others keep their large batches. */
@@ -247,9 +247,9 @@ stages.submitWaiting(false);
         deferred.step(
                 () -> rounds.all().stream().mapToInt(RoundState::assignedCount).sum() < executors.cores());
         dropWaitingIfWindingDown();
-if (!paused) {
-stages.step();
-}
+        if (!paused) {
+            stages.step();
+        }
     }
 
     /** The runs whose task another run has ended first. */
@@ -307,7 +307,8 @@ stages.step();
         int batch = queue.batchOf(sparkTask, machine.get().host());
         Optional<Long> earlier = Optional.ofNullable(latestRuns.put(batchId, runId));
         earlier.ifPresent(id -> replaceRun(id, stage));
-        boolean fits = !paused && stages.inputIsCurrent(stage)
+        boolean fits = !paused
+                && stages.inputIsCurrent(stage)
                 && placement.accepts(stage.request(), machine.get())
                 && !(stage.readsSetAside() && setAside.isSlow(machine.get()));
         if (!fits && !stages.assignedTasks(stage, batch).isEmpty()) {

@@ -16,8 +16,8 @@ final class Placement {
     /** A minute. */
     private static final int FAILING_TICKS = 120;
 
-/** Two seconds for a closed job's files to be deleted. */
-private static final int DELETING_TICKS = 4;
+    /** Two seconds for a closed job's files to be deleted. */
+    private static final int DELETING_TICKS = 4;
 
     /** A stage is replaced to gain a quarter more cores, but not for less, since every new stage adds a shuffle. */
     private static final double LEAST_GAIN = 1.25;
@@ -63,9 +63,9 @@ private static final int DELETING_TICKS = 4;
         return failing.put(machine, ticks + FAILING_TICKS) == null;
     }
 
-void forgiveSoon() {
-failing.replaceAll((machine, until) -> Math.min(until, ticks + DELETING_TICKS));
-}
+    void forgiveSoon() {
+        failing.replaceAll((machine, until) -> Math.min(until, ticks + DELETING_TICKS));
+    }
 
     List<MachineInfo> acceptable(Stage.Request request) {
         return executors.acceptable(failing.keySet(), request.avoided());

@@ -1,10 +1,10 @@
 package io.quorate.engine.plan;
 
-import io.quorate.protocol.model.Priority;
 import io.quorate.engine.model.DriverStatus;
 import io.quorate.engine.model.JobHandle;
 import io.quorate.engine.model.MachineInfo;
 import io.quorate.engine.model.ShuffleId;
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.EngineEvent;
 import io.quorate.protocol.wire.Kept;
@@ -43,7 +43,7 @@ public final class Planner {
     private final MachineHealth health = new MachineHealth();
     private final SchedulerHealth scheduler = new SchedulerHealth();
     private final WorkingJobs working = new WorkingJobs();
-private final Preemption preemption = new Preemption();
+    private final Preemption preemption = new Preemption();
     private final Map<String, JobStages> jobs = new LinkedHashMap<>();
     private final Map<String, Preparation> preparations = new LinkedHashMap<>();
     private final PlannerEffects effects = new PlannerEffects();
@@ -94,7 +94,13 @@ private final Preemption preemption = new Preemption();
                     request.getDatasetRoot(),
                     List.copyOf(request.getMoreRootsList()),
                     false);
-            return new JobStages(new Reuse(job, request, kept), Priority.of(request.getPriority()), suspects, executors, effects, machinesPerSpeculation);
+            return new JobStages(
+                    new Reuse(job, request, kept),
+                    Priority.of(request.getPriority()),
+                    suspects,
+                    executors,
+                    effects,
+                    machinesPerSpeculation);
         });
     }
 
@@ -103,7 +109,10 @@ private final Preemption preemption = new Preemption();
         JobHandle job = new JobHandle(++lastSerial, id, request.getSpecification(), request.getRoot(), List.of(), true);
         PlannerEffects own = new PlannerEffects(effects.stages(), new ArrayList<>());
         Reuse none = new Reuse(job, OpenJob.getDefaultInstance(), kept);
-        jobs.put(id, new JobStages(none, Priority.of(request.getPriority()), List.of(), executors, own, machinesPerSpeculation));
+        jobs.put(
+                id,
+                new JobStages(
+                        none, Priority.of(request.getPriority()), List.of(), executors, own, machinesPerSpeculation));
         preparations.put(id, new Preparation(request, files, jobs.get(id), kept, own.events()));
         return preparations.get(id);
     }
@@ -133,18 +142,18 @@ private final Preemption preemption = new Preemption();
 
     public void close(JobHandle job) {
         preparations.remove(job.id());
-JobStages closed = jobs.remove(job.id());
-if (closed.isPaused()) {
-jobs.values().forEach(JobStages::roomWasMade);
-}
-Reuse reuse = closed.reuse();
+        JobStages closed = jobs.remove(job.id());
+        if (closed.isPaused()) {
+            jobs.values().forEach(JobStages::roomWasMade);
+        }
+        Reuse reuse = closed.reuse();
         reuse.close();
         announceKept(!reuse.inUse().isEmpty());
     }
 
-public Preemption preemption() {
-return preemption;
-}
+    public Preemption preemption() {
+        return preemption;
+    }
 
     public KeptMaps kept() {
         return kept;
@@ -294,7 +303,7 @@ return preemption;
     /** Tells a coordinator that has just connected how the machines are. */
     public void connected() {
         working.connected();
-preemption.connected();
+        preemption.connected();
         announcedProblems = Map.of();
         announceProblems();
         announceMachines();
@@ -360,10 +369,10 @@ preemption.connected();
         boolean contended =
                 hashing || jobs.values().stream().anyMatch(job -> !job.job().preparing() && job.hasUnfinishedStage());
         preparations.values().forEach(preparation -> preparation.tick(contended));
-collectStoppedRuns();
-}
+        collectStoppedRuns();
+    }
 
-private void collectStoppedRuns() {
+    private void collectStoppedRuns() {
         stoppedRuns = jobs.values().stream()
                 .flatMap(job -> job.stoppedRuns().stream())
                 .toList();
@@ -393,12 +402,12 @@ private void collectStoppedRuns() {
 
     /** Returns all that has followed since the last step. */
     public PlannerEffects step() {
-preemption.takeNews().ifPresent(effects.events()::add);
-for (JobStages job : jobs.values()) {
-if (job.follow(preemption)) {
-collectStoppedRuns();
-}
-}
+        preemption.takeNews().ifPresent(effects.events()::add);
+        for (JobStages job : jobs.values()) {
+            if (job.follow(preemption)) {
+                collectStoppedRuns();
+            }
+        }
         jobs.values().forEach(JobStages::step);
         PlannerEffects taken = new PlannerEffects(List.copyOf(effects.stages()), List.copyOf(effects.events()));
         effects.stages().clear();

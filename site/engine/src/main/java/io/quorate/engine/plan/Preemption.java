@@ -47,6 +47,7 @@ public final class Preemption {
             return Optional.empty();
         }
         announced = ofOwnWork();
-        return Optional.of(EngineEvent.newBuilder().setPreparingAt(announced.number()).build());
+        return Optional.of(
+                EngineEvent.newBuilder().setPreparingAt(announced.number()).build());
     }
 }

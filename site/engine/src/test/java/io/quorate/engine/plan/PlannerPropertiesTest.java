@@ -1,11 +1,11 @@
 package io.quorate.engine.plan;
 
-import io.quorate.protocol.model.Priority;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.quorate.engine.model.AttemptOutcome;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.RunTasks;
@@ -101,7 +101,7 @@ class PlannerPropertiesTest {
                 spark.make(isFault ? this::disturb : any(moves));
             }
             machines.stream().filter(name -> !spark.hasExecutor(name)).forEach(this::join);
-pauseBelow(Priority.LOW);
+            pauseBelow(Priority.LOW);
             spark.spoiling.clear();
             answerEveryRequest();
             for (int round = 0; round <= layout.lastRound(); round++) {
