@@ -10,8 +10,9 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A real cluster with one core, which a task would never leave. */
+/** Real engines with one core, which a task would never leave. */
 class PreemptionTest {
     @Test
     void aHighJobStopsATaskOfAnyRoundWhichThenRunsAgainAndNothingElseDoes(@TempDir Path folder) throws Exception {
@@ -51,5 +52,48 @@ class PreemptionTest {
                 assertThat(rig.events).noneMatch(EngineEvent::hasMended);
             }
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "Java cannot stop a thread", withExceptions = AssertionError.class)
+    void aTaskThatIsBusyWithOneRecordStopsToo(@TempDir Path folder) throws Exception {
+        try (Rig rig = startEmbedded(folder)) {
+            TestJob report = holdALowJob(rig);
+
+            rig.survey("in/" + report.id);
+
+            assertThat(rig.logWithThreads().contains("at " + FaultFiles.class.getName()))
+                    .as("the task runs on")
+                    .isFalse();
+        }
+    }
+
+    @Test
+    void butItsJobGoesOnInChildJvms(@TempDir Path folder) throws Exception {
+        try (Rig rig = startEmbedded(folder)) {
+            TestJob report = holdALowJob(rig);
+
+            rig.survey("in/" + report.id);
+
+            Rig.eventually(
+                    () -> Files.readString(folder.resolve("engine.log")).contains("Job report moves to child JVMs"));
+            Files.delete(report.fault(0, "HOLD"));
+            report.await(report.all());
+            report.assertRightAndNeverFailed();
+        }
+    }
+
+    private static Rig startEmbedded(Path folder) throws Exception {
+        return new Rig(folder, List.of("-Xmx512m", "-XX:TieredStopAtLevel=1"), "cores=1").start();
+    }
+
+    /** Its map heeds no interrupt. A survey has a higher priority, and needs its core. */
+    private static TestJob holdALowJob(Rig rig) throws Exception {
+        TestJob report = new TestJob(rig, "report", 1, TestJob.ordinaryFiles(1));
+        report.reopenAt(Priority.LOW);
+        report.arm(0, "HOLD");
+        report.ask(report.all(), false);
+        report.awaitHeld(0);
+        return report;
     }
 }

@@ -160,7 +160,7 @@ final class Rig implements Closeable {
         }
     }
 
-    private String logWithThreads() {
+    String logWithThreads() {
         try {
             String jstack =
                     Path.of(System.getProperty("java.home"), "bin", "jstack").toString();

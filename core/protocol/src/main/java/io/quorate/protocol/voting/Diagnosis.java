@@ -99,11 +99,10 @@ final class Diagnosis {
                     "the job is nondeterministic: %s has two different results, each computed by %d sites. Cancel it, mend it, and submit it under a new ID"
                             .formatted(job.describe(tally.conflict().getAsInt()), federation.witnesses()));
         }
-        List<String> silent = presence.silent();
-        if (federation.size() - silent.size() < federation.quorum()) {
+        if (!presence.hearsAQuorum()) {
             return Optional.of(
                     "a result needs %d of the %d sites, and these are silent: %s. The job goes on by itself when enough are back"
-                            .formatted(federation.quorum(), federation.size(), Texts.list(silent)));
+                            .formatted(federation.quorum(), federation.size(), Texts.list(presence.silent())));
         }
         if (lineup.present(job.order()).size() < federation.witnesses()) {
             // The remedy is this site's own text, and comes first, so that no peer's words can replace it or crowd it

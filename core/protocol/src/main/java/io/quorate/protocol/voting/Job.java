@@ -296,9 +296,10 @@ final class Job {
                         inAnyRun(Recovery::isAtWork) ? LONGEST_TASK_MILLIS : LONGEST_IDLE_MILLIS);
     }
 
-    /** Whether the job has not advanced for so long that it is worth risking what the engine has computed. */
+    /** Whether the job has not advanced for so long that it is worth risking what the engine has computed. One that is not stalled may be waiting for a standby, which takes up to half the time of the run. */
     boolean standsStill(long longestTaskMillis) {
-        return !waitsForScratch() && hasStoppedFor(clock.allowanceMillisAt(advancedAtMillis), longestTaskMillis);
+        return !waitsForScratch()
+                && hasStoppedFor(clock.allowanceMillisAt(advancedAtMillis), advancedAtMillis + longestTaskMillis);
     }
 
     private boolean hasStoppedFor(long ifStalledMillis, long otherwiseMillis) {

@@ -33,6 +33,7 @@ final class JobQueue {
     private static final long RETRY_MILLIS = 60_000;
 
     private final Context context;
+    private final Presence presence;
     private final Map<String, DeferralRecord> recovered;
     private final SortedMap<String, QueuedJob> jobs = new TreeMap<>();
     private final MemoryAllocation memory;
@@ -45,7 +46,8 @@ final class JobQueue {
     private Priority enginesOwnWork = Priority.LOW;
     private Priority toldToEngine = Priority.LOW;
 
-    JobQueue(Context context, QueueLimits limits, Recovered journal) {
+    JobQueue(Context context, Presence presence, QueueLimits limits, Recovered journal) {
+        this.presence = presence;
         this.context = context;
         memory = new MemoryAllocation(context.federation().witnesses(), limits);
         recovered = journal.readAll(Deferrals.PREFIX, DeferralRecord.parser());
@@ -184,7 +186,8 @@ final class JobQueue {
         boolean standsStill = job.is(each -> each.standsStill(deferrals.stretch(Job.LONGEST_TASK_MILLIS)));
         boolean isMended = job.is(Job::takeNewAgreement) && !standsStill;
         List<QueuedJob> behind = standsStill ? order.subList(order.indexOf(job) + 1, order.size()) : List.of();
-        if (!behind.isEmpty()) {
+        // Without a quorum, no other job would do better.
+        if (!behind.isEmpty() && presence.hearsAQuorum()) {
             long patienceMillis = behind.stream()
                     .mapToLong(other -> other.deferrals.stretch(context.timing().allowanceMillis()))
                     .min()

@@ -96,7 +96,7 @@ public final class Jobs {
 
     public Jobs(Context context, Presence presence, Trust trust, Host host, QueueLimits limits, Recovered journal) {
         this.context = context;
-        queue = new JobQueue(context, limits, journal);
+        queue = new JobQueue(context, presence, limits, journal);
         late = new LateJobs(context, host);
         suspended = new SuspendedJobs(context, journal);
         history = new History(context.archive());
@@ -342,9 +342,9 @@ public final class Jobs {
 
     private Optional<String> obstacleToEveryJob() {
         Federation federation = context.federation();
-        List<String> silent = site.presence().silent();
-        if (federation.size() - silent.size() < federation.quorum()) {
-            return Optional.of("too many sites are silent for any job to end: " + Texts.list(silent));
+        if (!site.presence().hearsAQuorum()) {
+            return Optional.of("too many sites are silent for any job to end: "
+                    + Texts.list(site.presence().silent()));
         }
         List<String> absent = federation.sites().stream()
                 .filter(each -> site.presence().absence(each).isPresent())

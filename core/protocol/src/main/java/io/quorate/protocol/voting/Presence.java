@@ -83,4 +83,9 @@ public final class Presence {
                 .filter(impediment -> !impediment.isEmpty())
                 .map(impediment -> "cannot compute (" + impediment + ")");
     }
+
+    boolean hearsAQuorum() {
+        return context.federation().size() - silent().size()
+                >= context.federation().quorum();
+    }
 }

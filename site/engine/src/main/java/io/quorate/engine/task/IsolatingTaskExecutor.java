@@ -155,6 +155,10 @@ final class IsolatingTaskExecutor implements TaskExecutor {
         return child().filter(ChildTaskExecutor::isOnFirstTask).isPresent();
     }
 
+    void leaveSharedJvm() {
+        job.stopSharingJvm();
+    }
+
     /** May be called from any thread. */
     Optional<ChildTaskExecutor> child() {
         return Optional.ofNullable(child);

@@ -44,6 +44,8 @@ public final class TaskRunner {
     private static final long WATCH_MILLIS = 100;
     // Ten seconds for cancelled work to notice. After that its thread counts as a runaway.
     private static final int GRACE_HEARTBEATS = 20;
+    // The kernel notices within a few records that it was stopped, so a task that needs longer is busy with one record.
+    private static final long STOP_SECONDS = 2;
 
     // However strict an operator is with jobs, a busy machine may need this long to start a JVM or sync a file.
     private static final long LEAST_SITE_LIMIT_SECONDS = 60;
@@ -210,8 +212,22 @@ public final class TaskRunner {
                     taskExecutor.killChild();
                     interruptWorker();
                     abandoned.put(work, 0);
+                    CompletableFuture.delayedExecutor(STOP_SECONDS, TimeUnit.SECONDS, threads)
+                            .execute(() -> checkStopped(work));
                 }
                 running.decrementAndGet();
+            }
+        }
+
+        /** Only a child JVM can be stopped for sure. In this one, each pause of the job would leave more threads behind. */
+        private void checkStopped(Future<?> work) {
+            if (!work.isDone()
+                    && !progress.isWaitingForSite()
+                    && !driverStatus.isClosed(taskBatch.job().serial())) {
+                LOG.warn(
+                        "Job {} moves to child JVMs, since a task that was stopped runs on",
+                        taskBatch.job().id());
+                taskExecutor.leaveSharedJvm();
             }
         }
 
