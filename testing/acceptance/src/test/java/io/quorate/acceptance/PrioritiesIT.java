@@ -106,7 +106,7 @@ class PrioritiesIT {
 
     private static long greedyTasks() {
         return ProcessHandle.allProcesses()
-                .filter(process -> Lab.commandLine(process).startsWith(SLEEP))
+                .filter(process -> Lab.commandLine(process).startsWith(SLEEP.replace(' ', '\0')))
                 .count();
     }
 }
