@@ -182,7 +182,7 @@ final class Datasets {
             BindDataset.Builder request, LocalDataset local, Optional<String> jobId, boolean bound, Deadline deadline) {
         Surveys surveys = new Surveys(
                 sites, local.root(), Manifests.baseRoots(local.manifest()), Surveys.Reading.EVERY_FILE, priority);
-        Delivery delivery = new Delivery(local, jobId, surveys);
+        Delivery delivery = new Delivery(local, jobId, surveys, sites.threads());
         // The only point of putting a bound dataset is to refill the others, so that is waited for.
         LongSupplier refilled = bound ? delivery::sentBytes : () -> 0;
         Function<Site, Surveys.Survey> send =
@@ -220,7 +220,9 @@ final class Datasets {
 
     private void require(ExpectedFiles expected, BindDataset dataset, String subject, Deadline deadline) {
         expected.requireAmong(
-                manifestOf(dataset, deadline), subject, new SiteChecksums(sites, dataset.getRoot(), deadline)::of);
+                manifestOf(dataset, deadline),
+                subject,
+                new SiteChecksums(sites, dataset.getRoot(), priority, deadline)::of);
     }
 
     Hashing hash(String path, Deadline deadline) {

@@ -110,6 +110,7 @@ final class Preparation {
                 .setSpecification(program.forMaps(layout.orElseGet(() -> program.layoutFor(LEAST_ASSUMED_BYTES, 1))))
                 .setMaxRejected(program.rejectLimit())
                 .setPriority(request.options.getPriority())
+                .setChecksums(request.checksums)
                 .setKeepNothing(layout.isEmpty())
                 .build();
         List<String> ready = views.answers().keySet().stream()

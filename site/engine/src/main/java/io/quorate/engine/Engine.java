@@ -4,6 +4,7 @@ import io.quorate.engine.ControlServer.Connection;
 import io.quorate.engine.model.Assignment;
 import io.quorate.engine.model.DriverStatus;
 import io.quorate.engine.model.HashingResult;
+import io.quorate.engine.model.HashingStep;
 import io.quorate.engine.model.JobHandle;
 import io.quorate.engine.plan.JobStages;
 import io.quorate.engine.plan.Planner;
@@ -15,6 +16,7 @@ import io.quorate.engine.spark.SparkDriver;
 import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.wire.ChecksumFiles;
+import io.quorate.protocol.wire.Checksummed;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.EngineEvent;
 import io.quorate.protocol.wire.RunTasks;
@@ -269,27 +271,38 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
     }
 
     private void checksum(ChecksumFiles request) {
+        Consumer<EngineEvent.Builder> end = beginWork(request.getPriority());
+        checksum(request, answer -> end.accept(EngineEvent.newBuilder().setChecksummed(answer)));
+    }
+
+    /** Lower work pauses from now until the result is given the answer for the coordinator. */
+    Consumer<EngineEvent.Builder> beginWork(int priority) {
+        act(() -> planner.preemption().workBegan(Priority.of(priority)));
+        return answer -> act(() -> {
+            planner.preemption().workEnded(Priority.of(priority));
+            send(answer.build());
+        });
+    }
+
+    void checksum(ChecksumFiles request, Consumer<Checksummed> answer) {
         planner.workArrived();
-        spark.checksum(
-                request,
-                answer -> act(() ->
-                        send(EngineEvent.newBuilder().setChecksummed(answer).build())));
+        spark.checksum(request, this::hostsOf, answer);
+    }
+
+    private Map<Integer, List<String>> hostsOf(List<HashingStep> steps) {
+        return storeHasHosts() ? locator.hostsOf(steps) : Map.of();
     }
 
     private void survey(SurveyFiles request) {
-        Priority priority = Priority.of(request.getPriority());
-        planner.preemption().workBegan(priority);
+        Consumer<EngineEvent.Builder> end = beginWork(request.getPriority());
         survey(
                 request,
                 listed -> listed,
-                answer -> act(() -> {
-                    planner.preemption().workEnded(priority);
-                    send(EngineEvent.newBuilder().setSurveyed(answer).build());
-                }));
+                answer -> end.accept(EngineEvent.newBuilder().setSurveyed(answer)));
     }
 
     void survey(SurveyFiles request, UnaryOperator<HashingResult.Listed> afterListing, Consumer<Surveyed> answer) {
         planner.workArrived();
-        spark.survey(request, steps -> storeHasHosts() ? locator.hostsOf(steps) : Map.of(), afterListing, answer);
+        spark.survey(request, this::hostsOf, afterListing, answer);
     }
 }

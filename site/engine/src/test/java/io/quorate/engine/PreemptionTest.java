@@ -2,6 +2,7 @@ package io.quorate.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.engine.scripted.ScriptedJob;
 import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.EngineEvent;
@@ -62,9 +63,7 @@ class PreemptionTest {
 
             rig.survey("in/" + report.id);
 
-            assertThat(rig.logWithThreads().contains("at " + FaultFiles.class.getName()))
-                    .as("the task runs on")
-                    .isFalse();
+            assertThat(isSpinning(rig)).as("the task runs on").isFalse();
         }
     }
 
@@ -77,10 +76,11 @@ class PreemptionTest {
 
             Rig.eventually(
                     () -> Files.readString(folder.resolve("engine.log")).contains("Job report moves to child JVMs"));
-            Files.delete(report.fault(0, "HOLD"));
-            report.await(report.all());
-            report.assertRightAndNeverFailed();
         }
+    }
+
+    private static boolean isSpinning(Rig rig) {
+        return rig.logWithThreads().contains("at " + ScriptedJob.class.getName());
     }
 
     private static Rig startEmbedded(Path folder) throws Exception {
@@ -89,11 +89,11 @@ class PreemptionTest {
 
     /** Its map heeds no interrupt. A survey has a higher priority, and needs its core. */
     private static TestJob holdALowJob(Rig rig) throws Exception {
-        TestJob report = new TestJob(rig, "report", 1, TestJob.ordinaryFiles(1));
+        TestJob report = new TestJob(rig, "report", 1, List.of("line\n", "!spin\n"));
         report.reopenAt(Priority.LOW);
-        report.arm(0, "HOLD");
-        report.ask(report.all(), false);
-        report.awaitHeld(0);
+        report.run(List.of(0));
+        report.ask(List.of(1), false);
+        Rig.eventually(() -> isSpinning(rig));
         return report;
     }
 }

@@ -26,6 +26,7 @@ import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.ClientRole;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Priority;
+import io.quorate.protocol.wire.ChecksumFiles;
 import io.quorate.protocol.wire.CutStripes;
 import io.quorate.protocol.wire.PrepareFiles;
 import io.quorate.protocol.wire.Proposal;
@@ -297,6 +298,13 @@ class SecurityIT {
 
         assertRefused(submitter, job, "takes the role 'operate'");
         assertThat(List.of(
+                        as(submitter)
+                                .call(
+                                        FileServiceGrpc.getChecksumMethod(),
+                                        ChecksumFiles.newBuilder()
+                                                .setPriority(high)
+                                                .build()
+                                                .toByteString()),
                         as(submitter)
                                 .call(
                                         FileServiceGrpc.getSurveyMethod(),

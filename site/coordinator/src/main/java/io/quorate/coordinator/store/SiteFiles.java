@@ -166,7 +166,7 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
 
     @Override
     public void checksum(ChecksumFiles request, StreamObserver<Checksummed> reply) {
-        answer(reply, () -> checksums.answer(request));
+        answerAt(request.getPriority(), reply, () -> checksums.answer(request));
     }
 
     @Override
