@@ -88,6 +88,11 @@ final class Datasets {
         LocalDataset local;
         try {
             BoundJobs.ProvenResult result = jobs.committed(jobId);
+            if (result.outcome().hasFolders()) {
+                throw QuorateException.refused(
+                        "job " + jobId
+                                + " has written into folders; `quorate get` those that you want, and make the dataset with `quorate dataset put`");
+            }
             local = result.outcome().parts().stream()
                                     .mapToLong(Part::getLengthBytes)
                                     .sum()
@@ -223,6 +228,11 @@ final class Datasets {
                 manifestOf(dataset, deadline),
                 subject,
                 new SiteChecksums(sites, dataset.getRoot(), priority, deadline)::of);
+    }
+
+    Optional<String> refill(String name, String site, Deadline deadline) {
+        BindDataset dataset = Requests.datasetOf(find(name, deadline).getDataset());
+        return new Refill(sites, dataset, manifestOf(dataset, deadline)).at(site, deadline);
     }
 
     Hashing hash(String path, Deadline deadline) {
