@@ -70,6 +70,12 @@ class PlannerPropertiesTest {
         history.check(history::pauseOrResume);
     }
 
+    @Property(tries = 300, shrinking = ShrinkingMode.OFF)
+    void soItIsWhereReducesAreStoppedForLostInput(@ForAll long seed) {
+        History history = new History(new FakeSpark(new Planner(Optional.empty(), 1)), seed, 12, "a1", "a2", "a3");
+        history.check(history::hearOfLostExecutors);
+    }
+
     private static final class History {
         private final FakeSpark spark;
         private final Random random;
@@ -168,6 +174,12 @@ class PlannerPropertiesTest {
 
         private void pauseBelow(Priority priority) {
             spark.make(() -> spark.planner.preemption().pauseBelow(priority));
+        }
+
+        void hearOfLostExecutors() {
+            if (!spark.running.isEmpty()) {
+                any(spark.running).sayThatItStillFetches();
+            }
         }
 
         void passTimeOrChangeExecutors() {
