@@ -2,6 +2,7 @@ package io.quorate.client;
 
 import io.grpc.Deadline;
 import io.quorate.protocol.evidence.RequestRules;
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.wire.BindDataset;
 import io.quorate.protocol.wire.Manifest;
 import java.nio.file.Path;
@@ -32,7 +33,8 @@ record Refill(Sites sites, BindDataset dataset, Manifest manifest) {
     }
 
     private Surveys.Survey deliver(Site site) {
-        Surveys surveys = new Surveys(sites, dataset.getRoot(), dataset.getBaseRootsList(), Surveys.Reading.EVERY_FILE);
+        Surveys surveys = new Surveys(
+                sites, dataset.getRoot(), dataset.getBaseRootsList(), Surveys.Reading.EVERY_FILE, Priority.NORMAL);
         if (isDelivered()) {
             return surveys.ask(site);
         }
@@ -44,6 +46,7 @@ record Refill(Sites sites, BindDataset dataset, Manifest manifest) {
                 manifest,
                 dataset.getManifestDigest(),
                 (path, use) -> relay.lend(positions.get(path), use));
-        return new Delivery(borrowed, Optional.empty(), surveys).refill(sites, site, dataset.getName());
+        return new Delivery(borrowed, Optional.empty(), surveys, sites.threads())
+                .refill(sites, site, dataset.getName());
     }
 }
