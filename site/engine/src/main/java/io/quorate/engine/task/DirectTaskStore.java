@@ -4,7 +4,10 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
 import io.quorate.engine.task.MachineSettings.Compression;
+import io.quorate.kernel.Dataset;
+import io.quorate.kernel.SampleExchange;
 import io.quorate.kernel.Split;
+import io.quorate.kernel.input.StoredFile;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.DamagedInput;
 import io.quorate.protocol.wire.Manifest;
@@ -17,6 +20,9 @@ import io.quorate.store.WrongBytesException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** The store for the tasks of one batch, in the executor. It serves them wherever they run. */
@@ -27,16 +33,23 @@ final class DirectTaskStore implements TaskStore, Closeable {
     private final Store store;
     private final LocalJobs jobs;
     private final Compression compression;
+    private final SampleExchange samples;
     private final Progress progress;
 
     /** Null until the first read. It stays open: the next split is likely in the same file, and opening costs round trips. */
     private CheckedDataset dataset;
 
+    /** Null until a map has asked for it. */
+    private StoredFile judgedFile;
+
+    private int judgedFileNumber;
+
     private ChunksRead chunksRead = new ChunksRead();
     /** Null unless a part is being written. */
     private Outputs.PartWriter part;
 
-    DirectTaskStore(Store store, LocalJobs jobs, Compression compression, Progress progress) {
+    DirectTaskStore(Store store, LocalJobs jobs, Compression compression, SampleExchange samples, Progress progress) {
+        this.samples = samples;
         this.store = store;
         this.jobs = jobs;
         this.compression = compression;
@@ -85,6 +98,49 @@ final class DirectTaskStore implements TaskStore, Closeable {
         } catch (DamagedInputException damage) {
             throw located(damage);
         }
+    }
+
+    @Override
+    public Map<Dataset.Chunk, byte[]> readTogether(TaskSpec spec, List<Dataset.Chunk> chunks) throws IOException {
+        Manifest manifest = jobs.of(spec.job()).input().manifest();
+        progress.waitForSite();
+        Map<Dataset.Chunk, byte[]> read = ScatteredReads.read(chunks, () -> {
+            progress.tick();
+            return new CheckedDataset(store, spec.job(), manifest, new Progress());
+        });
+        progress.returnToJob();
+        return read;
+    }
+
+    /** Each map of a preparation must itself read all that it relies on, since that is what it hashes. */
+    @Override
+    public StoredFile file(TaskSpec spec, int file, Supplier<StoredFile> fresh) {
+        if (judgedFile == null || judgedFileNumber != file || spec.job().preparing()) {
+            judgedFile = fresh.get();
+            judgedFileNumber = file;
+        }
+        return judgedFile;
+    }
+
+    /** Waiting for other machines is no hang of the job's. */
+    @Override
+    public SampleExchange samples() {
+        return new SampleExchange() {
+            @Override
+            public Optional<byte[]> await(String sample) throws IOException {
+                progress.waitForSite();
+                Optional<byte[]> bounds = samples.await(sample);
+                progress.returnToJob();
+                return bounds;
+            }
+
+            @Override
+            public void offer(String sample, Optional<byte[]> bounds) {
+                progress.waitForSite();
+                samples.offer(sample, bounds);
+                progress.returnToJob();
+            }
+        };
     }
 
     @Override
