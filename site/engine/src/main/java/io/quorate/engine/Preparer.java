@@ -47,6 +47,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
@@ -87,7 +88,7 @@ final class Preparer {
 
     /** Returns at once. It is a survey whose new files are mapped after the listing. That hashes what the maps did not. */
     void prepare(PrepareFiles request) {
-        inTurn(request.getRequest(), request.getRoot(), id -> {
+        inTurn(request.getRequest(), request.getRoot(), request.getPriority(), id -> {
             Prepared.Builder answer = Prepared.newBuilder().setRequest(request.getRequest());
             long[] rememberedBytes = {0};
             UnaryOperator<HashingResult.Listed> mapping = listed -> {
@@ -174,7 +175,7 @@ final class Preparer {
 
     /** Returns at once. The sample runs the job's code, so it is taken by a job of one map. */
     void cut(CutStripes request) {
-        inTurn(request.getRequest(), request.getRoot(), id -> {
+        inTurn(request.getRequest(), request.getRoot(), request.getPriority(), id -> {
             StripesCut.Builder answer = StripesCut.newBuilder();
             try {
                 List<ManifestFile> files = request.getFilesCount() > 0
@@ -194,6 +195,7 @@ final class Preparer {
                                                 .mapToLong(ManifestFile::getLengthBytes)
                                                 .max()
                                                 .orElseThrow()))
+                        .setPriority(request.getPriority())
                         .addStripes(0)
                         .build();
                 if (request.getSpecification().getStripes() > 1) {
@@ -207,14 +209,15 @@ final class Preparer {
     }
 
     /** No client can give a job such an ID. */
-    private void inTurn(long request, String root, Function<String, EngineEvent.Builder> work) {
+    private void inTurn(long request, String root, int priority, Function<String, EngineEvent.Builder> work) {
         wanted.add(request);
         String id = locks.intern("prepare:" + root.replaceAll("\\W", "-"));
         threads.execute(() -> {
             synchronized (id) {
-                EngineEvent answer = work.apply(id).build();
+                Consumer<EngineEvent.Builder> end = engine.beginWork(priority);
+                EngineEvent.Builder answer = work.apply(id);
                 wanted.remove(request);
-                engine.act(() -> engine.send(answer));
+                end.accept(answer);
             }
         });
     }

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The sites have memory for one of these jobs, and not for two. */
 class MemoryOrderScenarioTest {
@@ -80,7 +79,6 @@ class MemoryOrderScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a deferral is never taken back", withExceptions = AssertionError.class)
     void aDeferredJobThatRunsAgainKeepsItsMemoryWhenALaterOneIsBound() {
         limitScratchTo(60);
         FakeJob deferred = bind(

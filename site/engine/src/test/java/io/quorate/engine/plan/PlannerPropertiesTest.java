@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.quorate.engine.model.AttemptOutcome;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.RunTasks;
@@ -62,6 +63,13 @@ class PlannerPropertiesTest {
         history.check(history::passTimeOrChangeExecutors);
     }
 
+    @Property(tries = 500, shrinking = ShrinkingMode.OFF)
+    void soItIsWhereTheJobIsPausedAtAnyMoment(@ForAll long seed) {
+        FakeSpark spark = new FakeSpark(new Planner(Optional.empty(), 1));
+        History history = new History(spark, seed, seed % 2 == 0 ? 12 : 150, "a1", "a2", "a3");
+        history.check(history::pauseOrResume);
+    }
+
     @Property(tries = 300, shrinking = ShrinkingMode.OFF)
     void soItIsWhereReducesAreStoppedForLostInput(@ForAll long seed) {
         History history = new History(new FakeSpark(new Planner(Optional.empty(), 1)), seed, 12, "a1", "a2", "a3");
@@ -100,6 +108,7 @@ class PlannerPropertiesTest {
                 spark.make(isFault ? this::disturb : any(moves));
             }
             machines.stream().filter(name -> !spark.hasExecutor(name)).forEach(this::join);
+            pauseBelow(Priority.LOW);
             spark.spoiling.clear();
             answerEveryRequest();
             for (int round = 0; round <= layout.lastRound(); round++) {
@@ -148,6 +157,24 @@ class PlannerPropertiesTest {
             spark.finishAll();
             spark.tick(TICKS_TO_RETRY);
             spark.finishAll();
+        }
+
+        void pauseOrResume() {
+            int fate = random.nextInt(40);
+            if (fate == 0) {
+                pauseBelow(Priority.HIGH);
+                int stages = spark.stages.size();
+                spark.tick(random.nextInt(3));
+                assertThat(spark.stages).as("the stages of a paused job").hasSize(stages);
+            } else if (fate < 6) {
+                pauseBelow(Priority.NORMAL);
+            } else if (fate < 9) {
+                spark.tick(1);
+            }
+        }
+
+        private void pauseBelow(Priority priority) {
+            spark.make(() -> spark.planner.preemption().pauseBelow(priority));
         }
 
         void hearOfLostExecutors() {
