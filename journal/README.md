@@ -106,6 +106,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [removal-by-age](removal-by-age.md) | Whose clock says that a result is old? |
 | [folders-with-proof](folders-with-proof.md) | How does a bank verify its folder, and learn nothing of the others? |
 | [watching-deliveries](watching-deliveries.md) | Who knows which deliveries are expected? |
+| [one-queue](one-queue.md) | Who gets cores, scratch space and memory, so that nothing delays the night? |
 
 ## Other people's jobs
 
