@@ -2,6 +2,7 @@ package io.quorate.protocol.simulation;
 
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.RunTasks;
@@ -27,6 +28,8 @@ final class OpenedJob {
     final BitSet rotten = new BitSet();
 
     boolean reuses;
+
+    Priority priority = Priority.NORMAL;
 
     private final Stripes stripes;
     private final TaskLayout layout;

@@ -1,7 +1,10 @@
 package io.quorate.engine.spark;
 
+import com.google.protobuf.ByteString;
 import io.quorate.engine.model.Assignment;
 import io.quorate.engine.model.HeldOutput;
+import io.quorate.engine.model.SampleAnswer;
+import io.quorate.engine.model.TaskBatch;
 import io.quorate.engine.plan.JobStages;
 import io.quorate.engine.plan.TaskReport;
 import io.quorate.engine.task.KeyProbe;
@@ -41,11 +44,20 @@ final class Messages {
     /** Answered with whether the run is to leave its output to another. Only then does the report count. */
     record OutputHeld(int job, long run, HeldOutput held, TaskReport last) implements Serializable {}
 
+    /** Answered with a further {@link TaskBatch} of at most so many maps, or with {@link Refused}. */
+    record BatchEnded(int job, long run, int mostMaps, TaskReport last) implements Serializable {}
+
     /** Answered with {@link LeftOutputs}. */
     record WritingStarts(int job, long run) implements Serializable {}
 
     /** The runs whose output the asking one writes with its own. */
     record LeftOutputs(List<Long> runs) implements Serializable {}
+
+    /** Answered with a {@link SampleAnswer}, or with {@link Refused}. */
+    record SampleWanted(int job, String sample, String machine) implements Serializable {}
+
+    /** @param bounds what the machine has found, unless it failed */
+    record SampleTaken(int job, String sample, String machine, List<ByteString> bounds) implements Serializable {}
 
     /** The run's task, or Spark's writing of its output, has met an error of a disk. */
     record DiskFailed(int job, long run, String description) implements Serializable {}

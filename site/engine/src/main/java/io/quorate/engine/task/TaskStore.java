@@ -1,8 +1,14 @@
 package io.quorate.engine.task;
 
 import com.google.protobuf.ByteString;
+import io.quorate.kernel.Dataset;
+import io.quorate.kernel.SampleExchange;
+import io.quorate.kernel.input.StoredFile;
 import io.quorate.store.ChunksRead;
 import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * All that a running task may do with the site's store: read its job's dataset, and write its own part. A child JVM has
@@ -14,8 +20,23 @@ interface TaskStore {
 
     void startMap(TaskSpec spec) throws IOException;
 
-    /** See {@link io.quorate.kernel.Dataset#read}. */
+    /** See {@link Dataset#read}. */
     void read(TaskSpec spec, int file, long positionBytes, byte[] target, int offset, int length) throws IOException;
+
+    /** See {@link Dataset#readTogether}. A child JVM reads one chunk at a time. */
+    default Map<Dataset.Chunk, byte[]> readTogether(TaskSpec spec, List<Dataset.Chunk> chunks) throws IOException {
+        return Map.of();
+    }
+
+    /** May return what an earlier task has made of the same file, whose head then need not be judged again. */
+    default StoredFile file(TaskSpec spec, int file, Supplier<StoredFile> fresh) {
+        return fresh.get();
+    }
+
+    /** A child JVM takes its own samples. */
+    default SampleExchange samples() {
+        return SampleExchange.NONE;
+    }
 
     /** Returns what the map has read of its file, if that had no digest yet. */
     ChunksRead finishMap(TaskSpec spec) throws IOException;
