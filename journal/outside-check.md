@@ -254,3 +254,19 @@ the schedule, the failure, and the earlier runs.
 
 On `d256f4d`, seed 906 (`--duration 4m --workers 2 --store hdfs`) had 279 jobs, 1,339 calls and 20 faults in 0.19 hours, and all fifteen verdicts held.
 No fault in it was aimed at the mended write.
+
+### With a second checker
+
+On commit `ed36ff6e`, **all fifteen verdicts held** in one run: seed 2742 with `--lies`, which made 117 jobs, 574 calls and 12 faults in seven minutes.
+An earlier run, seed 2732 on `f82cd2a0`, had broken `VOTED` and `SAVED` by one `get` that exited 4 on a starved host. Its cause was not proven.
+
+A second checker, which is not part of this repository, judges a record against the whole list above. Its runs take 21 minutes each.
+
+| Commit | Seed | Store | Jobs | Faults | Held | Broken | Untested |
+|---|---|---|---|---|---|---|---|
+| `ed36ff6e` | 2741 | Local | 164 | 32 | 59 | 0 | 8 |
+| `79eca834` | 2743 | HDFS | 183 | 30 | 58 | 0 | 9 |
+| `34ef577b` | 2744 | Local | 216 | 34 | 59 | 0 | 8 |
+| `fd78d196` | 3701 | Local | 126 | 24 | 57 | 2 | 8 |
+
+In the last run P2 and P46 were broken by two receipts with [a field that the checker does not know](maps-packed-by-bytes.md). Jobs of that size no longer have it.
