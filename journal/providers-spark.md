@@ -46,3 +46,15 @@ began while the last one's empty final task still ran. It so shared the finished
 - `spark.executor.minMemoryOverhead` does not exist in 3.5. With `memoryOverhead`, YARN gave 3,072 MB to an executor with a heap of 1 GB and two cores, on both versions.
 - With the UI on, Spark 3.5 on YARN needs YARN's proxy jar. A distribution has it, and our assembled installation did not.
 - A master of another version only logs an error, and the driver waits. No public call tells a master's version, so `site check` reads it from the master's page.
+
+## What has been run
+
+| What | Where |
+|---|---|
+| Standalone Spark 3.5.10 (with HDFS), 4.0.5 and 4.3.0 in one federation: the main job through a corrupt map and a lost machine, child JVMs, the UI and the history server | `SparkVersionsIT`, in `.ci/run` |
+| Spark 3.5.9 and 4.3.0 on Hadoop 3.5.0's ResourceManager and two NodeManagers on one host: child JVMs, and the main job through a corrupt map and a lost NodeManager | `testing/scripts/yarn/run` in the source, by hand |
+| Dynamic allocation, the shuffle service and speculation, on the archive's own Spark, standalone | `DynamicAllocationIT` and the engine's tests |
+| The main job without faults on standalone 4.1.4 and 4.2.1, and from the archive in the sandbox on 3.5.10 | Once, by hand |
+| The archive's own Spark, standalone | The build's tests; [separate machines](../docs/internals/separate-machines.md) |
+
+`testing/scripts/check-systemd` has run the unit under Debian 12's systemd 252, in a container.
