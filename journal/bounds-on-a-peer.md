@@ -62,3 +62,33 @@ kept every promise. Two scenarios that forbid a needless takeover failed, as the
 
 A site that has lost both a file and its index still gathers the file's digests in memory, 52 MB for 100 GiB, though no peer can bring that about.
 Clients, and a site that claims to have lost all its output, are in [bounds-on-a-client](bounds-on-a-client.md).
+
+## The sum
+
+Every string, byte array and list in a peer's message has a limit in `MessageLimits`, and a message that exceeds one is dropped. A new field
+without a limit fails the build. What a site then keeps is charged to the peer that caused it, so a liar cannot use up a correct peer's share.
+The totals are arithmetic, for one liar.
+
+| What | Limit for each peer | Worst total | Beyond it |
+|---|---|---|---|
+| Messages that wait for the core thread | 4 MiB of heap, and one message from each of 8 streams. A message has at most 8 MiB and 250,000 fields | 230 MiB | The peer is not read; a larger message is dropped |
+| Messages for a peer that does not read | 32 MiB | 32 MiB | Dropped, and repaired by the protocol |
+| Pledges, votes, reveals and their signatures on tasks that are not agreed, in all jobs. The journal holds less | 96 MiB | 98 MiB | The peer is heard only on tasks that are agreed or that this site has run, and its reveals are not kept |
+| Open tasks on which it has more than one pledge or vote | 256 in each job | 200 KiB for each job | Only its newest are kept |
+| Claims, statements and sequence numbers | 170 KiB for each open job | 48 MiB with 288 jobs | Dropped |
+| Votes on jobs that are not bound here yet | 32 messages of 64 KiB | 13 MiB | The oldest is dropped |
+| Register values without evidence, and names that only this peer speaks of | 16 MiB; 128 names, and 16,384 during a catch-up | 30 MiB | Dropped |
+| Reads of the store, for pieces and proofs | 128 at once, of 64 KiB each, on four threads of its own | 8 MiB | Dropped |
+| Reads whose piece is not sent | 1,024 in a period, which starts at 32 s and doubles | 64 MiB read in a period | Dropped |
+| Ended jobs that are read from the journal for one message | 2 MiB of decisions | 8 MiB | The peer says the rest again |
+| Ended jobs that are restored because a peer says that it lost them | 16 MiB that are copied, and 16 MiB that are recomputed | 32 MiB | The others wait, on disk |
+| Signed votes of others in one answer | 16 MiB | | The peer asks again |
+| Replies from the register | 8 MB a second | | Dropped |
+| Lines in the log about its link | Two in 10 s, of 300 characters | | Not logged |
+| **In all** | | **500 MiB of heap** | |
+
+Two more costs grow with the jobs that clients have bound. A liar can add about 100 bytes for each task of a running job, by disputing it, and
+about 500 bytes for each task that a correct site has run, which the limit on tasks allows for. It can also make waiting jobs begin, within that limit: one job more than
+65,536 tasks at a site, which the other sites then follow. With f above 1, add 512 MiB of heap for each further liar.
+
+A site's reply to a client has at most 8 MiB and 250,000 fields, and a value is parsed only once a quorum's signatures on it are checked.
