@@ -44,3 +44,17 @@ The last is silent while nothing is missing, and the same request serves a broke
 - We assumed that a standby which is asked to break a tie has both votes. On two cores, a test that pauses the standby showed otherwise:
   its link to one active site was dialled afresh, it compared its result with the loser's vote alone, announced a dispute, and so called in
   the second standby too. A tie-breaker now announces a dispute only once it has every active site's vote.
+
+## What small jobs send
+
+| Job | Sites | Tasks | Intermediate data | Sent | Share |
+|---|---|---|---|---|---|
+| Sort of one line | 4 | 2 | 52 B | 64 KB | |
+| Maps of 20 ms that write 13 KB, in 6 stripes | 4 | 6,252 | 81 MB | 275 KB | 0.34% |
+| Maps of 3 s that write 30 KB | 4 | 1,002 | 30 MB | 236 KB | 0.79% |
+| Settlement of 300 MiB | 7 | 93 | 94 MB | 248 KB | 0.26% |
+| The same | 10 | 93 | 94 MB | 538 KB | 0.57% |
+| Settlement of 385 MiB, in 7 stripes | 7 | 588 | 117 MB | 773 KB | 0.66% |
+| Settlement of 1,100 MiB, in 10 stripes | 10 | 770 | 326 MB | 1.9 MB | 0.58% |
+
+The rows on maps are from the simulation, which leaves out framing, and the others from a lab's links.

@@ -64,3 +64,19 @@ That is worked out from 30,000 tasks; [a run of that size](ten-times-the-night.m
 The rule would be: after a peer's miss, answer it only on results that were computed twice. A prototype made the first miss spend a machine's budget for good.
 With one flipped bit in 400 maps, the standby ran 109 tasks for 1. A site cannot tell a liar's miss from the one that its own error, or a correct peer's, causes.
 Nor would it be less code: a liar sees its miss first and need never confirm it, so the limit on unanswered pledges would have to stay. The budgets stay.
+
+## The rules that follow
+
+| A site **splits** a range when | |
+|---|---|
+| its result differs from a peer's, from the agreed one, or from the one that it pledged | so it pledges one result for a range, and answers one pledge of each peer |
+| a task fails, meets damaged input, or meets trouble twice | so the other tasks do not wait |
+| a peer has 8 open misses at a machine's ranges, or f peers have spoken and the stripe is stuck | so no job waits on a range |
+| a peer has split it, or speaks of one of its tasks | Every answer to a request for lost messages lists the split ranges |
+
+To bound memory, a site votes singly only on the next 700,000 tasks, shared among the stripes.
+
+- **A guess at a range is a guess at each of its machines and tasks.** It is one of each machine's 32 unanswered pledges, and takes the place of the peer's fourth vote on each task. No peer's vote on a range is tested.
+- **A standby learns only the results of ranges.** It learns those of the tasks by computing the range. If its result differs, it splits the range, and the sites that have the tasks' results vote for and reveal them.
+  One site's word is enough, since they must hash to the agreed result. If nobody answers and the stripe is stuck, it runs the range's open tasks again.
+- **A statement travels with the digests of the rounds**, which a standby cannot work out. It takes those that complete a result which f+1 sites have signed for. A site signs only when it knows every task's result.
