@@ -84,3 +84,7 @@ The seeded test passed on its first run, which proved little, so we planted bugs
 
 So random faults find the ordinary mistakes, and miss those that need a particular schedule of lost disks. Those are the model's
 work. One longer run of the seeded test, 16,000 seeds in 200 s on a busy machine, found nothing.
+
+## Limits on the shortcuts
+
+After 2n rounds, only a silent proposer's round is cut short, so that a hopeless instance slows down. While just q sites are up, no round can end without its proposer, so they give it 8 s more.

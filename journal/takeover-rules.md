@@ -68,3 +68,11 @@ been started, on gzip files of 487 and 313 MB beside three small ones, and with 
 - A cold site may end 8 s late, and no more; one case in the table, with two owners, just passes that and starts a standby. A longer `timing.allowance` adds as much to a liar's time.
 - A site whose share is a fifth heavier than every other's, and that is also a fifth slower, is over 40% late. A long job that is nearly all maps then starts a standby near its end.
 - In the simulation a site's stripes do not wait for each other between rounds, as they may in the engine.
+
+## The finer rules
+
+- A site that is quiet or idle for under 5% of the job's time so far is not replaced for that.
+- The longest allowance needs a new vote within that time, or within the least allowance. A longer one would let a liar cost over 2.5 runs and 10 s.
+- A liar that claims a short run starts only one standby early, since the k-th standby believes only the k-th shortest claim.
+- The time that a site spent on redoing disputed tasks is taken off its run. A site that is active in two jobs is timed by a clock at half speed.
+- A standby that still has stripes of its own breaks only a few ties meanwhile.

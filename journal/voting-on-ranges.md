@@ -80,3 +80,5 @@ To bound memory, a site votes singly only on the next 700,000 tasks, shared amon
 - **A standby learns only the results of ranges.** It learns those of the tasks by computing the range. If its result differs, it splits the range, and the sites that have the tasks' results vote for and reveal them.
   One site's word is enough, since they must hash to the agreed result. If nobody answers and the stripe is stuck, it runs the range's open tasks again.
 - **A statement travels with the digests of the rounds**, which a standby cannot work out. It takes those that complete a result which f+1 sites have signed for. A site signs only when it knows every task's result.
+
+A site pledges a range once it could pledge each task, and votes on it only if f peers confirm it or it is agreed.
