@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug that was fixed: how it showed, who found it, the cause, the fix, the test, and what the fix costs. The open ones are in [the README](../../docs/known-issues.md).
+One file for each bug that was fixed: how it showed, who found it, the cause, the fix, the test, and what the fix costs. The open ones are in [the known issues](../../docs/known-issues.md).
 
 - [A file that expanded without end](a-file-that-expanded-without-end.md)
 - [A full scratch disk was voted on](a-full-disk-was-voted-on.md)
