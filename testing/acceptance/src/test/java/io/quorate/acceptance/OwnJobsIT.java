@@ -51,6 +51,7 @@ class OwnJobsIT {
         for (String name : List.of("quorate", "client")) {
             Files.createSymbolicLink(top.resolve(name), Checkout.ROOT.resolve(name));
         }
+        Files.writeString(top.resolve("docs/plain.md"), "a reducer\n");
         Files.writeString(top.resolve("docs/not-utf-8.md"), "café\r\ncafè cafè\n", ISO_8859_1);
         String guide = Files.readString(top.resolve("docs/guide/writing-jobs.md"));
         String commands = SHELL_BLOCK
