@@ -35,6 +35,25 @@ the job ahead lacks.
 These options were weighed by reasoning; only the chosen ones were built. A job that gives up its scratch space could also have left the memory, which would
 have saved a state. It would then neither vote nor say that it steps aside, and one site's full disk would cost each job an allowance.
 
+## The figures
+
+`SIZE=8G testing/bench/beside-greedy-jobs`, on one host of 32 cores: four sites of eight, three turns in one lab, every answer checked. Two streaming jobs spin on every core.
+The aim is 1.15 times the time alone, plus 2 s.
+
+| Seconds | Alone | Beside them |
+|---|---|---|
+| From the binding to the decided result | 4.48, 4.16, 4.11 | 5.05, 4.86, 4.63 |
+| The same, with a site cut off | 5.91, 4.99, 5.24 | 5.53, 5.03, 5.40 |
+| The whole command | 6.3, 5.9, 5.8 | 11.0, 11.3, 12.1 |
+| The same, with a site cut off | 8.1, 7.0, 7.2 | 12.7, 13.2, 11.9 |
+
+The sites meet the aim, and the command does not. The binding took 0.17 s at most, so the rest is outside the sites, most likely the start of the client's JVM on the same busy host.
+The cut is timed from the command's start, so beside the greedy jobs it probably came before the binding, and not at the worst moment.
+
+**Beside a word count the aim was missed by far.** With one spinning job and a word count of the night at every site, the command took 29.1 s against 5.9 s alone, and 30.0 s with a site cut off.
+That is one run. Without priorities there was no result within 25 s, in two runs. The cause is not known. The guess is the host's one disk, which the four sites' journals share
+with the word count's spills: the next night, alone and with a site cut off, still took 13.5 s.
+
 ## Wrong guesses
 
 - That `submit` was enough. Listing and hashing a folder are Spark's tasks too, so `prepare` and the commands that make a dataset need a priority.
