@@ -53,6 +53,8 @@ The cut is timed from the command's start, so beside the greedy jobs it probably
 **Beside a word count the aim was missed by far.** With one spinning job and a word count of the night at every site, the command took 29.1 s against 5.9 s alone, and 30.0 s with a site cut off.
 That is one run. Without priorities there was no result within 25 s, in two runs. The cause is not known. The guess is the host's one disk, which the four sites' journals share
 with the word count's spills: the next night, alone and with a site cut off, still took 13.5 s.
+It did not show on smaller nights, in one run each on a busy host. With the same two jobs on 1.5 GiB, the command took 5.3 s, against 4.5 s before and 5.5 s afterwards, and
+the night's first task ended 0.41 s after the binding. With the word count alone on 1 GiB it took 8.7 s, against 9.7 and 6.5 s. Neither lab had pinned cores.
 
 ## Wrong guesses
 
@@ -68,4 +70,5 @@ with the word count's spills: the next night, alone and with a site cut off, sti
 - Hashing at a lower priority is not paused. It shares the cores with the night.
 - Calls of `prepare` on one folder take turns, whatever their priorities.
 - A paused stage's remaining batches each cost Spark an empty task. That was not measured at thousands of cores.
+- Taking scratch space was tried only in the simulation.
 - Lower jobs finish only if the higher leave them the time for their longest task.
