@@ -229,14 +229,15 @@ class ContractTest {
         return spark.startNext();
     }
 
-    /** Lets five seconds pass, in which every run that can starts, and none ends. Returns those that have map 0. */
+    /** Lets five seconds pass, in which every run that can starts, and none ends. Returns all but those that replace a lost map 1. */
     private List<FakeSpark.SparkTask> runsOfTheLateMap() {
         for (int tick = 0; tick < 5 * TICKS_PER_SECOND; tick++) {
             spark.tick(1);
             spark.startAll();
         }
+        boolean lostMap1 = !spark.hasExecutor(spark.latest.get(1).getMachine());
         return spark.running.stream()
-                .filter(run -> run.taskBatch.tasks().contains(0))
+                .filter(run -> !(lostMap1 && run.taskBatch.tasks().equals(List.of(1))))
                 .toList();
     }
 
