@@ -48,3 +48,7 @@ A reduce of small splits fetched 302 blocks for 1,930, and the reduces took 25 s
 
 On machines of 8 cores one map stood still for 30 s, in both jobs without a cap. A task and its read-ahead each asked whether the store was slow, while other tasks changed the answer. So each
 left a block to the other, until the thread's idle time ran out. They now share one answer. With one core the answer cannot change in between.
+
+## Left for real machines
+
+With these changes: how do 4 x 50 compare with the release and with 4 x 8, what do a lost site and a bad machine cost, and do reduces of 16 slices keep their disks busier than those of four?
