@@ -12,6 +12,7 @@ import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.model.Signer;
 import io.quorate.protocol.wire.BindDataset;
 import io.quorate.protocol.wire.DatasetBinding;
@@ -49,10 +50,16 @@ final class Datasets {
     /** Fetching one costs a round trip, and a client's next question is often about the same dataset. */
     private volatile Known lastManifest;
 
+    private volatile Priority priority = Priority.NORMAL;
+
     Datasets(Sites sites, Register register, Signer signer) {
         this.sites = sites;
         this.register = register;
         this.signer = signer;
+    }
+
+    void setPriority(Priority priority) {
+        this.priority = priority;
     }
 
     Holding put(String name, Path folder, Deadline deadline) {
@@ -178,8 +185,8 @@ final class Datasets {
 
     private Holding deliverAndBind(
             BindDataset.Builder request, LocalDataset local, Optional<String> jobId, boolean bound, Deadline deadline) {
-        Surveys surveys =
-                new Surveys(sites, local.root(), Manifests.baseRoots(local.manifest()), Surveys.Reading.EVERY_FILE);
+        Surveys surveys = new Surveys(
+                sites, local.root(), Manifests.baseRoots(local.manifest()), Surveys.Reading.EVERY_FILE, priority);
         Delivery delivery = new Delivery(local, jobId, surveys, sites.threads());
         // The only point of putting a bound dataset is to refill the others, so that is waited for.
         LongSupplier refilled = bound ? delivery::sentBytes : () -> 0;
@@ -201,8 +208,8 @@ final class Datasets {
         if (bound.isPresent() && expected.isPresent()) {
             require(expected.get(), bound.get(), "dataset " + name + " is bound already, and", deadline);
         }
-        Surveys surveys =
-                new Surveys(sites, root, bound.isPresent() ? Surveys.Reading.EVERY_FILE : Surveys.Reading.NEW_FILES);
+        Surveys surveys = new Surveys(
+                sites, root, bound.isPresent() ? Surveys.Reading.EVERY_FILE : Surveys.Reading.NEW_FILES, priority);
         boolean repeat = bound.filter(dataset -> dataset.getRoot().equals(root)).isPresent();
         Surveys.Agreement agreement = surveys.collectDelivered("dataset " + name, repeat, deadline);
         BindDataset.Builder request = BindDataset.newBuilder().setName(name).setRoot(root);
@@ -218,7 +225,9 @@ final class Datasets {
 
     private void require(ExpectedFiles expected, BindDataset dataset, String subject, Deadline deadline) {
         expected.requireAmong(
-                manifestOf(dataset, deadline), subject, new SiteChecksums(sites, dataset.getRoot(), deadline)::of);
+                manifestOf(dataset, deadline),
+                subject,
+                new SiteChecksums(sites, dataset.getRoot(), priority, deadline)::of);
     }
 
     Optional<String> refill(String name, String site, Deadline deadline) {
@@ -227,7 +236,7 @@ final class Datasets {
     }
 
     Hashing hash(String path, Deadline deadline) {
-        return new Surveys(sites, rootAt(path), Surveys.Reading.NEW_FILES).hashEverywhere(deadline);
+        return new Surveys(sites, rootAt(path), Surveys.Reading.NEW_FILES, priority).hashEverywhere(deadline);
     }
 
     static String rootAt(String path) {

@@ -13,6 +13,7 @@ import io.quorate.engine.plan.Preparation;
 import io.quorate.engine.plan.Stage;
 import io.quorate.engine.spark.DynamicAllocation;
 import io.quorate.engine.spark.SparkDriver;
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.wire.ChecksumFiles;
 import io.quorate.protocol.wire.Checksummed;
@@ -244,6 +245,7 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
             case CLOSE_JOB -> closeJobs(command.getCloseJob()::equals);
             case KEEP_JOBS ->
                 closeJobs(Predicate.not(Set.copyOf(command.getKeepJobs().getIdsList())::contains));
+            case PAUSE_BELOW -> planner.preemption().pauseBelow(Priority.of(command.getPauseBelow()));
             case QUARANTINE -> planner.quarantine(command.getQuarantine().getNamesList());
             case SURVEY -> survey(command.getSurvey());
             case CHECKSUM -> checksum(command.getChecksum());
@@ -270,10 +272,17 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
     }
 
     private void checksum(ChecksumFiles request) {
-        checksum(
-                request,
-                answer -> act(() ->
-                        send(EngineEvent.newBuilder().setChecksummed(answer).build())));
+        Consumer<EngineEvent.Builder> end = beginWork(request.getPriority());
+        checksum(request, answer -> end.accept(EngineEvent.newBuilder().setChecksummed(answer)));
+    }
+
+    /** Lower work pauses from now until the result is given the answer for the coordinator. */
+    Consumer<EngineEvent.Builder> beginWork(int priority) {
+        act(() -> planner.preemption().workBegan(Priority.of(priority)));
+        return answer -> act(() -> {
+            planner.preemption().workEnded(Priority.of(priority));
+            send(answer.build());
+        });
     }
 
     void checksum(ChecksumFiles request, Consumer<Checksummed> answer) {
@@ -286,11 +295,11 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
     }
 
     private void survey(SurveyFiles request) {
+        Consumer<EngineEvent.Builder> end = beginWork(request.getPriority());
         survey(
                 request,
                 listed -> listed,
-                answer -> act(
-                        () -> send(EngineEvent.newBuilder().setSurveyed(answer).build())));
+                answer -> end.accept(EngineEvent.newBuilder().setSurveyed(answer)));
     }
 
     void survey(SurveyFiles request, UnaryOperator<HashingResult.Listed> afterListing, Consumer<Surveyed> answer) {

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.quorate.engine.scripted.Neighbours;
 import io.quorate.engine.scripted.ScriptedJob;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.EngineCommand;
@@ -123,6 +124,11 @@ final class TestJob {
 
     void open() {
         rig.send(EngineCommand.newBuilder().setOpenJob(opening));
+    }
+
+    void reopenAt(Priority priority) {
+        close();
+        rig.send(EngineCommand.newBuilder().setOpenJob(opening.toBuilder().setPriority(priority.number())));
     }
 
     void close() {

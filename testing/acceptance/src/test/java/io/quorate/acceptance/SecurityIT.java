@@ -23,8 +23,13 @@ import io.quorate.acceptance.harness.Lab;
 import io.quorate.acceptance.harness.Ports;
 import io.quorate.acceptance.harness.SparkRequest;
 import io.quorate.acceptance.harness.SparkStranger;
+import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.ClientRole;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.model.Priority;
+import io.quorate.protocol.wire.ChecksumFiles;
+import io.quorate.protocol.wire.CutStripes;
+import io.quorate.protocol.wire.PrepareFiles;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Receipt;
 import io.quorate.protocol.wire.RemoveDataset;
@@ -39,6 +44,7 @@ import io.quorate.transport.wire.ClientServiceGrpc;
 import io.quorate.transport.wire.FileServiceGrpc;
 import io.quorate.transport.wire.OfferRequest;
 import io.quorate.transport.wire.PeerServiceGrpc;
+import io.quorate.transport.wire.SurveyRequest;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -271,6 +277,52 @@ class SecurityIT {
                         .call(PeerServiceGrpc.getDeliverMethod(), ByteString.EMPTY)
                         .getCode())
                 .isEqualTo(PERMISSION_DENIED);
+    }
+
+    @Test
+    void aHighPriorityTakesTheRoleOperate() throws IOException {
+        int high = Priority.HIGH.number();
+        Receipt receipt = Receipt.parseFrom(Files.readAllBytes(lab.get("prey").resolve("_RECEIPT")));
+        Request.Builder request = Request.newBuilder()
+                .setSubmitJob(Requests.submitOf(
+                        Proposal.parseFrom(receipt.getBinding().getProposal()).getJob()))
+                .setAsOperator(true);
+        request.getSubmitJobBuilder().setId("pushy").setPriority(high);
+        Proposal.Builder job = Proposal.newBuilder().setName(Names.JOB + "pushy");
+        job.getJobBuilder().setRequest(sign(submitter, request.build()));
+
+        assertRefused(submitter, job, "takes the role 'operate'");
+        assertThat(List.of(
+                        as(submitter)
+                                .call(
+                                        FileServiceGrpc.getChecksumMethod(),
+                                        ChecksumFiles.newBuilder()
+                                                .setPriority(high)
+                                                .build()
+                                                .toByteString()),
+                        as(submitter)
+                                .call(
+                                        FileServiceGrpc.getSurveyMethod(),
+                                        SurveyRequest.newBuilder()
+                                                .setPriority(high)
+                                                .build()
+                                                .toByteString()),
+                        as(submitter)
+                                .call(
+                                        FileServiceGrpc.getCutMethod(),
+                                        CutStripes.newBuilder()
+                                                .setPriority(high)
+                                                .build()
+                                                .toByteString()),
+                        as(submitter)
+                                .call(
+                                        FileServiceGrpc.getPrepareMethod(),
+                                        PrepareFiles.newBuilder()
+                                                .setPriority(high)
+                                                .build()
+                                                .toByteString())))
+                .extracting(Status::getCode)
+                .containsOnly(PERMISSION_DENIED);
     }
 
     @Test

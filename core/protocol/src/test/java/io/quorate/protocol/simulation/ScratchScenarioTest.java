@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every site's scratch disks hold one job's intermediate data and a fifth more. No site is faulty. */
 class ScratchScenarioTest {
@@ -167,9 +166,6 @@ class ScratchScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a site believes a task that says that a disk is full",
-            withExceptions = AssertionError.class)
     void norDoesAJobThatOnlySaysThatTheDisksAreFull() {
         scenario = new Scenario();
         for (Node node : scenario.world.nodes()) {

@@ -11,6 +11,7 @@ import io.quorate.engine.model.MachineInfo;
 import io.quorate.engine.model.ShuffleId;
 import io.quorate.engine.model.TaskBatch;
 import io.quorate.engine.plan.RunState.BatchId;
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.Attempt;
@@ -40,6 +41,7 @@ public final class JobStages {
     private static final int RETRY_TICKS = 10;
 
     private final JobHandle job;
+    private final Priority priority;
     private final TaskLayout layout;
     private final ExecutorRegistry executors;
     private final AttemptReporter reporter;
@@ -67,15 +69,18 @@ public final class JobStages {
 
     private long ticks;
     private boolean windingDown;
+    private boolean paused;
 
     JobStages(
             Reuse reuse,
+            Priority priority,
             Collection<Integer> suspects,
             ExecutorRegistry executors,
             PlannerEffects effects,
             int machinesPerSpeculation) {
         this.job = reuse.job();
         this.reuse = reuse;
+        this.priority = priority;
         this.layout = job.layout();
         this.executors = executors;
         this.reporter = new AttemptReporter(job, effects);
@@ -85,11 +90,12 @@ public final class JobStages {
         this.readFailures = new ReadFailures(job, effects);
         this.rounds = reuse.rounds();
         this.lostOutputs = new LostOutputs(rounds, layout.lastRound());
-        this.setAside = new SetAsideTable(reuse, placement, overtaken);
+        this.setAside = new SetAsideTable(reuse, placement);
         this.deferred = new DeferredMaps(rounds, setAside, layout.maps());
         this.stages =
                 new StageTable(executors, batching, placement, isolatedRetries, reporter, reuse, setAside, deferred);
-        this.newSpeculation = round -> new Speculation(round, executors, placement, machinesPerSpeculation, overtaken);
+        this.newSpeculation =
+                round -> new Speculation(round, executors, placement, setAside, machinesPerSpeculation, overtaken);
         suspects.forEach(isolatedRetries::suspect);
     }
 
@@ -175,7 +181,9 @@ public final class JobStages {
             }
         }
         dropWaitingIfWindingDown();
-        stages.submitWaiting(false);
+        if (!paused) {
+            stages.submitWaiting(false);
+        }
     }
 
     /** While few machines are slow, only their runs give tasks up, so that the others keep their large batches. */
@@ -203,6 +211,31 @@ public final class JobStages {
         stages.withdraw(stage, runs.values());
     }
 
+    /**
+     * A paused job keeps its outputs. Its running tasks are stopped, and wait for a new stage with all the others.
+     *
+     * @return whether the pause has begun now
+     */
+    boolean follow(Preemption preemption) {
+        boolean wasPaused = paused;
+        paused = preemption.pauses(priority);
+        if (!paused || wasPaused) {
+            return false;
+        }
+        runs.values().forEach(RunState::stop);
+        stages.all().forEach(this::withdraw);
+        return true;
+    }
+
+    boolean isPaused() {
+        return paused;
+    }
+
+    /** A job has left its scratch space to this one, which should not go on avoiding the machines that it found full. */
+    void roomWasMade() {
+        placement.forgiveSoon();
+    }
+
     /** The running tasks end, and no other starts. */
     void windDown() {
         if (!windingDown) {
@@ -226,7 +259,9 @@ public final class JobStages {
         deferred.step(
                 () -> rounds.all().stream().mapToInt(RoundState::assignedCount).sum() < executors.cores());
         dropWaitingIfWindingDown();
-        stages.step();
+        if (!paused) {
+            stages.step();
+        }
     }
 
     /** The runs whose task another run has ended first. */
@@ -327,7 +362,8 @@ public final class JobStages {
     }
 
     private boolean fits(Stage stage, MachineInfo machine) {
-        return stages.inputIsCurrent(stage)
+        return !paused
+                && stages.inputIsCurrent(stage)
                 && placement.accepts(stage.request(), machine)
                 && !(stage.readsSetAside() && setAside.isSlow(machine));
     }
