@@ -2,7 +2,10 @@ package io.quorate.engine.plan;
 
 import static com.google.common.math.IntMath.divide;
 import static java.math.RoundingMode.CEILING;
+import static java.util.Comparator.comparingInt;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.primitives.Ints;
 import io.quorate.protocol.wire.Specification;
 import java.util.ArrayList;
@@ -132,8 +135,27 @@ public final class Batching {
 
     /** The maps are in ascending order, as are those of each batch, and the batches by their first map. */
     List<List<Integer>> cut(List<Integer> maps, int cores) {
-        return cut(
-                maps, cores, mostMaps, map -> hostsOf(map).stream().findFirst().orElse(""));
+        return cut(maps, cores, mostMaps, homesOf(maps)::get);
+    }
+
+    /**
+     * A batch is local only at its home, so the hosts need equal shares. Each map goes to the one of its hosts that has the
+     * fewest so far, but the small splits of one block stay together.
+     */
+    private Map<Integer, String> homesOf(List<Integer> maps) {
+        Map<Integer, String> homes = new HashMap<>();
+        Multiset<String> shares = HashMultiset.create();
+        List<String> hosts = List.of();
+        String home = "";
+        for (int map : maps) {
+            if (!hosts.equals(hostsOf(map))) {
+                hosts = hostsOf(map);
+                home = hosts.stream().min(comparingInt(shares::count)).orElse("");
+            }
+            shares.add(home);
+            homes.put(map, home);
+        }
+        return homes;
     }
 
     /** A map that reads set-aside records costs little more than Spark's task does, so even large ones go a few at a time. */

@@ -2,12 +2,41 @@ package io.quorate.engine.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
 import io.quorate.protocol.wire.Specification;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class BatchingTest {
+    /** The store lists a split's hosts by their names. */
+    @Test
+    void noHostHasManyMoreMapsTiedToItThanItsShare() {
+        Batching batching = new Batching(Specification.newBuilder()
+                .setSplitBytes(667_000_000)
+                .setStripes(6)
+                .addPartitions(667)
+                .build());
+        List<Integer> maps = IntStream.range(0, 90_000).boxed().toList();
+        Random random = new Random(1);
+        batching.located(Maps.toMap(
+                batching.startLocating(maps),
+                map -> random.ints(0, 250)
+                        .distinct()
+                        .limit(3)
+                        .mapToObj(host -> "host" + host)
+                        .sorted()
+                        .toList()));
+
+        Multiset<List<String>> tied = HashMultiset.create();
+        batching.cut(maps, 4_000).forEach(batch -> tied.add(batching.hostsOf(batch), batch.size()));
+        assertThat(tied.entrySet())
+                .allMatch(hosts -> !hosts.getElement().isEmpty() && hosts.getCount() <= 90_000 / 250 + 5);
+    }
+
     @Test
     void largeMapsScanAloneButReadSetAsideRecordsTogetherAtTheirHolder() {
         Batching batching = new Batching(Specification.newBuilder()
