@@ -33,6 +33,8 @@ on 32 cores, so wall times meant nothing, and each CPU time is of one to three r
 
 - **`adopt --expect` with `sha256sum` lines.** A plain SHA-256 runs through a file in order, and splits are mapped in any order on any machine. It could ride along only in files of
   one split, at 1.05 core-s a GB for everybody, since `prepare` does not know that it will be asked for. The second read and its check cost 0.7.
+  `prepare --checksums` now makes that read as the files arrive, on the machine that holds each, and the store remembers the answer by the file's digest and length.
+  The close then reads nothing, which `PreparedIT` pins. It was not timed; at the target it is four minutes of the disks.
 - **A store without trusted stamps**, such as NFS or tmpfs: `adopt` reads again, because nothing else shows that the digest still holds.
 - **A file that arrives after the last `prepare`** is read by `adopt` and by the job. So the nightly script prepares once more at the close.
 

@@ -17,7 +17,7 @@ in the kernel's harness, and we had expected to halve a cost of which we measure
 the page cache, which setting aside has doubled, 32 busy threads where the harness had one, and Spark.
 
 **`prepare` is slower than `adopt`, though it reads once.** It took 15.9, 11.2 and 10.1 s, with CPU time for about 7 s of the 32 cores, so it waits for something. It syncs each input file and each index while
-gigabytes of its own output are dirty on the same disk. That is a guess; no trace was taken.
+gigabytes of its own output are dirty on the same disk. That was a guess, and [a trace bore it out](syncs-behind-a-scan.md).
 
 **A prepared takeover cost as much CPU as a scan.** Set-aside records got only the room that all kept outputs left, and the night before had filled that. The default limit would do the same at the target:
 40 GB from last night, 40 from tonight and 40 set aside, in 100. No test had run two nights in a row. A preparation's records now outrank earlier nights' outputs.
@@ -25,3 +25,4 @@ In turn with the commit above, and with a few other changes between them, a prep
 to the one disk that all four sites share, which fits the guess above. In the second warm-up the job itself took 8 to 10 s in place of 3 to 4, and once twice as many tasks ran, without a fault.
 
 **The expert's Spark got slower with the batch parser**, 9.31 s against 8.81. Its reader hands over one line at a time, so our port copies lines into a batch, and emits pair by pair. We compare with the faster one.
+With a reader of its own, and batches of words from the parser to the reducer, it then took 5.78 and 5.67 s, at 2.45 core-seconds a GB. Those two changes were not timed apart.

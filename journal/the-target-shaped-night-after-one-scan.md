@@ -36,4 +36,4 @@ since the target's records are a third of its input and the generator's 0.28. Th
 | The same from files | 1.15 and 0.23 | 347 | 46 | 393 | 420 |
 | The same, prepared | 0.13 and 0.03 | 48 | 18 | 66 | 90 |
 
-This leaves out what 250 machines add: small shuffle blocks, stragglers, and one driver through which a night from files sends some 50 GB of chunks' sums to their indexes.
+This leaves out what 250 machines add: small shuffle blocks, stragglers, and one driver through which a night from files sends 37 GB of chunks' sums to their indexes.
