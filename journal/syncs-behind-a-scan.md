@@ -8,8 +8,8 @@ We sampled every thread's state, system call and `wchan` ten times a second, bes
 
 - The four sites' maps dirty 2.8 GB a second, and 20 GB in all. After 4 s, at 11.5 GB, Linux starts to write them out.
 - The one disk takes some 10 GB at 3 GB/s, and then 0.5 GB/s. From then on each sync takes up to a second.
-- Every batch of maps synced its file and read one block of it past the cache. Up to 16 of the 32 tasks waited for that.
-- Every file's index was synced, renamed, and its folders synced. That went on for up to 16 s after the last map. The benchmark made it worse: an equal index was there already,
+- Every batch of maps synced its file and read one block of it past the cache. At times half of the 32 tasks waited for that.
+- Every file's index was synced, renamed, and its folders synced. That went on for 12 to 17 s after the last map. The benchmark made it worse: an equal index was there already,
   and replacing it waits for a discard while it holds the file system's one lock on renames.
 
 ## What each change gains
@@ -28,6 +28,11 @@ Seconds for `prepare` and `adopt`. The rows are from separate sittings, not in t
   have changed the argument that [no write goes unnoticed](bugs/write-through-a-memory-map.md), and made the first map wait for the last file.
 - **An index needs no sync**, since each entry carries its own check and a reader rebuilds it. `adopt` still syncs its own, as nothing competes with it.
 - **Wrong guess:** the job that cuts the stripes. All before the first map takes 0.5 s.
+
+## A prepared night with a site dark does not wait
+
+It took 4.57 and 4.34 s. The job is bound at 0.4 s, and the standbys start at 1.9 to 2.1 s, as their own reduces end. Their cores are busy until 3.9 s, and the last half second is votes and the register.
+So only cheaper tasks can shorten it.
 
 ## `put`
 
