@@ -78,6 +78,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [the-second-job](the-second-job.md) | Why was the second job of every contest slow? |
 | [measurements-before-the-release](measurements-before-the-release.md) | What was measured up to the first release, against which bars and peers? |
 | [profiling-the-night](profiling-the-night.md) | Where does a site's CPU time really go, and which changes lessened it? |
+| [syncs-behind-a-scan](syncs-behind-a-scan.md) | Why did `prepare` wait, and why was `put` slow? |
 
 ## Scale
 
@@ -91,6 +92,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [fifty-machines](fifty-machines.md) | Where do many machines lose their time? |
 | [scale-with-the-former-engine](scale-with-the-former-engine.md) | What did 1,000 machines show with the former engine? |
 | [bad-machines](bad-machines.md) | What does one lost, paused or slow machine at every site cost? |
+| [the-target-shaped-night-after-one-scan](the-target-shaped-night-after-one-scan.md) | What does a night take on capped disks, and what would the real one? |
 
 ## Operating
 

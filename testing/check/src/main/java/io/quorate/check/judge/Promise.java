@@ -1,6 +1,6 @@
 package io.quorate.check.judge;
 
-/** What is judged. docs/promises.md says where each is promised, and what exactly counts as breaking it. */
+/** What is judged. testing/check/README.md says what exactly counts as breaking each. */
 public enum Promise {
     VOTED("a complete job has f+1 sites' signatures for every partition"),
     RIGHT_BYTES("its output is that of a fault-free run"),
