@@ -49,6 +49,32 @@ A reduce of small splits fetched 302 blocks for 1,930, and the reduces took 25 s
 On machines of 8 cores one map stood still for 30 s, in both jobs without a cap. A task and its read-ahead each asked whether the store was slow, while other tasks changed the answer. So each
 left a block to the other, until the thread's idle time ran out. They now share one answer. With one core the answer cannot change in between.
 
-## Left for real machines
+## The tail: batches were tied to the first host by name
 
-With these changes: how do 4 x 50 compare with the release and with 4 x 8, what do a lost site and a bad machine cost, and do reduces of 16 slices keep their disks busier than those of four?
+With those changes 4 x 50 took 37.4 and 37.9 s, and the maps still ended with 4 to 14 s of idle machines. We had blamed slow machines and the tunnel, as the first table does. **That was wrong.**
+A batch of several maps is local only at the host that they share, and each map went to the first of its hosts, which the store sorts by name. With two copies the first machine so had twice its share
+tied to it, and the last none. With three copies it is three times. The model of Spark's scheduling in our tests had not shown it.
+
+Each map now goes to the one of its hosts that has the fewest. The maps of the four sites ended after 15, 15, 16 and 20 s, for 18, 21, 22 and 26, and the job took 29.7 and 30.7 s.
+The two runs before those, just after a restart and with empty page caches, took 52.1 and 43.0 s. We did not trace the second.
+
+## Disks
+
+The reduces reached 49% of a capped disk's speed at first, though most disks were busy: their read-ahead was 8 MB. With Linux's usual 128 KB it was 67%, and the disks idled for the last 4 s
+of 25, while every core reduced its last slice. With half the heap, and so about twice the slices, it was 82 and 84%. That run also had a faster kernel, and the two were not told apart.
+
+## What is left
+
+The aims were 0.4 and 0.25 times the release's time. We reached 0.58 and 0.61.
+
+| Of 30 s with large splits | Seconds |
+|---|---|
+| The client, the binding and the receipt | 2.5 |
+| Until the first map has ended | 3 |
+| The maps, on cores that also run a DataNode, a tunnel and the JIT | 9 |
+| The tail of the slowest site | 3 to 8 |
+| The reduces: 7.6 for each core, each with a request to all 50 machines | 7 |
+
+- Small splits spend 29 s in 40 reduces for each core. One Spark task would have to fetch several adjacent partitions at once.
+- With a site dark, a killed worker at each other site costs 1.32 times the time, and a paused one 1.72, where 1.2 is wanted. A pause takes 8 s to notice, which is much of so short a job.
+  In both runs, one site's maps whose set-aside records were lost took up to 9 s each. Why is not known.
