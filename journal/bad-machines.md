@@ -1,7 +1,7 @@
 # One bad machine at every site
 
 Date: 2027-01-08
-Status: Built, and run on ten machines a site on one host. The figures for the target are simulated or worked out.
+Status: Built. Nights of half a minute miss the goal. The figures for the target are simulated or worked out.
 Problem: At 250 machines a site one is 0.4% of the work, and one fails on most nights. It cost a night with a lost provider over 40%, and the goal is 20%.
 Options: Leave the repair to Spark; let the planner do it; also let running reduces wait and resume; keep two copies of the shuffle.
 Result: The planner repairs, and avoids a slow machine. A lost machine costs its detection, one map and at most one reduce.
@@ -31,18 +31,37 @@ The lab showed the first and the fifth row, and a test the third. The others wer
 Sites a, b and c have ten machines of one core, and d is cut off. Settlement runs on 2.1 GB in 97 splits and six stripes. A map waits 0.5 s before it
 begins, and a reduce 3 s. One machine at each of the three sites is struck, and a slow one has a tenth of its speed. Every answer was checked.
 
-Single runs on 32 cores under a load of 60 to 160, in seconds. No run had a takeover beyond the three for site d.
+These are all the runs, in seconds, on 32 cores under a load of 60 to 160. They were not made in turn, so differences of 2 s mean nothing.
+No run had a takeover beyond the three for site d. The last column also has a faster kernel and longer runs of maps.
 
-| Machine | Before | Now |
-|---|---|---|
-| None is struck | 20.3 | 21.6, cold |
-| Slow from the middle of the maps | 29.4 | 21.3 |
-| Killed in the maps | 21.7 | 20.1 |
-| Killed in the reduces | 29.1 | 23.6 |
-| Paused in the reduces | 37.6 | 30.8 |
+| Machine | Before | The first version | The last |
+|---|---|---|---|
+| None is struck, and the JVMs are cold | 25.8, 21.9 | 21.6 | 23.3 |
+| None is struck | 20.3 | | 18.8 |
+| Slow from the middle of the maps | 29.4 | 21.3 | 20.9 |
+| Slow from the reduces on | 28.7 | | 26.1 |
+| Killed in the maps | 21.7 | 20.1 | |
+| Killed in the reduces | 29.1 | 23.6 | 23.2 |
+| Paused in the maps | 27.4 | | 29.1 |
+| Paused in the reduces | 37.6 | 30.8 | |
+
+So a night this short stays within 1.2 times only if the machine is killed or slowed in the maps. A pause costs its 8 s of silence, also in the maps, which end sooner.
 
 The script first stretched all tasks with `lab slow`. That would also have stretched a cold JVM, a busy host and the wait for a paused machine, so the lab got `lab delay`.
 A delayed reduce fetches most of its input at its end. So the former engine noticed a loss up to 2 s later than it would with real reduces.
+
+## On 4 x 50 machines
+
+[One run each](../docs/scale.md) took 32.9 s with a site dark, 43.3 s with a machine of each other site killed in the reduces too, and 56.5 s with those paused. That is 1.32 and 1.72 times.
+Each machine's DataNode was struck with it. No further standby started, and Spark saw no failed fetch.
+
+| Seconds, at the slowest site | Killed | Paused |
+|---|---|---|
+| Until the machine is given up | 0 | 8.3 |
+| Its 15 to 18 maps run again, side by side | 2.4 | 6.5 |
+| The takeover's maps whose records were lost | 9.6 | 7.6 |
+
+In the last row most maps took 6 to 9 s, and others 1 s. The cause was not found. They read their input across the network, from an HDFS that still counted on the lost DataNode.
 
 ## At the target
 
