@@ -63,6 +63,11 @@ The two runs before those, just after a restart and with empty page caches, took
 The reduces reached 49% of a capped disk's speed at first, though most disks were busy: their read-ahead was 8 MB. With Linux's usual 128 KB it was 67%, and the disks idled for the last 4 s
 of 25, while every core reduced its last slice. With half the heap, and so about twice the slices, it was 82 and 84%. That run also had a faster kernel, and the two were not told apart.
 
+## Tiny maps
+
+In a profile of 90,154 maps of 4 KB, 31% of the tasks' time went into judging the same file's head and checking the same chunk again. A batch now keeps both, but a preparation judges each head anew.
+That was not timed by itself.
+
 ## What is left
 
 The aims were 0.4 and 0.25 times the release's time. We reached 0.58 and 0.61.
