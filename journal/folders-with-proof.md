@@ -55,3 +55,26 @@ Partial positions for each stripe would keep the finer key, and leave the adding
 
 The map's records are the settlement's. Its scrambling of the uetr can be undone, so nothing is added for the 97% of payments that are never printed. Rejected lines travel in batches, at three bytes each.
 The result is 1.5% of the input, or 900 GB on the target night, so the last round cannot be one task. It gathers eight partitions each.
+
+## What it costs
+
+The bar is 1.5 times the settlement's time. All tasks of six stripes on one thread, on 768 MiB in memory and JDK 25, taking turns on a busy host. The thread's CPU seconds, as the median and range of four runs after a first:
+
+| Night | Settlement | Statements | Ratio |
+|---|---|---|---|
+| ordinary | 1.69 (1.67 to 2.03) | 1.90 (1.78 to 2.15) | 1.13 |
+| quarter-end | 2.11 (2.05 to 2.48) | 2.51 (2.16 to 2.68) | 1.19 |
+| storm | 2.31 (2.16 to 2.39) | 2.55 (2.30 to 2.61) | 1.10 |
+| dirty | 3.25 (3.16 to 3.54) | 3.55 (3.42 to 3.73) | 1.09 |
+
+From `submit` to the receipt, by `SIZE=6G testing/bench/statements` on 32 otherwise idle cores, in seconds, without each night's first pair:
+
+| Night | Runs | Settlement | Statements |
+|---|---|---|---|
+| ordinary | 9 | 7.2 (5.0 to 13.2) | 5.5 (5.0 to 16.9) |
+| ordinary, at the commit before | 18 | 6.2 (5.1 to 8.6) | |
+| quarter-end | 3 | 7.0 (6.4 to 15.9) | 7.0 (6.2 to 10.1) |
+
+The best runs are equal, and the spread, probably the disk's, hides anything finer. The first turn ran out of time and left the disk full, so storm and dirty nights were not timed this way.
+
+The tree of a part with 32,768 folders, the most allowed, takes 4 s to hash on that busy host.

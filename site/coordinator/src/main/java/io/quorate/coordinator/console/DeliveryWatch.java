@@ -1,5 +1,7 @@
 package io.quorate.coordinator.console;
 
+import java.util.concurrent.CountDownLatch;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.common.collect.Comparators;
 import io.quorate.protocol.model.JobInputs;
 import io.quorate.protocol.model.Names;
@@ -15,11 +17,14 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 
-/** Looks at the watched roots in the site's store, while someone asks. No page or scrape waits for the store. Thread-safe. */
+/** Looks at the watched roots in the site's store, while someone asks. No page or scrape waits long for the store. Thread-safe. */
 public final class DeliveryWatch {
     private static final Duration LEAST_PAUSE = Duration.ofSeconds(2);
 
-    /** A look at a night of many files is so a twentieth of one thread's time. */
+    /** So that a single request gets fresh facts, unless the store is slow. */
+private static final Duration PATIENCE = Duration.ofMillis(500);
+
+/** A look at a night of many files is so a twentieth of one thread's time. */
     private static final int PAUSE_PER_LOOK = 20;
 
     /** Of a listing, and of the one manifest beside it: some 100,000 files in a heap of 1 GiB. */
@@ -45,13 +50,25 @@ public final class DeliveryWatch {
         this.threads = threads;
     }
 
-    /** Those of the last look. It begins the next one if that is due. */
-    synchronized List<DeliveryReport> reports() {
-        if (!clock.instant().isBefore(nextLook)) {
-            nextLook = Instant.MAX;
-            threads.execute(this::look);
+    /** Those of the last look that has ended. */
+    List<DeliveryReport> reports() {
+        if (claimLook()) {
+            CountDownLatch ended = new CountDownLatch(1);
+            threads.execute(() -> {
+                look();
+                ended.countDown();
+            });
+            var unused = Uninterruptibles.awaitUninterruptibly(ended, PATIENCE);
         }
         return latest;
+    }
+
+    private synchronized boolean claimLook() {
+        boolean isDue = !clock.instant().isBefore(nextLook);
+        if (isDue) {
+            nextLook = Instant.MAX;
+        }
+        return isDue;
     }
 
     private void look() {
