@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
 import io.quorate.protocol.evidence.Limits;
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.wire.ChecksumFiles;
 import io.quorate.protocol.wire.ManifestFile;
 import java.util.ArrayList;
@@ -11,7 +12,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** Has the sites read files of a manifest and compute their plain SHA-256. An answer counts once f+1 sites give it. */
-record SiteChecksums(Sites sites, String root, Deadline deadline) {
+record SiteChecksums(Sites sites, String root, Priority priority, Deadline deadline) {
     /** Half of what a site takes in one message. */
     private static final int MAX_REQUEST_BYTES = 512 << 10;
 
@@ -26,8 +27,11 @@ record SiteChecksums(Sites sites, String root, Deadline deadline) {
     }
 
     private List<ByteString> ofBatch(List<ManifestFile> files) {
-        ChecksumFiles request =
-                ChecksumFiles.newBuilder().setRoot(root).addAllFiles(files).build();
+        ChecksumFiles request = ChecksumFiles.newBuilder()
+                .setRoot(root)
+                .addAllFiles(files)
+                .setPriority(priority.number())
+                .build();
         String subject = "the checksums under " + root;
         try (Canvass<List<ByteString>> canvass =
                         sites.canvass(site -> site.files().checksum(request).getSha256List());

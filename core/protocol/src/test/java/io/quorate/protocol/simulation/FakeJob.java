@@ -6,6 +6,7 @@ import io.quorate.protocol.model.CounterChecksums;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Folders;
 import io.quorate.protocol.model.Hasher;
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.voting.TaskRanges;
@@ -194,6 +195,11 @@ final class FakeJob {
 
     FakeJob submittedAt(long millis) {
         request.setSubmittedAtMillis(millis);
+        return this;
+    }
+
+    FakeJob withPriority(Priority priority) {
+        request.setPriority(priority.number());
         return this;
     }
 

@@ -10,6 +10,7 @@ import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Folders;
 import io.quorate.protocol.model.JobInputs;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.wire.BindDataset;
 import io.quorate.protocol.wire.JobInput;
@@ -148,6 +149,7 @@ public final class RequestRules {
         require(
                 job.getDeadlineMillis() >= 0 && job.getDeadlineMillis() <= Limits.MAX_DEADLINE_MILLIS,
                 "a deadline is at most a year away");
+        require(Priority.isValid(job.getPriority()), Priority.RULE);
     }
 
     /** Why the options that choose sites cannot be met. */

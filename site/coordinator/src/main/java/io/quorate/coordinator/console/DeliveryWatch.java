@@ -1,8 +1,7 @@
 package io.quorate.coordinator.console;
 
-import java.util.concurrent.CountDownLatch;
-import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.common.collect.Comparators;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.quorate.protocol.model.JobInputs;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.BindDataset;
@@ -14,6 +13,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 
@@ -22,9 +22,9 @@ public final class DeliveryWatch {
     private static final Duration LEAST_PAUSE = Duration.ofSeconds(2);
 
     /** So that a single request gets fresh facts, unless the store is slow. */
-private static final Duration PATIENCE = Duration.ofMillis(500);
+    private static final Duration PATIENCE = Duration.ofMillis(500);
 
-/** A look at a night of many files is so a twentieth of one thread's time. */
+    /** A look at a night of many files is so a twentieth of one thread's time. */
     private static final int PAUSE_PER_LOOK = 20;
 
     /** Of a listing, and of the one manifest beside it: some 100,000 files in a heap of 1 GiB. */

@@ -4,9 +4,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.quorate.protocol.model.ClientRole;
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.model.Signer;
 import io.quorate.protocol.wire.ChecksumFiles;
 import io.quorate.protocol.wire.Checksummed;
@@ -156,7 +158,10 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
 
     @Override
     public void survey(SurveyRequest request, StreamObserver<SurveyReply> reply) {
-        answer(reply, () -> request.getDerived() ? derivedSurveys.answer(request) : surveys.answer(request));
+        answerAt(
+                request.getPriority(),
+                reply,
+                () -> request.getDerived() ? derivedSurveys.answer(request) : surveys.answer(request));
     }
 
     @Override
@@ -166,17 +171,17 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
 
     @Override
     public void checksum(ChecksumFiles request, StreamObserver<Checksummed> reply) {
-        answer(reply, () -> checksums.answer(request));
+        answerAt(request.getPriority(), reply, () -> checksums.answer(request));
     }
 
     @Override
     public void cut(CutStripes request, StreamObserver<StripesCut> reply) {
-        answer(reply, () -> preparations.cut(request));
+        answerAt(request.getPriority(), reply, () -> preparations.cut(request));
     }
 
     @Override
     public void prepare(PrepareFiles request, StreamObserver<SurveyReply> reply) {
-        answer(reply, () -> preparations.prepare(request));
+        answerAt(request.getPriority(), reply, () -> preparations.prepare(request));
     }
 
     @Override
@@ -186,6 +191,19 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
 
     private interface Work<T> {
         CompletableFuture<T> start() throws IOException;
+    }
+
+    /** For work that makes that of a lower priority pause. */
+    private <T> void answerAt(int priority, StreamObserver<T> reply, Work<T> work) {
+        answer(reply, () -> {
+            if (Priority.of(priority) == Priority.HIGH && !host.callerRole().includes(Priority.HIGH.role())) {
+                throw Status.PERMISSION_DENIED
+                        .withDescription(
+                                "not authorised: a high priority takes the role '" + Priority.HIGH.role() + "'")
+                        .asRuntimeException();
+            }
+            return work.start();
+        });
     }
 
     private static <T> void answer(StreamObserver<T> reply, Work<T> work) {
