@@ -409,8 +409,15 @@ class ContractTest {
         spark.step();
 
         Stage stage = spark.stages.get(0);
-        assertThat(stage.batches()).startsWith(List.of(0, 2, 4, 6, 8, 10, 12, 14), List.of(1, 3, 5, 7, 9, 11, 13, 15));
-        assertThat(job.hostsOf(stage)).containsEntry(0, List.of("host0")).containsEntry(1, List.of("host1"));
+        assertThat(stage.batches())
+                .startsWith(
+                        List.of(0, 6, 10, 16, 20, 26, 30, 36),
+                        List.of(1, 5, 11, 15, 21, 25, 31, 35),
+                        List.of(2, 8, 14, 17, 23, 29, 32, 38));
+        assertThat(job.hostsOf(stage))
+                .containsEntry(0, List.of("host0"))
+                .containsEntry(1, List.of("host1"))
+                .containsEntry(2, List.of("spare2"));
     }
 
     @Test
