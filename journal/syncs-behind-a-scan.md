@@ -45,3 +45,13 @@ So only cheaper tasks can shorten it.
 | A larger window | Not built. Peers share the server's, and Linux's default TCP buffers end at about the same size |
 
 One large file still takes one connection, at 25 MB/s.
+
+## What the missing syncs cost
+
+A second reading found no way to a wrong answer, and three cases that a power cut soon after `prepare` makes worse. None has a test yet.
+
+- A site that has lost an index serves no peer's repair of that file, until it has read the file itself.
+- A file of over 4 GiB that has lost its index and also has a damaged chunk cannot be repaired at that site.
+- If a folder above a settled file is renamed away and back within ten minutes, and only the first rename outlasts the cut, the file is under the other name at that site.
+
+Syncing indexes and folders at `adopt` would close all three.
