@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -52,6 +53,9 @@ final class DatasetCommand {
                 description = "Default: 24h.")
         Duration timeout = Duration.ofDays(1);
 
+        @Mixin
+        PriorityOption priority;
+
         abstract Holding bind(Client client);
 
         /** The job whose result the files are, if they are. */
@@ -61,6 +65,7 @@ final class DatasetCommand {
 
         @Override
         int run(Client client, Terminal terminal) {
+            client.hashAt(priority.level);
             Holding holding = bind(client);
             holding.others()
                     .forEach((site, why) -> terminal.warn("site " + site + " is not among the holders: " + why));

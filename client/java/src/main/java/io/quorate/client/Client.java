@@ -8,6 +8,7 @@ import io.grpc.Deadline;
 import io.quorate.protocol.model.Corrections;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Notary;
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.model.Signer;
 import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.SiteView;
@@ -101,6 +102,11 @@ public final class Client implements AutoCloseable {
      */
     public void onWait(Consumer<String> listener) {
         sites.setWaitListener(listener);
+    }
+
+    /** From now on, the sites hash this client's datasets at this priority. High takes the role {@code operate}. */
+    public void hashAt(Priority priority) {
+        datasets.setPriority(priority);
     }
 
     public Notary notary() {

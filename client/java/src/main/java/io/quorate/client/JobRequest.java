@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.wire.SubmitJob;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -199,6 +200,13 @@ public final class JobRequest {
         SortedSet<String> ids = new TreeSet<>(options.getSupersedesList());
         ids.add(jobId);
         options.clearSupersedes().addAllSupersedes(ids);
+        return this;
+    }
+
+    /** Lower work pauses while this job advances, or while its input is prepared. High takes the role {@code operate}. */
+    @CanIgnoreReturnValue
+    public JobRequest priority(Priority priority) {
+        options.setPriority(priority.number());
         return this;
     }
 

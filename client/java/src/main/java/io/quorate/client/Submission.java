@@ -12,6 +12,7 @@ import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.model.JobInputs;
 import io.quorate.protocol.model.MapPacking;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.model.Signer;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.wire.BindDataset;
@@ -251,6 +252,7 @@ final class Submission {
     private Register.Proof offer(
             SubmitJob job, Program program, List<String> through, Canvass<Set<ByteString>> missing) {
         Signed signed = signer.sign(Request.newBuilder()
+                .setAsOperator(Priority.of(job.getPriority()) == Priority.HIGH)
                 .setSubmitJob(job.toBuilder().setSubmittedAtMillis(System.currentTimeMillis()))
                 .build());
         Proposal proposal = Proposal.newBuilder()

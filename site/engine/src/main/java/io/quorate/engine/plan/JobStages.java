@@ -8,10 +8,10 @@ import io.quorate.engine.model.AttemptOutcome;
 import io.quorate.engine.model.HeldOutput;
 import io.quorate.engine.model.JobHandle;
 import io.quorate.engine.model.MachineInfo;
-import io.quorate.engine.model.SetAsideOrders;
 import io.quorate.engine.model.ShuffleId;
 import io.quorate.engine.model.TaskBatch;
 import io.quorate.engine.plan.RunState.BatchId;
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.model.TaskLayout;
 import io.quorate.protocol.wire.Attempt;
@@ -41,6 +41,7 @@ public final class JobStages {
     private static final int RETRY_TICKS = 10;
 
     private final JobHandle job;
+    private final Priority priority;
     private final TaskLayout layout;
     private final ExecutorRegistry executors;
     private final AttemptReporter reporter;
@@ -64,18 +65,22 @@ public final class JobStages {
     private final SetAsideTable setAside;
     private final DeferredMaps deferred;
     private final SharedWrites sharedWrites = new SharedWrites();
+    private final SampleBoard samples = new SampleBoard();
 
     private long ticks;
     private boolean windingDown;
+    private boolean paused;
 
     JobStages(
             Reuse reuse,
+            Priority priority,
             Collection<Integer> suspects,
             ExecutorRegistry executors,
             PlannerEffects effects,
             int machinesPerSpeculation) {
         this.job = reuse.job();
         this.reuse = reuse;
+        this.priority = priority;
         this.layout = job.layout();
         this.executors = executors;
         this.reporter = new AttemptReporter(job, effects);
@@ -85,11 +90,12 @@ public final class JobStages {
         this.readFailures = new ReadFailures(job, effects);
         this.rounds = reuse.rounds();
         this.lostOutputs = new LostOutputs(rounds, layout.lastRound());
-        this.setAside = new SetAsideTable(reuse, placement, overtaken);
+        this.setAside = new SetAsideTable(reuse, placement);
         this.deferred = new DeferredMaps(rounds, setAside, layout.maps());
         this.stages =
                 new StageTable(executors, batching, placement, isolatedRetries, reporter, reuse, setAside, deferred);
-        this.newSpeculation = round -> new Speculation(round, executors, placement, machinesPerSpeculation, overtaken);
+        this.newSpeculation =
+                round -> new Speculation(round, executors, placement, setAside, machinesPerSpeculation, overtaken);
         suspects.forEach(isolatedRetries::suspect);
     }
 
@@ -103,6 +109,10 @@ public final class JobStages {
 
     public Batching batching() {
         return batching;
+    }
+
+    public SampleBoard samples() {
+        return samples;
     }
 
     SetAsideTable setAside() {
@@ -148,7 +158,8 @@ public final class JobStages {
     }
 
     void tick() {
-        for (RunState run : runs.values()) {
+        // Runs that wait for a sample are not slow: smaller batches and second attempts would wait for it too.
+        for (RunState run : samples.tick() ? List.<RunState>of() : runs.values()) {
             if (++run.ticks >= batching.slowTicks(speculationOf(run.stage).meanTicks()) && run.tasks.size() > 1) {
                 relieve(run);
             }
@@ -170,7 +181,9 @@ public final class JobStages {
             }
         }
         dropWaitingIfWindingDown();
-        stages.submitWaiting(false);
+        if (!paused) {
+            stages.submitWaiting(false);
+        }
     }
 
     /** While few machines are slow, only their runs give tasks up, so that the others keep their large batches. */
@@ -198,6 +211,31 @@ public final class JobStages {
         stages.withdraw(stage, runs.values());
     }
 
+    /**
+     * A paused job keeps its outputs. Its running tasks are stopped, and wait for a new stage with all the others.
+     *
+     * @return whether the pause has begun now
+     */
+    boolean follow(Preemption preemption) {
+        boolean wasPaused = paused;
+        paused = preemption.pauses(priority);
+        if (!paused || wasPaused) {
+            return false;
+        }
+        runs.values().forEach(RunState::stop);
+        stages.all().forEach(this::withdraw);
+        return true;
+    }
+
+    boolean isPaused() {
+        return paused;
+    }
+
+    /** A job has left its scratch space to this one, which should not go on avoiding the machines that it found full. */
+    void roomWasMade() {
+        placement.forgiveSoon();
+    }
+
     /** The running tasks end, and no other starts. */
     void windDown() {
         if (!windingDown) {
@@ -221,7 +259,9 @@ public final class JobStages {
         deferred.step(
                 () -> rounds.all().stream().mapToInt(RoundState::assignedCount).sum() < executors.cores());
         dropWaitingIfWindingDown();
-        stages.step();
+        if (!paused) {
+            stages.step();
+        }
     }
 
     /** The runs whose task another run has ended first. */
@@ -275,39 +315,95 @@ public final class JobStages {
             return Optional.empty();
         }
         Stage stage = stages.all().get(stageNumber);
-        BatchQueue queue = stages.started(stage, sparkTask);
-        int batch = queue.batchOf(sparkTask, machine.get().host());
+        stages.started(stage, sparkTask);
+        List<Integer> batches =
+                stages.queueOf(stage).batchesOf(sparkTask, machine.get().host());
         Optional<Long> earlier = Optional.ofNullable(latestRuns.put(batchId, runId));
         earlier.ifPresent(id -> replaceRun(id, stage));
-        boolean fits = stages.inputIsCurrent(stage)
-                && placement.accepts(stage.request(), machine.get())
-                && !(stage.readsSetAside() && setAside.isSlow(machine.get()));
-        if (!fits && !stages.assignedTasks(stage, batch).isEmpty()) {
+        if (!fits(stage, machine.get()) && !tasksOf(stage, batches).isEmpty()) {
             withdraw(stage);
         }
-        List<Integer> tasks = stages.assignedTasks(stage, batch);
-        boolean isolated = tasks.stream().anyMatch(isolatedRetries::covers);
-        long fingerprint = stages.inputFingerprint(
-                stages.roundOf(stage), stage.batches().get(batch).get(0));
-        RunState run = new RunState(runId, stage, batch, machine.get(), isolated, fingerprint, tasks);
-        runs.put(runId, run);
-        SetAsideOrders orders = setAside.ordersFor(stages.roundOf(stage), run);
-        run.setsAside = !orders.stripes().isEmpty();
-        boolean doubted =
-                !tasks.isEmpty() && doubtedMachines.remove(machine.get().name());
-        boolean afresh = doubted || stage.request().again() || earlier.isPresent();
-        List<Integer> following = queue.following(
-                        batch, machine.get(), executors.names().size() == 1)
-                .filter(next -> stage.round() == 0 && next < stage.batches().size())
-                .map(stage.batches()::get)
-                .orElse(List.of());
-        TaskBatch taskBatch = new TaskBatch(
-                job, stage.round(), stage.stripes(), tasks, following, afresh, isolated, stage.isPaired(batch), orders);
-        Assignment assignment = new Assignment(runId, machine.get(), taskBatch);
+        RunState run = newRun(runId, stage, sparkTask, machine.get(), batches);
+        Assignment assignment = new Assignment(runId, run.machine, begin(run, batches, earlier.isPresent()));
         if (assignment.sharesWriting()) {
             sharedWrites.started(run, stages.roundOf(stage));
         }
         return Optional.of(assignment);
+    }
+
+    /**
+     * A run that is alone on its machine has no other to leave its output to. It gets another batch instead, if one suits
+     * it. Only then does the report count.
+     *
+     * @param mostMaps for whose output it has room
+     */
+    Optional<TaskBatch> furtherBatch(long runId, int mostMaps, TaskReport last) {
+        RunState run = runs.get(runId);
+        if (run == null
+                || run.tasks.size() != 1
+                || run.isolated
+                || run.stage.readsSetAside()
+                || !fits(run.stage, run.machine)) {
+            return Optional.empty();
+        }
+        BatchQueue queue = stages.queueOf(run.stage);
+        List<Integer> batch = queue.furtherAt(run.machine.host()).stream().toList();
+        RunState next = newRun(runId, run.stage, run.batch.batch(), run.machine, batch);
+        if (next.tasks.isEmpty() || next.tasks.size() > mostMaps || next.isolated || !next.orders.equals(run.orders)) {
+            return Optional.empty();
+        }
+        taskEnded(runId, last);
+        queue.take(run.batch.batch(), batch.get(0));
+        return Optional.of(begin(next, batch, false));
+    }
+
+    long countStagesAwaitingCores() {
+        return stages.countAwaitingCores();
+    }
+
+    private boolean fits(Stage stage, MachineInfo machine) {
+        return !paused
+                && stages.inputIsCurrent(stage)
+                && placement.accepts(stage.request(), machine)
+                && !(stage.readsSetAside() && setAside.isSlow(machine));
+    }
+
+    private List<Integer> tasksOf(Stage stage, List<Integer> batches) {
+        return batches.stream()
+                .flatMap(batch -> stages.assignedTasks(stage, batch).stream())
+                .toList();
+    }
+
+    private RunState newRun(long id, Stage stage, int sparkTask, MachineInfo machine, List<Integer> batches) {
+        List<Integer> tasks = tasksOf(stage, batches);
+        boolean isolated = tasks.stream().anyMatch(isolatedRetries::covers);
+        long fingerprint = tasks.isEmpty() ? 0 : stages.inputFingerprint(stages.roundOf(stage), tasks.get(0));
+        RunState run = new RunState(id, stage, sparkTask, machine, isolated, fingerprint, tasks);
+        run.orders = setAside.ordersFor(stages.roundOf(stage), run);
+        return run;
+    }
+
+    private TaskBatch begin(RunState run, List<Integer> batches, boolean isRetry) {
+        Stage stage = run.stage;
+        runs.put(run.id, run);
+        boolean doubted = !run.tasks.isEmpty() && doubtedMachines.remove(run.machine.name());
+        List<Integer> following = batches.stream()
+                .findFirst()
+                .flatMap(batch -> stages.queueOf(stage)
+                        .following(batch, run.machine, executors.names().size() == 1))
+                .filter(next -> stage.round() == 0 && next < stage.batches().size())
+                .map(stage.batches()::get)
+                .orElse(List.of());
+        return new TaskBatch(
+                job,
+                stage.round(),
+                stage.stripes(),
+                List.copyOf(run.tasks),
+                following,
+                doubted || stage.request().again() || isRetry,
+                run.isolated,
+                batches.stream().anyMatch(stage::isPaired),
+                run.orders);
     }
 
     /** A run has all of its output in memory. Returns whether another run will write it, so that its last task has ended. */
@@ -395,7 +491,7 @@ public final class JobStages {
     private void endedWithoutOutput(RunState run, int task, AttemptOutcome outcome) {
         if (outcome instanceof AttemptOutcome.Failed failure
                 && failure.attempt().hasResult()
-                && run.setsAside
+                && !run.orders.stripes().isEmpty()
                 && reportsFailures(run.stage)) {
             // It may be the failure of a stripe that was only set aside.
             setAside.stop();

@@ -229,14 +229,15 @@ class ContractTest {
         return spark.startNext();
     }
 
-    /** Lets five seconds pass, in which every run that can starts, and none ends. Returns those that have map 0. */
+    /** Lets five seconds pass, in which every run that can starts, and none ends. Returns all but those that replace a lost map 1. */
     private List<FakeSpark.SparkTask> runsOfTheLateMap() {
         for (int tick = 0; tick < 5 * TICKS_PER_SECOND; tick++) {
             spark.tick(1);
             spark.startAll();
         }
+        boolean lostMap1 = !spark.hasExecutor(spark.latest.get(1).getMachine());
         return spark.running.stream()
-                .filter(run -> run.taskBatch.tasks().contains(0))
+                .filter(run -> !(lostMap1 && run.taskBatch.tasks().equals(List.of(1))))
                 .toList();
     }
 
@@ -408,8 +409,15 @@ class ContractTest {
         spark.step();
 
         Stage stage = spark.stages.get(0);
-        assertThat(stage.batches()).startsWith(List.of(0, 2, 4, 6, 8, 10, 12, 14), List.of(1, 3, 5, 7, 9, 11, 13, 15));
-        assertThat(job.hostsOf(stage)).containsEntry(0, List.of("host0")).containsEntry(1, List.of("host1"));
+        assertThat(stage.batches())
+                .startsWith(
+                        List.of(0, 6, 10, 16, 20, 26, 30, 36),
+                        List.of(1, 5, 11, 15, 21, 25, 31, 35),
+                        List.of(2, 8, 14, 17, 23, 29, 32, 38));
+        assertThat(job.hostsOf(stage))
+                .containsEntry(0, List.of("host0"))
+                .containsEntry(1, List.of("host1"))
+                .containsEntry(2, List.of("spare2"));
     }
 
     @Test
