@@ -52,7 +52,10 @@ in turn in one JVM. Equal code differs by 0.02.
 | Stripes found by binary search | scan | 0.95 | 0.98 | no |
 | Reads of 64 KiB, slices of 128 KiB, no prefetching, short copies by words | each its phase | | within 0.03 | no. We had expected the small second-level cache to reward the first two |
 
-A takeover's maps now run up to four to a Spark task. Each has only about 20 ms of work.
+A takeover's maps now run up to four to a Spark task. Each has only about 20 ms of work. That change was not timed by itself.
+
+Together, and with other work between the commits, a night fell from 0.95 of the release's time to 0.84, and with a site dark from 0.75 to 0.62 ([the runs](../docs/performance.md)).
+The bars are 0.7 and 0.55. The same parser serves the expert's Spark, which has also got a reader of its own. It fell from 9.0 s to 5.1, and so is ahead again.
 
 ## Checking input
 
