@@ -62,7 +62,7 @@ final class ClientService extends ClientServiceGrpc.ClientServiceImplBase {
     public void checkOffer(OfferOutline outline, StreamObserver<Nothing> reply) {
         answer(
                 reply,
-                loop.callIfCaughtUp(client(), core -> core.objectionTo(outline.getName(), outline.getJob()))
+                loop.readIfCaughtUp(client(), core -> core.objectionTo(outline.getName(), outline.getJob()))
                         .thenApply(objection -> {
                             if (objection.isPresent()) {
                                 throw error(Status.INVALID_ARGUMENT, objection.get());
@@ -97,8 +97,8 @@ final class ClientService extends ClientServiceGrpc.ClientServiceImplBase {
         String client = client();
         PacedStream.send(
                 reply,
-                loop.callIfCaughtUp(client, core -> core.decidedNames(request.getNamePrefix())),
-                names -> loop.call(client, core -> firstPage(core, names)));
+                loop.readIfCaughtUp(client, core -> core.decidedNames(request.getNamePrefix())),
+                names -> loop.read(client, core -> firstPage(core, names)));
     }
 
     private static List<Decision> firstPage(SiteCore core, List<String> names) {
@@ -124,7 +124,7 @@ final class ClientService extends ClientServiceGrpc.ClientServiceImplBase {
     public void describeJob(DescribeJobRequest request, StreamObserver<JobView> reply) {
         answer(
                 reply,
-                loop.callIfCaughtUp(client(), core -> core.jobView(request.getJobId(), request.getWithIncidents()))
+                loop.readIfCaughtUp(client(), core -> core.jobView(request.getJobId(), request.getWithIncidents()))
                         .thenApply(view -> view.orElseThrow(
                                 () -> error(Status.NOT_FOUND, "no job has the ID '" + request.getJobId() + "'"))));
     }
@@ -134,7 +134,7 @@ final class ClientService extends ClientServiceGrpc.ClientServiceImplBase {
         String role = Caller.currentRole().toString();
         answer(
                 reply,
-                loop.call(client(), SiteCore::view)
+                loop.read(client(), SiteCore::view)
                         .thenApply(view -> view.toBuilder()
                                 .setJavaVersion(System.getProperty("java.version"))
                                 .setKept(kept.get())
@@ -171,7 +171,7 @@ final class ClientService extends ClientServiceGrpc.ClientServiceImplBase {
         call.addListener(ended -> waiter.complete(Optional.empty()), Runnable::run);
         return waiter.thenCompose(known -> call.isCancelled()
                 ? CompletableFuture.completedFuture(LookupReply.getDefaultInstance())
-                : loop.call(client, core -> replyOn(core, name, known)));
+                : loop.read(client, core -> replyOn(core, name, known)));
     }
 
     private static LookupReply replyOn(SiteCore core, String name, Optional<Decision> known) {

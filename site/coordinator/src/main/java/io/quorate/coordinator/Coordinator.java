@@ -1,7 +1,6 @@
 package io.quorate.coordinator;
 
 import com.google.common.util.concurrent.MoreExecutors;
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.grpc.Server;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -14,6 +13,7 @@ import io.quorate.coordinator.console.WatchedRoots;
 import io.quorate.coordinator.core.CoreLoop;
 import io.quorate.coordinator.core.CoreShell;
 import io.quorate.coordinator.core.Journal;
+import io.quorate.coordinator.core.Threads;
 import io.quorate.coordinator.engine.EngineSupervisor;
 import io.quorate.coordinator.peers.Peers;
 import io.quorate.coordinator.store.SiteFiles;
@@ -46,8 +46,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,11 +55,11 @@ final class Coordinator implements CoreShell {
     private static final Upgrade UPGRADE = new Upgrade(Versions.PROTOCOL);
 
     private final PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    private final Executor handlers = Executors.newCachedThreadPool(daemons("handler-%d"));
+    private final Executor handlers = Executors.newCachedThreadPool(Threads.isolated("handler"));
     private final List<CoordinatorHook> hooks = ServiceLoader.load(CoordinatorHook.class).stream()
             .map(ServiceLoader.Provider::get)
             .toList();
-    private final ExecutorService chronicler = Executors.newSingleThreadExecutor(daemons("chronicle"));
+    private final ExecutorService chronicler = Executors.newSingleThreadExecutor(Threads.isolated("chronicle"));
     private final SiteConfiguration site;
     private final Members members;
     private final Journal journal;
@@ -72,7 +70,8 @@ final class Coordinator implements CoreShell {
     private final EngineSupervisor engine;
     private final StoreWorker store;
     private final Server server;
-    private final ScheduledExecutorService watch = Executors.newSingleThreadScheduledExecutor(daemons("watch"));
+    private final ScheduledExecutorService watch =
+            Executors.newSingleThreadScheduledExecutor(Threads.essential("watch"));
     private boolean hasSaved;
     private String loggedTrouble = "";
 
@@ -146,9 +145,9 @@ final class Coordinator implements CoreShell {
         }
         engine.start();
         peers.start();
-        var unused = watch.scheduleWithFixedDelay(this::logRegister, 3, 3, TimeUnit.SECONDS);
+        Threads.repeat(watch, 3_000, 3_000, this::logRegister);
         FederationWatch clients = new FederationWatch(site.federationPath(), site.federation(), this::adopt);
-        unused = watch.scheduleWithFixedDelay(clients::look, 1, 1, TimeUnit.SECONDS);
+        Threads.repeat(watch, 1_000, 1_000, clients::look);
         LOG.info(
                 "site {} listens on {}; release {}, federation {}",
                 site.name(),
@@ -217,13 +216,6 @@ final class Coordinator implements CoreShell {
                             }
                         },
                         watch);
-    }
-
-    private static ThreadFactory daemons(String nameFormat) {
-        return new ThreadFactoryBuilder()
-                .setNameFormat(nameFormat)
-                .setDaemon(true)
-                .build();
     }
 
     private boolean command(EngineCommand command) {

@@ -7,7 +7,6 @@ import io.quorate.transport.Succession;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,13 +35,14 @@ final class FederationWatch {
                 judged = content;
             }
             loggedProblem = "";
-        } catch (IOException | ConfigurationException | CompletionException e) {
+        } catch (IOException | RuntimeException | StackOverflowError e) {
+            // Every site is given the same file, so nothing in it may halt one.
             if (!loggedProblem.equals(e.toString())) {
                 loggedProblem = e.toString();
                 LOG.warn(
                         "the federation stays {}: {}",
                         inForce.fingerprint(),
-                        e instanceof IOException ? e.toString() : e.getMessage());
+                        e instanceof ConfigurationException ? e.getMessage() : e.toString());
             }
         }
     }

@@ -45,12 +45,12 @@ final class FileHost implements SiteFiles.Host {
 
     @Override
     public CompletableFuture<Optional<Decision>> decision(String name) {
-        return loop.callIfCaughtUp(CoreLoop.OWN_CALLS, core -> core.decision(name));
+        return loop.readIfCaughtUp(CoreLoop.OWN_CALLS, core -> core.decision(name));
     }
 
     @Override
     public CompletableFuture<List<String>> supersededBy(String jobId) {
-        return loop.callIfCaughtUp(CoreLoop.OWN_CALLS, core -> core.supersededBy(jobId));
+        return loop.readIfCaughtUp(CoreLoop.OWN_CALLS, core -> core.supersededBy(jobId));
     }
 
     @Override

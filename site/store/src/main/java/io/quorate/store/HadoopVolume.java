@@ -10,7 +10,9 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -264,7 +266,11 @@ final class HadoopVolume implements Volume {
         List<StoredFile> found = new ArrayList<>();
         try {
             if (fileSystem.getFileStatus(resolve(folder)).isDirectory()) {
-                list(resolve(folder), "", isEscaped(folder + "/"), isDelivery, limit, found);
+                // Folders may lie deeper than a thread's stack would let this recurse.
+                Deque<Subfolder> unlisted = new ArrayDeque<>(List.of(new Subfolder(resolve(folder), "")));
+                while (!unlisted.isEmpty()) {
+                    listNext(unlisted, isEscaped(folder + "/"), isDelivery, limit, found);
+                }
                 if (isDelivery && !isEscaped(folder + "/") && !hasBlocks) {
                     new FolderMarkers(fileSystem, resolve(folder)).refuseAnyWithData();
                     new UnreachableObjects(fileSystem, resolve(folder))
@@ -280,14 +286,14 @@ final class HadoopVolume implements Volume {
         return found;
     }
 
-    private void list(
-            Path folder,
-            String prefix,
-            boolean escaped,
-            boolean isDelivery,
-            FileListLimit limit,
-            List<StoredFile> found)
+    /** @param prefix is put before its names, to make them relative to the top of the listing */
+    private record Subfolder(Path path, String prefix) {}
+
+    private void listNext(
+            Deque<Subfolder> unlisted, boolean escaped, boolean isDelivery, FileListLimit limit, List<StoredFile> found)
             throws IOException {
+        Subfolder next = unlisted.pop();
+        Path folder = next.path();
         boolean isInput = StorePaths.RESERVED.stream().noneMatch(own -> isUnder(folder, resolve(own)));
         RemoteIterator<? extends FileStatus> entries = entriesOf(folder);
         while (entries.hasNext()) {
@@ -296,9 +302,10 @@ final class HadoopVolume implements Volume {
                 // An object store's key with ".." in it, which leads back up.
                 continue;
             }
-            String path = prefix + status.getPath().getName();
+            String path = next.prefix() + status.getPath().getName();
             if (status.isDirectory()) {
-                list(status.getPath(), path + "/", escaped, isDelivery, limit, found);
+                limit.addFolder();
+                unlisted.push(new Subfolder(status.getPath(), path + "/"));
             } else {
                 String name = escaped ? UploadedNames.original(path) : path;
                 limit.addFile(name.length());

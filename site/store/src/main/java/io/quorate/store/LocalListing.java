@@ -2,7 +2,6 @@ package io.quorate.store;
 
 import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.nio.file.DirectoryIteratorException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 
@@ -33,6 +33,7 @@ final class LocalListing {
     private final Path top;
     private final FileListLimit limit;
     private final BiConsumer<Path, String> skipped;
+    private final FolderWalk walk = new FolderWalk();
     private final List<StoredFile> found = new ArrayList<>();
 
     /** A hundred links among a dozen folders make a million million paths, so no folder is entered twice. */
@@ -49,8 +50,16 @@ final class LocalListing {
 
     List<StoredFile> files() throws IOException {
         if (Files.isDirectory(top)) {
-            try (OpenFolder folder = fence.openFolder(top)) {
-                addFolder(top, folder);
+            try (walk) {
+                enter(top, fence.openFolder(top));
+                while (!walk.isOver()) {
+                    Optional<Path> name = walk.nextName();
+                    if (name.isPresent()) {
+                        add(walk.path().resolve(name.get()), walk.folder());
+                    } else {
+                        walk.leave();
+                    }
+                }
             } catch (FileNotFoundException outside) {
                 skipped.accept(top, NOT_A_FILE);
             } catch (NoSuchFileException justDeleted) {
@@ -60,18 +69,12 @@ final class LocalListing {
         return found;
     }
 
-    private void addFolder(Path path, OpenFolder folder) throws IOException {
+    private void enter(Path path, OpenFolder folder) throws IOException {
+        walk.enter(path, folder);
         limit.addFolder();
         if (!entered.add(Objects.requireNonNullElse(folder.key(), path))) {
             skipped.accept(path, REACHED_TWICE);
-            return;
-        }
-        try {
-            for (Path name : folder.names()) {
-                add(path.resolve(name), folder);
-            }
-        } catch (DirectoryIteratorException e) {
-            throw e.getCause();
+            walk.leave();
         }
     }
 
@@ -99,9 +102,7 @@ final class LocalListing {
         } catch (FileSystemException e) {
             throw Fence.withWholePath(e, path);
         }
-        try (folder) {
-            addFolder(path, folder);
-        }
+        enter(path, folder);
     }
 
     private void addFile(Path file, BasicFileAttributes attributes) {

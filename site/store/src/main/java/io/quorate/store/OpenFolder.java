@@ -9,7 +9,6 @@ import com.google.common.collect.Iterables;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -21,6 +20,7 @@ import java.nio.file.attribute.BasicFileAttributeView;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 
 /** A folder that is held open, and so stays the same whatever is renamed. Its methods take one name, and follow no link. */
@@ -110,39 +110,47 @@ final class OpenFolder implements Closeable {
         stream.move(name, target.stream, newName);
     }
 
-    /** Removes a file, a link or a whole folder, if there is one. */
+    /** Removes a file, a link or a whole folder, if there is one. One file that cannot be deleted does not keep the others. */
     void delete(Path name) throws IOException {
-        try {
-            if (attributes(name).isDirectory()) {
-                try (OpenFolder inner = folder(name)) {
-                    inner.deleteAll();
+        IOException failure = null;
+        try (FolderWalk walk = new FolderWalk()) {
+            deleteOrEnter(name, walk);
+            while (!walk.isOver()) {
+                try {
+                    deleteNext(walk);
+                } catch (NoSuchFileException gone) {
+                    // Somebody else has deleted that entry.
+                } catch (IOException e) {
+                    failure = Objects.requireNonNullElse(failure, e);
                 }
-                stream.deleteDirectory(name);
-            } else {
-                stream.deleteFile(name);
             }
         } catch (NoSuchFileException gone) {
             // That is what was wanted.
         }
-    }
-
-    /** One file that cannot be deleted does not keep the others. */
-    private void deleteAll() throws IOException {
-        IOException failure = null;
-        try {
-            for (Path entry : stream) {
-                try {
-                    delete(entry.getFileName());
-                } catch (IOException e) {
-                    failure = e;
-                }
-            }
-        } catch (DirectoryIteratorException e) {
-            failure = e.getCause();
-        }
         if (failure != null) {
             throw failure;
         }
+    }
+
+    private void deleteOrEnter(Path name, FolderWalk walk) throws IOException {
+        if (attributes(name).isDirectory()) {
+            walk.enter(name, folder(name));
+        } else {
+            stream.deleteFile(name);
+        }
+    }
+
+    /** Deals with the next entry of a walk that began in this folder, or deletes the folder that has none left. */
+    private void deleteNext(FolderWalk walk) throws IOException {
+        Optional<Path> name = walk.nextName();
+        if (name.isPresent()) {
+            walk.folder().deleteOrEnter(name.get(), walk);
+            return;
+        }
+        Path emptied = walk.path();
+        walk.leave();
+        OpenFolder parent = walk.isOver() ? this : walk.folder();
+        parent.stream.deleteDirectory(emptied);
     }
 
     @Override

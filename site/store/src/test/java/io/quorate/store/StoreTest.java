@@ -20,6 +20,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -52,6 +53,25 @@ class StoreTest {
     @AfterEach
     void close() throws IOException {
         store.close();
+    }
+
+    @Test
+    void theDeepestFoldersAreListedAndDeletedWithoutADeepStack() throws Exception {
+        String deep = "d/".repeat(throughHadoop ? 900 : 1_900) + "file";
+        Files.createDirectories(folder.resolve("inbox/" + deep).getParent());
+        Files.createFile(folder.resolve("inbox/" + deep));
+        // Loading classes takes a deep stack too, so that is done here.
+        assertThat(store.inputs().list("inbox/" + deep.replace("/file", ""))).hasSize(1);
+
+        FutureTask<List<StoredFile>> work = new FutureTask<>(() -> {
+            List<StoredFile> found = store.inputs().list("inbox");
+            new LocalVolume(folder).delete("inbox");
+            return found;
+        });
+        new Thread(null, work, "small stack", 160 << 10).start();
+
+        assertThat(work.get()).extracting(StoredFile::path).containsExactly(deep);
+        assertThat(folder.resolve("inbox")).doesNotExist();
     }
 
     @Test

@@ -84,6 +84,7 @@ public final class Servers {
                 .keepAliveTime(QUIET_SECONDS, SECONDS)
                 .addStreamTracerFactory(rationer)
                 // The last one runs first.
+                .intercept(new ErrorBarrier())
                 .intercept(rationer)
                 .intercept(new Gatekeeper(members))
                 .intercept(new AccessRecorder(members, trail));

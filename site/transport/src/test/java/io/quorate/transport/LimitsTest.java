@@ -14,12 +14,15 @@ import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Server;
 import io.grpc.Status;
+import io.grpc.stub.ClientCalls;
 import io.grpc.stub.StreamObserver;
 import io.quorate.protocol.model.ClientRole;
 import io.quorate.transport.wire.BlobDigests;
 import io.quorate.transport.wire.FileServiceGrpc;
+import io.quorate.transport.wire.Nothing;
 import io.quorate.transport.wire.SurveyReply;
 import io.quorate.transport.wire.SurveyRequest;
+import io.quorate.transport.wire.UploadPiece;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -77,7 +80,15 @@ class LimitsTest {
                     }
 
                     @Override
+                    public StreamObserver<UploadPiece> upload(StreamObserver<Nothing> reply) {
+                        throw new StackOverflowError();
+                    }
+
+                    @Override
                     public void survey(SurveyRequest request, StreamObserver<SurveyReply> reply) {
+                        if (request.getRoot().equals("bug")) {
+                            throw new StackOverflowError();
+                        }
                         if (request.getRoot().equals("slow")) {
                             surveysBegun.release();
                             diskAnswers.join();
@@ -97,6 +108,20 @@ class LimitsTest {
             each.close();
         }
         server.shutdownNow();
+    }
+
+    @Test
+    void anErrorInAHandlerFailsThatCallAloneAndFreesItsPlace() {
+        ManagedChannel channel = connect(teller);
+        SurveyRequest bug = SurveyRequest.newBuilder().setRoot("bug").build();
+        var upload = FileServiceGrpc.getUploadMethod();
+        for (int call = 0; call <= CallRule.of(upload).atOnce(); call++) {
+            assertThatThrownBy(() -> ClientCalls.blockingUnaryCall(
+                            channel, upload, CallOptions.DEFAULT, UploadPiece.getDefaultInstance()))
+                    .hasMessageStartingWith("UNKNOWN");
+        }
+        assertThatThrownBy(() -> files(channel).survey(bug)).hasMessageStartingWith("UNKNOWN");
+        assertThat(files(channel).survey(SurveyRequest.getDefaultInstance())).isNotNull();
     }
 
     @Test

@@ -6,8 +6,10 @@ import com.google.protobuf.ByteString;
 import io.quorate.protocol.wire.FolderFile;
 import io.quorate.protocol.wire.FolderProof;
 import io.quorate.protocol.wire.PartIndex;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -112,27 +114,50 @@ public final class FolderTree {
         return Optional.of(digest);
     }
 
-    private ByteString digest(Node node) {
+    /** The tree has a level for each bit of a name, which is too deep for a thread's stack. So this keeps its own. */
+    private ByteString digest(Node subtree) {
+        record Visit(Node node, boolean afterChildren) {}
+        Deque<Visit> visits = new ArrayDeque<>(List.of(new Visit(subtree, false)));
+        Deque<ByteString> digests = new ArrayDeque<>();
+        while (!visits.isEmpty()) {
+            Visit visit = visits.pop();
+            Node node = visit.node();
+            if (visit.afterChildren()) {
+                ByteString one = digests.pop();
+                digests.push(join(digests.pop(), one));
+                if (isFork(node)) {
+                    forks.put(node, digests.element());
+                }
+            } else {
+                digestWithoutChildren(node).ifPresentOrElse(digests::push, () -> {
+                    visits.push(new Visit(node, true));
+                    visits.push(new Visit(child(node, 1), false));
+                    visits.push(new Visit(child(node, 0), false));
+                });
+            }
+        }
+        return digests.pop();
+    }
+
+    /** Empty unless the node is a leaf, or a fork that has been hashed before. */
+    private Optional<ByteString> digestWithoutChildren(Node node) {
         if (node.isEmpty()) {
-            return new Hasher("quorate folder empty").add(node.seed()).finish();
+            return Optional.of(
+                    new Hasher("quorate folder empty").add(node.seed()).finish());
         }
         if (node.depth() == paths.get(node.first()).size() * Byte.SIZE) {
             FolderFile file = files.get(node.first());
-            return new Hasher("quorate folder file")
+            return Optional.of(new Hasher("quorate folder file")
                     .add(node.seed())
                     .add(file.getSha256())
                     .add(file.getLengthBytes())
-                    .finish();
+                    .finish());
         }
-        boolean isFork = bit(paths.get(node.first()), node.depth()) != bit(paths.get(node.end() - 1), node.depth());
-        if (isFork && forks.containsKey(node)) {
-            return forks.get(node);
-        }
-        ByteString digest = join(digest(child(node, 0)), digest(child(node, 1)));
-        if (isFork) {
-            forks.put(node, digest);
-        }
-        return digest;
+        return isFork(node) ? Optional.ofNullable(forks.get(node)) : Optional.empty();
+    }
+
+    private boolean isFork(Node node) {
+        return bit(paths.get(node.first()), node.depth()) != bit(paths.get(node.end() - 1), node.depth());
     }
 
     private Node child(Node parent, int side) {

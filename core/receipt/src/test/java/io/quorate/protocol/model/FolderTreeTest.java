@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +55,17 @@ class FolderTreeTest {
 
     private static ByteString sha256(String text) {
         return Digests.sha256(ByteString.copyFromUtf8(text));
+    }
+
+    @Test
+    void theLongestNamesNeedNoDeepStack() throws Exception {
+        String longest = "x".repeat(255);
+        FutureTask<Boolean> proving = new FutureTask<>(() -> {
+            Written written = write("salt", longest, "1", longest.substring(1) + "y", "2", "bank", "3");
+            return written.accepts(written.prove("bank"), "bank") && written.accepts(written.prove(longest), longest);
+        });
+        new Thread(null, proving, "small stack", 160 << 10).start();
+        assertThat(proving.get()).isTrue();
     }
 
     @Test

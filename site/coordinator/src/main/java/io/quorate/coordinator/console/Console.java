@@ -76,7 +76,7 @@ public final class Console implements AutoCloseable {
             Executor executor)
             throws IOException {
         ConsoleReports reports = new ConsoleReports(
-                new Observer(loop::call, metrics),
+                new Observer(loop::read, metrics),
                 chronicle,
                 federation,
                 settings.sparkUi(),
@@ -135,7 +135,7 @@ public final class Console implements AutoCloseable {
             };
         } catch (Observer.NoAnswer e) {
             return Reply.error(HTTP_UNAVAILABLE, e.getMessage());
-        } catch (IOException | RuntimeException e) {
+        } catch (IOException | RuntimeException | Error e) {
             // The console changes nothing, so its bugs are no reason to stop the site.
             LOG.error("cannot answer {}", ConsoleTexts.oneLine(path), e);
             return Reply.error(HTTP_INTERNAL_ERROR, "a bug in the console; the site's log has it");

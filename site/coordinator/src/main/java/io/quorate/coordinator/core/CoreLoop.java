@@ -14,6 +14,7 @@ import io.quorate.protocol.site.SiteCore;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.Proposal;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -23,6 +24,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The one thread that touches the {@link SiteCore}. Each turn hands it a batch of events and calls,
@@ -30,6 +33,8 @@ import java.util.function.Function;
  * What arrives during one sync shares the next. All methods but {@link #run} are for other threads.
  */
 public final class CoreLoop {
+    private static final Logger LOG = LoggerFactory.getLogger(CoreLoop.class);
+
     // Long enough to share a sync among hundreds of events, short enough to keep timers punctual.
     private static final long BATCH_NANOS = MILLISECONDS.toNanos(10);
 
@@ -124,10 +129,30 @@ public final class CoreLoop {
         return answer;
     }
 
-    /** Like the two methods below, fails as UNAVAILABLE while the site is catching up. */
+    /**
+     * As {@link #call}, for a function that changes nothing. If it throws, the core is still sound, so only the answer
+     * fails. A function given to {@code call} may have done half of a change, and so halts the site.
+     */
+    public <T> CompletableFuture<T> read(String source, Function<SiteCore, T> question) {
+        CompletableFuture<T> answer = new CompletableFuture<>();
+        enqueue(source, answer, 0, () -> answerOrFail(answer, question));
+        return answer;
+    }
+
+    public <T> CompletableFuture<T> read(Function<SiteCore, T> question) {
+        return read(OWN_CALLS, question);
+    }
+
+    /** Like the three methods below, fails as UNAVAILABLE while the site is catching up. */
     public <T> CompletableFuture<T> callIfCaughtUp(String source, Function<SiteCore, T> function) {
         CompletableFuture<T> answer = new CompletableFuture<>();
         enqueueIfCaughtUp(source, answer, 0, () -> answerAfterSync(answer, function.apply(core)));
+        return answer;
+    }
+
+    public <T> CompletableFuture<T> readIfCaughtUp(String source, Function<SiteCore, T> question) {
+        CompletableFuture<T> answer = new CompletableFuture<>();
+        enqueueIfCaughtUp(source, answer, 0, () -> answerOrFail(answer, question));
         return answer;
     }
 
@@ -177,6 +202,18 @@ public final class CoreLoop {
 
     private static void refuse(CompletableFuture<?> answer, String reason) {
         answer.completeExceptionally(Status.UNAVAILABLE.withDescription(reason).asRuntimeException());
+    }
+
+    private <T> void answerOrFail(CompletableFuture<T> answer, Function<SiteCore, T> question) {
+        try {
+            answerAfterSync(answer, question.apply(core));
+        } catch (UncheckedIOException unreadableJournal) {
+            // That is a fault of this site's disk, and not of the question.
+            throw unreadableJournal;
+        } catch (RuntimeException | Error bug) {
+            LOG.error("a bug has failed one call", bug);
+            unsentAnswers.add(() -> refuse(answer, "a bug kept the site from answering; its log has it"));
+        }
     }
 
     private <T> void answerAfterSync(CompletableFuture<T> answer, T value) {

@@ -1,13 +1,12 @@
 package io.quorate.coordinator.peers;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.grpc.BindableService;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
+import io.quorate.coordinator.core.Threads;
 import io.quorate.protocol.core.Effects;
 import io.quorate.protocol.site.Event;
 import io.quorate.transport.Channels;
@@ -27,8 +26,8 @@ public final class Peers implements AutoCloseable {
 
     private final Map<String, PeerLink> links = new TreeMap<>();
     private final PeerService service;
-    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
-            new ThreadFactoryBuilder().setNameFormat("peers").setDaemon(true).build());
+    private final ScheduledExecutorService timer =
+            Executors.newSingleThreadScheduledExecutor(Threads.essential("peers"));
 
     /** @param core takes an event, and says when it has room for the sender's next */
     public Peers(
@@ -58,8 +57,8 @@ public final class Peers implements AutoCloseable {
     }
 
     public void start() {
-        repeat(TICK_MILLIS, () -> links.values().forEach(PeerLink::tick));
-        repeat(PeerService.PULSE_MILLIS, service::pulse);
+        Threads.repeat(timer, 0, TICK_MILLIS, () -> links.values().forEach(PeerLink::tick));
+        Threads.repeat(timer, 0, PeerService.PULSE_MILLIS, service::pulse);
     }
 
     /** Never blocks. */
@@ -73,17 +72,5 @@ public final class Peers implements AutoCloseable {
     public void close() {
         timer.shutdownNow();
         links.values().forEach(PeerLink::close);
-    }
-
-    /** The executor would swallow a bug and stop repeating, leaving a site that looks alive and never redials. */
-    private void repeat(long periodMillis, Runnable task) {
-        Runnable reporting = () -> {
-            try {
-                task.run();
-            } catch (RuntimeException | Error bug) {
-                Thread.currentThread().getUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), bug);
-            }
-        };
-        var unused = timer.scheduleWithFixedDelay(reporting, 0, periodMillis, MILLISECONDS);
     }
 }

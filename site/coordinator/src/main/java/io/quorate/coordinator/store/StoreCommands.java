@@ -100,8 +100,9 @@ final class StoreCommands {
                 }
                 case KIND_NOT_SET -> throw new IllegalArgumentException("a store command has no kind");
             };
-        } catch (IOException | RuntimeException failure) {
-            // Hadoop's file systems report some faults unchecked, such as a host that cannot be resolved.
+        } catch (IOException | RuntimeException | StackOverflowError | LinkageError failure) {
+            // Hadoop's file systems report some faults unchecked, such as a host that cannot be resolved,
+            // or a class that an add-on lacks.
             LOG.warn("the store failed at {}: {}", command.getKindCase(), failure.toString());
             return event.setError(failure.toString());
         }

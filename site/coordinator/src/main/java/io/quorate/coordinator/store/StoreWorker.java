@@ -1,6 +1,6 @@
 package io.quorate.coordinator.store;
 
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.quorate.coordinator.core.Threads;
 import io.quorate.protocol.wire.StoreCommand;
 import io.quorate.protocol.wire.StoreEvent;
 import io.quorate.protocol.wire.WritePiece;
@@ -16,7 +16,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -59,11 +58,11 @@ public final class StoreWorker implements AutoCloseable {
             0,
             TimeUnit.SECONDS,
             new ArrayBlockingQueue<>(MAX_WAITING_CHECKS),
-            threads("store-verify"),
+            Threads.essential("store-verify"),
             new ThreadPoolExecutor.DiscardPolicy());
 
     private final ScheduledExecutorService watching =
-            Executors.newSingleThreadScheduledExecutor(threads("store-replicas"));
+            Executors.newSingleThreadScheduledExecutor(Threads.essential("store-replicas"));
     private final ReplicaWatch replicas;
 
     /** One for each site that asks, so that a peer's costly reads delay only its own. */
@@ -76,8 +75,7 @@ public final class StoreWorker implements AutoCloseable {
         this.manifests = new ManifestCache(store.blobs());
         this.commands = new StoreCommands(store, manifests, uploads, verifying, this::reportBadCopy);
         this.replicas = new ReplicaWatch(store.outputs(), events);
-        var unused = watching.scheduleWithFixedDelay(
-                replicas::tick, ReplicaWatch.TICK_MILLIS, ReplicaWatch.TICK_MILLIS, TimeUnit.MILLISECONDS);
+        Threads.repeat(watching, ReplicaWatch.TICK_MILLIS, ReplicaWatch.TICK_MILLIS, replicas::tick);
         tidying.execute(this::deleteAbandonedDrafts);
     }
 
@@ -148,18 +146,11 @@ public final class StoreWorker implements AutoCloseable {
     }
 
     static ExecutorService pool(String name, int threads) {
-        return Executors.newFixedThreadPool(threads, threads(name));
+        return Executors.newFixedThreadPool(threads, Threads.essential(name));
     }
 
     static ExecutorService elasticPool(String name) {
-        return Executors.newCachedThreadPool(threads(name));
-    }
-
-    private static ThreadFactory threads(String name) {
-        return new ThreadFactoryBuilder()
-                .setNameFormat(name + "-%d")
-                .setDaemon(true)
-                .build();
+        return Executors.newCachedThreadPool(Threads.essential(name));
     }
 
     private void deleteAbandonedDrafts() {

@@ -34,6 +34,30 @@ class CoreLoopTest {
     private final List<String> happened = new ArrayList<>();
 
     @Test
+    void aBugInAQuestionFailsOnlyItsAnswer() throws Exception {
+        CompletableFuture<?> first = loop.read(each -> {
+            throw new StackOverflowError();
+        });
+        CompletableFuture<?> second = loop.readIfCaughtUp("teller", each -> {
+            throw new IllegalStateException();
+        });
+        var next = loop.read(SiteCore::isCaughtUp).thenRun(loop::stop);
+        loop.run(shell(false));
+
+        assertThat(first).isCompletedExceptionally();
+        assertThat(second).isCompletedExceptionally();
+        assertThat(next).isCompleted();
+    }
+
+    @Test
+    void aBugInAChangeEndsTheLoop() {
+        var unused = loop.call(each -> {
+            throw new IllegalStateException("half done");
+        });
+        assertThatThrownBy(() -> loop.run(shell(false))).hasMessage("half done");
+    }
+
+    @Test
     void nothingLeavesBeforeItIsSynced() throws Exception {
         var answered = loop.awaitDecision("teller", "job/x", 60_000).thenRun(() -> {
             happened.add("answered");
