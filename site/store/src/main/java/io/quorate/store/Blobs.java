@@ -2,7 +2,10 @@ package io.quorate.store;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.model.Manifests;
@@ -14,6 +17,7 @@ import java.io.InputStream;
 import java.security.MessageDigest;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** Jars, shipped files and manifests, each under its SHA-256 and verified on every read. */
 public final class Blobs {
@@ -84,6 +88,19 @@ public final class Blobs {
             totalBytes += file.getLengthBytes();
         }
         return manifest;
+    }
+
+    /** Gives the digest of each of the manifest's files, and takes no more memory for a long manifest than for a short one. */
+    public void forEachFileDigest(ByteString manifestDigest, Consumer<ByteString> action) throws IOException {
+        try (InputStream blob = open(manifestDigest)) {
+            try {
+                Manifests.forEachFile(CodedInputStream.newInstance(blob), file -> action.accept(file.getDigest()));
+            } catch (InvalidProtocolBufferException | IllegalArgumentException senseless) {
+                // If damage is the reason, the stream says so at its end.
+                ByteStreams.exhaust(blob);
+                throw senseless;
+            }
+        }
     }
 
     private Manifest parseManifest(ByteString digest, FileListLimit limit) throws IOException {

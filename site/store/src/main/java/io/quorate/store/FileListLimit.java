@@ -2,6 +2,9 @@ package io.quorate.store;
 
 /** Stops a listing, or the reading of a manifest, once its files take more than so many bytes of heap. For one use. */
 class FileListLimit {
+    /** Nine copies of each of the 32,768 parts that a job may have. */
+    static final long SMALL_FOLDER_BYTES = 128 << 20;
+
     /** About what one file's objects take, without the characters of its path. */
     private static final int FILE_BYTES = 320;
 

@@ -42,7 +42,6 @@ import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.util.functional.FutureIO;
-import org.apache.hadoop.util.functional.RemoteIterators;
 
 /** A store on HDFS, an object store, or anything else that Hadoop can open. */
 final class HadoopVolume implements Volume {
@@ -372,14 +371,25 @@ final class HadoopVolume implements Volume {
     }
 
     @Override
-    public List<String> namesIn(String folder) throws IOException {
+    public void forEachName(String folder, NameAction action) throws IOException {
+        RemoteIterator<FileStatus> entries;
         try {
-            return RemoteIterators.toList(RemoteIterators.mappingRemoteIterator(
-                    fileSystem.listStatusIterator(resolve(folder)),
-                    status -> status.getPath().getName()));
+            entries = fileSystem.listStatusIterator(resolve(folder));
+            // An object store may find out only now that there is no such folder.
+            if (!entries.hasNext()) {
+                return;
+            }
         } catch (FileNotFoundException none) {
-            return List.of();
+            return;
         }
+        while (entries.hasNext()) {
+            action.accept(entries.next().getPath().getName());
+        }
+    }
+
+    @Override
+    public long modifiedEpochMillis(String path) throws IOException {
+        return fileSystem.getFileStatus(resolve(path)).getModificationTime();
     }
 
     @Override

@@ -3,10 +3,10 @@ package io.quorate.store;
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
-import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.Tidy;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,42 +17,52 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
-/** Finds what a store holds beyond what is needed. It knows nothing of output, nor of delivered files. */
+/**
+ * Finds what a store holds beyond what is needed. It knows nothing of output, nor of delivered files.
+ *
+ * <p>A store may have more indexes than their names would fit the heap. So each look judges a sample of bounded size: first
+ * the paths whose ages were saved, so that they go on ageing, and then others at random, so that each has its turn.
+ */
 public final class Leftovers {
     private static final Pattern DIGEST = Pattern.compile("[0-9a-f]{64}");
 
+    /** About 50,000 for each GiB of heap. With their ages, two samples then take a twentieth of it. */
+    private static final int SAMPLE_PATHS =
+            (int) (Math.max(1L << 30, Runtime.getRuntime().maxMemory()) / 20_000);
+
     private final Volume volume;
     private final StoreKey key;
+    private final int samplePaths;
 
     Leftovers(Volume volume, StoreKey key) {
-        this.volume = volume;
-        this.key = key;
+        this(volume, key, SAMPLE_PATHS);
     }
 
-    /** The paths of the files and folders that the command does not keep. */
+    Leftovers(Volume volume, StoreKey key, int samplePaths) {
+        this.volume = volume;
+        this.key = key;
+        this.samplePaths = samplePaths;
+    }
+
+    /** The paths of the files and folders that the command does not keep. In a large store, only some of them. */
     public SortedSet<String> beyond(Tidy tidy) throws IOException {
-        SortedSet<String> paths = new TreeSet<>();
-        for (String folder : List.of(StorePaths.BLOBS, StorePaths.UPLOADS, StorePaths.HASHED)) {
-            paths.addAll(entriesOf(folder));
-        }
-        Set<String> memories = entriesOf(StorePaths.HASHED);
-        tidy.getKeptBlobsList().forEach(digest -> paths.remove(StorePaths.blob(digest)));
-        tidy.getKeptManifestsList().forEach(digest -> paths.remove(StorePaths.blob(digest)));
-        for (String root : tidy.getKeptRootsList()) {
-            paths.remove(root);
-            paths.remove(StorePaths.hashed(root));
-        }
-        paths.addAll(unusedIndexesAndRepairs(tidy.getKeptManifestsList(), memories));
-        for (StoredFile mark : volume.list(StorePaths.SPARED)) {
-            paths.remove(mark.path());
-        }
+        Set<String> ageing = savedAges().keySet();
+        // These take the most space, so they have a sample of their own, in which no index competes.
+        PathSample blobsAndRoots = new PathSample(samplePaths, ageing);
+        forEachUnusedBlobOrRoot(tidy, blobsAndRoots::offer);
+        SortedSet<String> paths = new TreeSet<>(blobsAndRoots.paths());
+        paths.addAll(unusedIndexesAndRepairs(tidy.getKeptManifestsList(), ageing));
         return paths;
     }
 
+    /** Spares every blob and upload that the command does not keep, however many there are. */
+    public void spareAllBeyond(Tidy tidy) throws IOException {
+        forEachUnusedBlobOrRoot(tidy, this::spare);
+    }
+
     /** Takes a path from {@link #beyond}, which never gives it again unless it can be made anew. The mark is an empty file. */
-    public void spare(String path) throws IOException {
+    void spare(String path) throws IOException {
         if (path.startsWith(StorePaths.BLOBS + "/") || path.startsWith(StorePaths.UPLOADS + "/")) {
             Draft.write(volume, StorePaths.SPARED + "/" + path, new byte[0]);
         }
@@ -85,35 +95,61 @@ public final class Leftovers {
                         Joiner.on('\n').withKeyValueSeparator(' ').join(ages)));
     }
 
-    private Set<String> unusedIndexesAndRepairs(List<ByteString> manifests, Set<String> memories) throws IOException {
-        Set<String> paths = entriesOf(StorePaths.INDEXES);
-        paths.addAll(entriesOf(StorePaths.REPAIRS));
-        paths.addAll(entriesOf(StorePaths.CHECKSUMS));
-        Consumer<ManifestFile> keep = file -> {
-            paths.remove(StorePaths.index(file.getDigest()));
-            paths.remove(StorePaths.repairs(file.getDigest()));
-            paths.remove(StorePaths.checksum(file.getDigest()));
+    private void forEachUnusedBlobOrRoot(Tidy tidy, Volume.NameAction action) throws IOException {
+        Set<String> kept = new HashSet<>(tidy.getKeptRootsList());
+        tidy.getKeptRootsList().forEach(root -> kept.add(StorePaths.hashed(root)));
+        tidy.getKeptBlobsList().forEach(digest -> kept.add(StorePaths.blob(digest)));
+        tidy.getKeptManifestsList().forEach(digest -> kept.add(StorePaths.blob(digest)));
+        forEachEntry(List.of(StorePaths.BLOBS, StorePaths.UPLOADS, StorePaths.HASHED), path -> {
+            if (!kept.contains(path) && !isSpared(path)) {
+                action.accept(path);
+            }
+        });
+    }
+
+    private boolean isSpared(String path) throws IOException {
+        try {
+            var unused = volume.lengthBytes(StorePaths.SPARED + "/" + path);
+            return true;
+        } catch (FileNotFoundException | NoSuchFileException noMark) {
+            return false;
+        }
+    }
+
+    private Set<String> unusedIndexesAndRepairs(List<ByteString> manifests, Set<String> ageing) throws IOException {
+        PathSample sample = new PathSample(samplePaths, ageing);
+        forEachEntry(List.of(StorePaths.INDEXES, StorePaths.REPAIRS, StorePaths.CHECKSUMS), sample::offer);
+        Set<String> paths = sample.paths();
+        Consumer<ByteString> keep = fileDigest -> {
+            paths.remove(StorePaths.index(fileDigest));
+            paths.remove(StorePaths.repairs(fileDigest));
+            paths.remove(StorePaths.checksum(fileDigest));
         };
         for (ByteString manifest : manifests) {
             try {
-                new Blobs(volume).readManifest(manifest).getFilesList().forEach(keep);
+                new Blobs(volume).forEachFileDigest(manifest, keep);
             } catch (FileNotFoundException | WrongBytesException lost) {
                 // Until it is fetched again, any of them may be that dataset's.
                 return Set.of();
             }
         }
-        for (String memory : memories) {
-            new HashMemory(volume, key).read(memory).getFilesList().forEach(each -> keep.accept(each.getFile()));
-        }
+        HashMemory memory = new HashMemory(volume, key);
+        forEachEntry(
+                List.of(StorePaths.HASHED),
+                path -> memory.read(path)
+                        .getFilesList()
+                        .forEach(each -> keep.accept(each.getFile().getDigest())));
         return paths;
     }
 
-    /** Only those named by a digest, which Quorate wrote itself. */
-    private Set<String> entriesOf(String folder) throws IOException {
-        return volume.list(folder).stream()
-                .map(file -> file.path().replaceFirst("(?s)/.*", ""))
-                .filter(DIGEST.asMatchPredicate())
-                .map(name -> folder + "/" + name)
-                .collect(Collectors.toCollection(HashSet::new));
+    /** Gives the paths of only those entries that are named by a digest, which Quorate wrote itself. */
+    private void forEachEntry(List<String> folders, Volume.NameAction action) throws IOException {
+        for (String folder : folders) {
+            volume.forEachName(folder, name -> {
+                if (DIGEST.matcher(name).matches()) {
+                    action.accept(folder + "/" + name);
+                }
+            });
+        }
     }
 }

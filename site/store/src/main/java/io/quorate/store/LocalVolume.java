@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -12,7 +14,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
-import java.util.stream.Stream;
 
 /**
  * A {@code file://} store. Hadoop's own local file system will not do: it cannot sync a folder, it
@@ -142,11 +143,29 @@ final class LocalVolume implements Volume {
     }
 
     @Override
-    public List<String> namesIn(String folder) throws IOException {
-        try (Stream<Path> entries = Files.list(base.resolve(folder))) {
-            return entries.map(entry -> entry.getFileName().toString()).toList();
+    @SuppressWarnings("StreamResourceLeak") // The second try closes it.
+    public void forEachName(String folder, NameAction action) throws IOException {
+        DirectoryStream<Path> entries;
+        try {
+            entries = Files.newDirectoryStream(base.resolve(folder));
         } catch (NoSuchFileException none) {
-            return List.of();
+            return;
+        }
+        try (entries) {
+            for (Path entry : entries) {
+                action.accept(entry.getFileName().toString());
+            }
+        } catch (DirectoryIteratorException e) {
+            throw e.getCause();
+        }
+    }
+
+    @Override
+    public long modifiedEpochMillis(String path) throws IOException {
+        try {
+            return fence.attributes(base.resolve(path)).lastModifiedTime().toMillis();
+        } catch (NoSuchFileException missing) {
+            throw new FileNotFoundException(base.resolve(path) + " is missing");
         }
     }
 

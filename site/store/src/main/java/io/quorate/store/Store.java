@@ -5,8 +5,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -16,9 +14,6 @@ import java.util.UUID;
  * read from it is believed without its digest, and nothing is called saved before it is synced.
  */
 public final class Store implements Closeable {
-    // Far longer than any live writer leaves a draft untouched.
-    private static final Duration ABANDONED_AFTER = Duration.ofDays(1);
-
     private final Volume volume;
     private final StoreKey key;
     private final ReadAheads readAheads;
@@ -119,12 +114,8 @@ public final class Store implements Closeable {
     }
 
     /** Deletes the half-written files that crashed writers left. */
-    public void deleteAbandonedDrafts(Instant now) throws IOException {
-        for (StoredFile draft : volume.list(StorePaths.DRAFTS)) {
-            if (draft.modifiedEpochMillis() < now.minus(ABANDONED_AFTER).toEpochMilli()) {
-                volume.delete(StorePaths.DRAFTS + "/" + draft.path());
-            }
-        }
+    public void deleteAbandonedDrafts() throws IOException {
+        new AbandonedDrafts(volume).delete();
     }
 
     @Override

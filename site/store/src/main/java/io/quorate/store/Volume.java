@@ -6,6 +6,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -77,9 +78,12 @@ interface Volume extends Closeable {
     /**
      * Every file at any depth, by its path relative to the folder, in no order. Empty if there is no folder. A file of which
      * the file system knows that a part is gone is listed as if it ended there.
+     *
+     * <p>This is for a folder that is known to be small, such as one job's output. Should it be huge, this throws
+     * {@link TooManyFilesException} rather than exhaust the heap.
      */
     default List<StoredFile> list(String folder) throws IOException {
-        return list(folder, new FileListLimit(folder, Long.MAX_VALUE));
+        return list(folder, new FileListLimit(folder, FileListLimit.SMALL_FOLDER_BYTES));
     }
 
     List<StoredFile> list(String folder, FileListLimit limit) throws IOException;
@@ -90,7 +94,21 @@ interface Volume extends Closeable {
     }
 
     /** The names directly in the folder, in no order, without a look below them. Empty if there is no folder. */
-    List<String> namesIn(String folder) throws IOException;
+    default List<String> namesIn(String folder) throws IOException {
+        List<String> names = new ArrayList<>();
+        forEachName(folder, names::add);
+        return names;
+    }
+
+    /** As {@link #namesIn}, for a folder whose names may not fit the heap. The action may delete what it is given. */
+    void forEachName(String folder, NameAction action) throws IOException;
+
+    interface NameAction {
+        void accept(String name) throws IOException;
+    }
+
+    /** By the store's clock. Throws {@link java.io.FileNotFoundException} if there is no such file. */
+    long modifiedEpochMillis(String path) throws IOException;
 
     /** Unbounded for a file system that has quotas of its own. */
     default long freeBytes() throws IOException {

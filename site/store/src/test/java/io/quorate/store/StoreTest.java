@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
@@ -121,7 +122,8 @@ class StoreTest {
         Path keys = Files.write(Files.createDirectories(folder.resolve("keys")).resolve("identity"), BYTES);
         Files.createSymbolicLink(base.resolve("drafts"), keys.getParent());
         try (Store local = Store.open(base.toString(), Map.of(), Fixtures.KEY)) {
-            local.deleteAbandonedDrafts(Instant.now().plus(Duration.ofDays(2)));
+            Files.setLastModifiedTime(keys, FileTime.from(Instant.now().minus(Duration.ofDays(2))));
+            local.deleteAbandonedDrafts();
         }
         assertThat(keys).exists();
     }
@@ -302,9 +304,11 @@ class StoreTest {
     @Test
     void onlyOldDraftsAreSweptAway() throws IOException {
         Files.write(Files.createDirectories(folder.resolve("drafts")).resolve("left"), BYTES);
-        store.deleteAbandonedDrafts(Instant.now());
+        store.deleteAbandonedDrafts();
         assertThat(filesUnder(folder)).hasSize(1);
-        store.deleteAbandonedDrafts(Instant.now().plus(Duration.ofDays(2)));
+        Files.setLastModifiedTime(
+                folder.resolve("drafts/left"), FileTime.from(Instant.now().minus(Duration.ofDays(2))));
+        store.deleteAbandonedDrafts();
         assertThat(filesUnder(folder)).isEmpty();
     }
 

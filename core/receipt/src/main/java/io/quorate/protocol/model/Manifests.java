@@ -43,17 +43,22 @@ public final class Manifests {
      * fill the heap. Anything but a bounded list of files is an {@link IllegalArgumentException}.
      */
     public static Manifest parse(ByteString bytes, FileCheck check) throws IOException {
-        CodedInputStream in = bytes.newCodedInput();
-        Parser<ManifestFile> parser = DiscardUnknownFieldsParser.wrap(ManifestFile.parser());
         Manifest.Builder manifest = Manifest.newBuilder();
-        while (!in.isAtEnd()) {
-            checkArgument(in.readTag() == FILE_TAG, "the manifest holds something other than files");
-            checkArgument(manifest.getFilesCount() < MAX_FILES, "the manifest lists more files than a job can read");
-            ManifestFile file = parser.parseFrom(in.readBytes());
+        forEachFile(bytes.newCodedInput(), file -> {
             check.accept(file);
             manifest.addFiles(file);
-        }
+        });
         return manifest.build();
+    }
+
+    /** As {@link #parse}, but it keeps none of the files. */
+    public static void forEachFile(CodedInputStream in, FileCheck check) throws IOException {
+        Parser<ManifestFile> parser = DiscardUnknownFieldsParser.wrap(ManifestFile.parser());
+        for (int files = 0; !in.isAtEnd(); files++) {
+            checkArgument(in.readTag() == FILE_TAG, "the manifest holds something other than files");
+            checkArgument(files < MAX_FILES, "the manifest lists more files than a job can read");
+            check.accept(parser.parseFrom(in.readBytes()));
+        }
     }
 
     /**

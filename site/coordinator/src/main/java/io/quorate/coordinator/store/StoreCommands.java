@@ -1,7 +1,6 @@
 package io.quorate.coordinator.store;
 
 import com.google.protobuf.ByteString;
-import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.Purge;
 import io.quorate.protocol.wire.StoreCommand;
 import io.quorate.protocol.wire.StoreEvent;
@@ -11,7 +10,6 @@ import io.quorate.store.WrongBytesException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -121,9 +119,9 @@ final class StoreCommands {
         }
         Set<ByteString> unused = new HashSet<>();
         try {
-            unused.addAll(fileDigests(digest));
+            forEachFileDigest(digest, unused::add);
             for (ByteString kept : purge.getKeptManifestsList()) {
-                fileDigests(kept).forEach(unused::remove);
+                forEachFileDigest(kept, unused::remove);
             }
         } catch (WrongBytesException unreadable) {
             // Any index or repair may belong to a dataset that stays. Those that do not will become leftovers.
@@ -140,13 +138,11 @@ final class StoreCommands {
     }
 
     /** None for a manifest that this site never had, or lost: at worst an index is rebuilt, or left behind. */
-    private List<ByteString> fileDigests(ByteString manifestDigest) throws IOException {
+    private void forEachFileDigest(ByteString manifestDigest, Consumer<ByteString> action) throws IOException {
         try {
-            return store.blobs().readManifest(manifestDigest).getFilesList().stream()
-                    .map(ManifestFile::getDigest)
-                    .toList();
+            store.blobs().forEachFileDigest(manifestDigest, action);
         } catch (FileNotFoundException lost) {
-            return List.of();
+            LOG.debug("a purge passes over a manifest: {}", lost.toString());
         }
     }
 }

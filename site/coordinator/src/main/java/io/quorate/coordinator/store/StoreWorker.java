@@ -6,7 +6,6 @@ import io.quorate.protocol.wire.StoreEvent;
 import io.quorate.protocol.wire.WritePiece;
 import io.quorate.store.Store;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -155,7 +154,7 @@ public final class StoreWorker implements AutoCloseable {
 
     private void deleteAbandonedDrafts() {
         try {
-            store.deleteAbandonedDrafts(Instant.now());
+            store.deleteAbandonedDrafts();
         } catch (IOException | RuntimeException failure) {
             LOG.warn("could not delete old drafts from the store: {}", failure.toString());
         }

@@ -6,7 +6,6 @@ import io.quorate.protocol.wire.Tidy;
 import io.quorate.store.Store;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SortedSet;
@@ -36,9 +35,7 @@ final class Tidying {
     synchronized void run(Tidy tidy, UploadGuard.Order order) throws IOException {
         Duration unused = Duration.ofMillis(tidy.getUnusedMillis());
         if (tidy.getSpareLeftovers()) {
-            for (String path : store.leftovers().beyond(tidy)) {
-                store.leftovers().spare(path);
-            }
+            store.leftovers().spareAllBeyond(tidy);
         }
         SortedSet<String> leftovers = store.leftovers().beyond(tidy);
         long nowNanos = nanoTime.getAsLong();
@@ -62,7 +59,7 @@ final class Tidying {
                         (path, sinceNanos) ->
                                 Comparators.min(Duration.ofNanos(nowNanos - sinceNanos), guard.idleFor(path))));
         guard.forgetIdle(order, Comparators.max(unused, UploadGuard.BETWEEN_CALLS));
-        store.deleteAbandonedDrafts(Instant.now());
+        store.deleteAbandonedDrafts();
     }
 
     private void inherit(Duration mostCredit, long nowNanos) throws IOException {
