@@ -32,19 +32,22 @@ import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.RemoteIterator;
 import org.apache.hadoop.fs.StreamCapabilities;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hdfs.BlockMissingException;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.ipc.RemoteException;
 import org.apache.hadoop.util.functional.FutureIO;
 
 /** A store on HDFS, an object store, or anything else that Hadoop can open. */
-final class HadoopVolume implements Volume {
+class HadoopVolume implements Volume {
     // As many as HDFS keeps replicas by default; more would only blur the scheduler's preference.
     private static final int MAX_HOSTS = 3;
 
@@ -70,6 +73,9 @@ final class HadoopVolume implements Volume {
         // servers refuse it, and nothing is then deleted. Turn it on for Amazon S3. See
         // journal/bugs/s3-deleted-nothing.md.
         configuration.setBoolean("fs.s3a.multiobjectdelete.enable", false);
+        // S3A's default stream caches up to 2 GiB of what it has read, however small the heap is. This one keeps
+        // nothing.
+        configuration.set("fs.s3a.input.stream.type", "classic");
         settings.forEach(configuration::set);
         this.base = MountTable.resolve(location, configuration);
         // An instance of its own: Hadoop's shared ones are closed by whoever closes first.
@@ -108,6 +114,7 @@ final class HadoopVolume implements Volume {
     public Source open(String path) throws IOException {
         Path file = resolve(path);
         return path.startsWith(StorePaths.INDEXES + "/")
+                        || path.startsWith(StorePaths.overflowOf(StorePaths.INDEXES) + "/")
                 ? openWith(impatientWithIndexes, file, "", () -> open(file, ""))
                 : open(file, "");
     }
@@ -211,16 +218,57 @@ final class HadoopVolume implements Volume {
         if (!fileSystem.exists(resolve(from))) {
             throw new FileNotFoundException(from + " is gone, and may not have become " + to);
         }
-        // An object store's rename is a copy and a deletion. The copy may have succeeded, and someone may count on it
-        // by now.
-        // There a file replaces another at once when it is closed, so the name need never be free.
-        if (!fileSystem.hasPathCapability(target, CommonPathCapabilities.ABORTABLE_STREAM)
-                && fileSystem.delete(target, false)
-                && rename(resolve(from), target)) {
-            return;
+        // Several writers may store the same content at once, and somebody may be reading the first one's by now.
+        if (!StorePaths.isNamedByContent(to) || !hasSameBytes(resolve(from), target)) {
+            if (renameOver(resolve(from), target)) {
+                return;
+            }
+            copy(from, to);
         }
-        copy(from, to);
         delete(from);
+    }
+
+    private boolean hasSameBytes(Path draft, Path existing) throws IOException {
+        try {
+            if (fileSystem.getFileStatus(existing).getLen()
+                    != fileSystem.getFileStatus(draft).getLen()) {
+                return false;
+            }
+            try (Source wanted = open(draft, "");
+                    Source found = open(existing, "")) {
+                return wanted.hasSameBytesAs(found);
+            }
+        } catch (FileNotFoundException | UnreadableException lost) {
+            return false;
+        }
+    }
+
+    /** Renames a file in place of another. False if it must be copied instead. */
+    private boolean renameOver(Path from, Path target) throws IOException {
+        if (fileSystem instanceof DistributedFileSystem hdfs) {
+            try {
+                hdfs.rename(from, target, Options.Rename.OVERWRITE);
+                return true;
+            } catch (RemoteException refused) {
+                if (isFullFolder(refused)) {
+                    throw refused;
+                }
+                // HDFS renames nothing between encryption zones, or between a router's clusters.
+                return false;
+            }
+        }
+        // In an object store a copy replaces the target at once when it is closed, so the name need never be free.
+        return !isObjectStore() && fileSystem.delete(target, false) && rename(from, target);
+    }
+
+    final boolean isObjectStore() throws IOException {
+        return fileSystem.hasPathCapability(resolve("."), CommonPathCapabilities.ABORTABLE_STREAM);
+    }
+
+    /** The class of this exception is not in Hadoop's client, so it arrives by name. */
+    static boolean isFullFolder(RemoteException refusal) {
+        return "org.apache.hadoop.hdfs.protocol.FSLimitException$MaxDirectoryItemsExceededException"
+                .equals(refusal.getClassName());
     }
 
     private void copy(String from, String to) throws IOException {

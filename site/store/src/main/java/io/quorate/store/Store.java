@@ -42,7 +42,7 @@ public final class Store implements Closeable {
         URI uri = URI.create(location.replace(" ", "%20"));
         return uri.getScheme().equals("file")
                 ? new LocalVolume(Path.of(uri.getPath()))
-                : new HadoopVolume(uri, hadoopSettings);
+                : new OverflowingVolume(uri, hadoopSettings);
     }
 
     public Blobs blobs() {

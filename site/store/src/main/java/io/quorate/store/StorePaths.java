@@ -9,6 +9,7 @@ import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.ManifestFile;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The store's layout, and the rule that keeps every path inside it. A bad path is an {@link IllegalArgumentException}. */
 public final class StorePaths {
@@ -23,7 +24,8 @@ public final class StorePaths {
     static final String SPARED = REGISTER + "/spared";
     static final String LEFTOVER_AGES = HASHED + "/leftover-ages";
     static final String CHECKSUMS = HASHED + "/checksums";
-    static final List<String> RESERVED = List.of(DRAFTS, HASHED, BLOBS, INDEXES, OUTPUTS, REPAIRS, REGISTER);
+    static final String OVERFLOW = "quorate-overflow";
+    static final List<String> RESERVED = List.of(DRAFTS, HASHED, BLOBS, INDEXES, OUTPUTS, REPAIRS, REGISTER, OVERFLOW);
 
     private StorePaths() {}
 
@@ -92,6 +94,17 @@ public final class StorePaths {
     static String outputs(String jobId) {
         checkArgument(Names.isValid(jobId), "a job's ID is %s", Names.RULE);
         return OUTPUTS + "/" + jobId;
+    }
+
+    /** Where the entries go that this folder has no room for. See {@link OverflowingVolume}. */
+    static String overflowOf(String folder) {
+        return OVERFLOW + "/" + folder;
+    }
+
+    /** Whether all who write to this path mean the same content. */
+    static boolean isNamedByContent(String path) {
+        return Stream.of(BLOBS, UPLOADS, INDEXES, REPAIRS, CHECKSUMS)
+                .anyMatch(folder -> path.startsWith(folder + "/") || path.startsWith(overflowOf(folder) + "/"));
     }
 
     private static String hex(ByteString digest) {

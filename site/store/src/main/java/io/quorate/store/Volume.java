@@ -2,11 +2,13 @@ package io.quorate.store;
 
 import com.google.common.util.concurrent.Futures;
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.Manifests;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -143,6 +145,20 @@ interface Volume extends Closeable {
     interface Source extends Closeable {
         /** Returns the number of bytes read, which is less than asked only at the end of the file. */
         int read(long position, byte[] buffer, int offset, int length) throws IOException;
+
+        default boolean hasSameBytesAs(Source other) throws IOException {
+            byte[] these = new byte[Manifests.CHUNK_BYTES];
+            byte[] those = new byte[these.length];
+            for (long position = 0; ; position += these.length) {
+                int length = read(position, these, 0, these.length);
+                if (!Arrays.equals(these, 0, length, those, 0, other.read(position, those, 0, those.length))) {
+                    return false;
+                }
+                if (length < these.length) {
+                    return true;
+                }
+            }
+        }
 
         /** Makes durable a file that someone else wrote. */
         void sync() throws IOException;

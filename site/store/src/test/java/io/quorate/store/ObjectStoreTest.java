@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.LocatedFileStatus;
 import org.apache.hadoop.fs.Path;
@@ -47,6 +48,14 @@ class ObjectStoreTest {
                 entries.add(new FileStatus(0, true, 1, 1, 0, folder.getParent()));
             }
             return entries.toArray(FileStatus[]::new);
+        }
+
+        @Override
+        public FSDataInputStream open(Path file, int bufferBytes) throws IOException {
+            if (!getConf().get("fs.s3a.input.stream.type", "analytics").equals("classic")) {
+                throw new IOException("this stream would cache gigabytes in the heap");
+            }
+            return super.open(file, bufferBytes);
         }
 
         @Override
@@ -130,6 +139,13 @@ class ObjectStoreTest {
             assertThatThrownBy(() -> volume.listWithoutGaps("night", new FileListLimit("night", Long.MAX_VALUE)))
                     .isInstanceOf(IllegalArgumentException.class)
                     .hasMessageContaining("night/" + key + " holds data");
+        }
+    }
+
+    @Test
+    void anObjectIsReadWithoutACacheInTheHeap() throws IOException {
+        try (HadoopVolume volume = open("unused")) {
+            assertThat(volume.read("beside.csv", 0, 1).toStringUtf8()).isEqualTo("b");
         }
     }
 
