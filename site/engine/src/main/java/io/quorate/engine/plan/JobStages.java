@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 
 /**
@@ -59,6 +60,7 @@ public final class JobStages {
 
     private final Batching batching;
     private final IsolatedRetries isolatedRetries = new IsolatedRetries();
+    private final FailedRuns failedRuns = new FailedRuns();
     private final ReadFailures readFailures;
     private final LostOutputs lostOutputs;
     private final SpareOutputs spareOutputs;
@@ -502,6 +504,9 @@ public final class JobStages {
             checkState(reported == task, "run %s reports task %s, not %s", runId, reported, task);
             state.put(task, reuse.outputOf(run, task, computed));
             isolatedRetries.succeeded(task);
+            if (state.round() > 0) {
+                readFailures.readerSucceeded(rounds.before(state), task);
+            }
             answer(run.stage, computed.attempts());
         } else if (report instanceof TaskReport.InputMissing missing) {
             List<Long> lost = readFailures.runsToReplace(rounds.before(stages.roundOf(run.stage)), task, missing);
@@ -540,17 +545,36 @@ public final class JobStages {
 
     private void readFailed(BatchAttempt run, int task, List<Long> upstreamRuns, boolean altered, String description) {
         RoundState state = stages.roundOf(run.stage);
-        if (readFailures.isTooOften(task)) {
+        RoundState upstream = rounds.before(state);
+        Replacements replacements = readFailures.readerFailed(upstream, task);
+        boolean readLatest = stages.inputIsCurrent(run.stage);
+        if (failedRuns.isTooOften(task) || (readLatest && replacements.areInVain())) {
             String text = "its input was unreadable again: " + description;
             failed(run.stage, trouble(job.id(), task, run.machine.name(), text));
+        } else {
+            state.putBack(task);
+        }
+        if (readLatest && !replacements.takeTurn(ticks)) {
             return;
         }
-        RoundState upstream = rounds.before(stages.roundOf(run.stage));
-        state.putBack(task);
         for (long upstreamRun : upstreamRuns) {
             if (readFailures.needsAnotherReader(upstream, upstreamRun, run.machine.name(), altered, description)) {
                 state.avoid(task, Set.of(run.machine.name()));
             }
+        }
+    }
+
+    /**
+     * The run has ended without a report of its running task. That task is tried again, unless it has failed too often.
+     *
+     * @param isHopeless whether another try is known to be of no use
+     */
+    private void runFailed(BatchAttempt run, String cause, IntPredicate isHopeless) {
+        Integer task = run.tasks.peek();
+        if (task != null
+                && stages.roundOf(run.stage).isAssigned(task, run.stage)
+                && (isHopeless.test(task) || failedRuns.isTooOften(task))) {
+            failed(run.stage, trouble(job.id(), task, run.machine.name(), "it fails again and again: " + cause));
         }
     }
 
@@ -573,6 +597,7 @@ public final class JobStages {
                 putBackUnstarted(run);
                 isolatedRetries.lostItsJvm(run, executors.size());
                 removeRun(run.id);
+                runFailed(run, "its executor was lost", task -> false);
             } else if (run.stage.round() > 0) {
                 run.inputLost |= rounds.before(stages.roundOf(run.stage)).hasFilesAt(lost);
             }
@@ -640,7 +665,9 @@ public final class JobStages {
 
     private void answer(TaskSet stage, List<Attempt> attempts) {
         stages.roundOf(stage).release(attempts.get(0).getTask());
-        readFailures.forget(attempts.get(0).getTask());
+        if (attempts.get(0).hasResult()) {
+            failedRuns.gotResult(attempts.get(0).getTask());
+        }
         deferred.mapEnded(attempts.get(0).getTask());
         reporter.report(stages.roundOf(stage), attempts, stage.input(), false);
     }
@@ -652,7 +679,9 @@ public final class JobStages {
             return;
         }
         placement.runEnded(run, succeeded);
-        if (succeeded && !run.tasks.isEmpty()) {
+        if (!succeeded) {
+            runFailed(run, "Spark could not finish its run; see the machine's log", task -> false);
+        } else if (!run.tasks.isEmpty()) {
             // The run ended early, most likely because the batch's output did not fit in memory.
             shrinkBatches(run.stage, run.endedTasks);
         }
@@ -669,7 +698,12 @@ public final class JobStages {
 
     /** As a failed run, but it does not count against its machine, since the fault usually lies with the input's holder. */
     public void runFailedToFetch(long runId) {
-        removeRun(runId);
+        removeRun(runId)
+                .ifPresent(run -> runFailed(run, "Spark could not fetch its input", task -> {
+                    Replacements replacements =
+                            readFailures.readerFailed(rounds.before(stages.roundOf(run.stage)), task);
+                    return replacements.areInVain() && stages.inputIsCurrent(run.stage);
+                }));
     }
 
     /**

@@ -19,14 +19,12 @@ import java.util.Set;
  * holder is blamed only if it sees the damage itself, or if two machines do.
  */
 final class ReadFailures {
-    /** A reduce that fails so often in a row is answered with trouble, so that the coordinator slows the retries. */
-    static final int MOST_IN_A_ROW = 8;
-
     private final JobHandle job;
     private final PlannerEffects effects;
-    private final Map<Integer, Integer> inARow = new HashMap<>();
+    private final Map<RoundState, Replacements> replacements = new HashMap<>();
+    private final Set<Integer> failedReaders = new HashSet<>();
 
-    /** The unanswered reduces for which incomplete outputs have been replaced. */
+    /** The unfinished reduces for which incomplete outputs have been replaced. */
     private final Set<Integer> lackedInput = new HashSet<>();
 
     /** By run, the first machine that found its output damaged. */
@@ -37,14 +35,22 @@ final class ReadFailures {
         this.effects = effects;
     }
 
-    /** Counts a failure of this reduce. */
-    boolean isTooOften(int task) {
-        return inARow.merge(task, 1, Integer::sum) > MOST_IN_A_ROW;
+    /** Notes that this reduce could not read the round's outputs, and returns how often those have been replaced. */
+    Replacements readerFailed(RoundState round, int task) {
+        failedReaders.add(task);
+        return replacementsOf(round);
     }
 
-    void forget(int task) {
-        inARow.remove(task);
+    /** The reduce has read all of its input. If it had failed to before, the replacements have helped. */
+    void readerSucceeded(RoundState round, int task) {
         lackedInput.remove(task);
+        if (failedReaders.remove(task)) {
+            replacements.remove(round);
+        }
+    }
+
+    private Replacements replacementsOf(RoundState round) {
+        return replacements.computeIfAbsent(round, any -> new Replacements());
     }
 
     /**
@@ -89,6 +95,7 @@ final class ReadFailures {
     /** Has the wanted outputs of this run made again, if possible on another machine. */
     void replace(RoundState round, long run, String holder, boolean blamed, String description) {
         for (int task : round.tasksOf(run)) {
+            replacementsOf(round).count(task);
             round.discard(task);
             round.ask(task, new TaskSet.Request(true, Set.of(holder)));
             Mended.Builder mended = Mended.newBuilder()

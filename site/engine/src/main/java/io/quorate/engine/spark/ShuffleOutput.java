@@ -9,6 +9,7 @@ import io.quorate.engine.plan.Batching;
 import io.quorate.kernel.Frame;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -42,6 +43,9 @@ final class ShuffleOutput {
 
     /** By place in the file. A lock guards it, since a thread that was abandoned as hung may still add to it. */
     private final ListMultimap<Integer, Frame> held = ArrayListMultimap.create();
+
+    /** The places whose held pieces have gone into the file. An earlier slice that is written later must still name them. */
+    private final BitSet written = new BitSet();
 
     private volatile Pace pace = bytes -> {};
     private int lastTask;
@@ -151,6 +155,7 @@ final class ShuffleOutput {
 
     private synchronized List<Frame> takeHeld(int place) {
         List<Frame> pieces = held.removeAll(place);
+        written.set(place, !pieces.isEmpty());
         pieces.forEach(piece -> heldBytes -= piece.length() + OVERHEAD_BYTES);
         return pieces;
     }
@@ -158,7 +163,7 @@ final class ShuffleOutput {
     /** The next slice of this place's partition that has a piece, or zero. */
     private synchronized int nextSlice(int place, int nextStreamedPlace) {
         int later = place + 1;
-        while (later % slices != 0 && later != nextStreamedPlace && !held.containsKey(later)) {
+        while (later % slices != 0 && later != nextStreamedPlace && !held.containsKey(later) && !written.get(later)) {
             later++;
         }
         return later % slices;
@@ -191,7 +196,11 @@ final class ShuffleOutput {
         return streaming;
     }
 
-    /** For Spark's thread, which asks for the places in order. It waits for the streamed task. A slice without a piece gets no block, unless it is its partition's first. */
+    /**
+     * For Spark's thread. It waits for the streamed task, if there is one, and must then be given the places in order. Otherwise any
+     * order will do: Spark writes a first slice that {@linkplain BlockPartitioner lies with its group} after all others.
+     * A slice without a piece gets no block, unless it is its partition's first.
+     */
     void writeBlock(int place, OutputStream out) throws IOException {
         Frame next = streamed.peek();
         List<Frame> pieces = takeHeld(place);

@@ -344,7 +344,7 @@ class ContractTest {
         spark.open(1, 1);
         spark.run(0);
         spark.ask(false, 1);
-        for (int failure = 0; failure < ReadFailures.MOST_IN_A_ROW; failure++) {
+        for (int failure = 0; failure < Replacements.MOST_IN_VAIN; failure++) {
             spark.startNext().end(new AttemptOutcome.DamagedSegment(0, ""));
             spark.make(spark.startNext()::advance);
         }

@@ -3,6 +3,7 @@ package io.quorate.engine.spark;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Collections2;
 import com.google.protobuf.ByteString;
 import io.quorate.engine.model.OutputSnapshot;
 import io.quorate.kernel.Frame;
@@ -89,6 +90,31 @@ class ShuffleOutputTest {
         input.read(new ByteArrayInputStream(blocks.get(2)), 1, piece -> tasks.add(piece.task()));
         assertThat(input.incompleteRuns()).isEmpty();
         assertThat(tasks).containsExactly(1, 0, 0);
+    }
+
+    /** Spark writes a first slice last if it lies with its group. */
+    @Test
+    void eachBlockNamesTheNextSliceInWhateverOrderTheyAreWritten() throws IOException {
+        for (List<Integer> order : Collections2.permutations(List.of(0, 1, 3))) {
+            FramePipe pipe = new FramePipe();
+            ShuffleOutput output = ShuffleOutput.open(RUN, LAST_TASK, 4, 1_000, pipe);
+            for (int slice : List.of(0, 1, 3)) {
+                output.add(new Frame(0, 0, slice, new byte[1], 0, 1));
+            }
+            pipe.end();
+            int[] nextSlices = new int[4];
+            for (int slice : order) {
+                ByteArrayOutputStream block = new ByteArrayOutputStream();
+                output.writeBlock(slice, block);
+                BlockFormat.Reader reader = new BlockFormat.Reader(0);
+                assertThat(reader.open(new ByteArrayInputStream(block.toByteArray())))
+                        .isTrue();
+                assertThat(reader.next()).isNotNull();
+                assertThat(reader.next()).isNull();
+                nextSlices[slice] = reader.nextSlice();
+            }
+            assertThat(nextSlices).as("written in the order %s", order).containsExactly(1, 3, 0, 0);
+        }
     }
 
     @Test
