@@ -115,14 +115,26 @@ final class DatasetCommand {
                                 + " and each line of sha256sum's matches its file.")
         Optional<Path> expected = Optional.empty();
 
+        @Option(
+                names = "--with-temporary-files",
+                description =
+                        "Binds the folder though it has files such as a.csv.part, so that derive can leave them out.")
+        boolean withTemporaryFiles;
+
         @Override
         Holding bind(Client client) {
+            Optional<List<String>> lines = expected.map(Adopt::readLines);
+            if (withTemporaryFiles) {
+                return client.adoptWithTemporaryFiles(name, root, lines, timeout);
+            }
+            return lines.isEmpty() ? client.adopt(name, root, timeout) : client.adopt(name, root, lines.get(), timeout);
+        }
+
+        private static List<String> readLines(Path file) {
             try {
-                return expected.isEmpty()
-                        ? client.adopt(name, root, timeout)
-                        : client.adopt(name, root, Files.readAllLines(expected.get()), timeout);
+                return Files.readAllLines(file);
             } catch (IOException e) {
-                throw QuorateException.refused("read " + expected.get(), e);
+                throw QuorateException.refused("read " + file, e);
             }
         }
     }

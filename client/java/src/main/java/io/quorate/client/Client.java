@@ -126,11 +126,12 @@ public final class Client implements AutoCloseable {
 
     /**
      * Binds the files that were delivered under this path, relative to each site's store. While it waits for a site, it
-     * notices files that reach the others late.
+     * notices files that reach the others late. It binds nothing while a file has a temporary name, such as {@code a.csv.part}.
      */
     @CanIgnoreReturnValue
     public Holding adopt(String name, String root, Duration timeout) {
-        return datasets.adopt(datasetName(name), root, Optional.empty(), Patience.after(timeout));
+        return datasets.adopt(
+                datasetName(name), root, Optional.empty(), TemporaryFiles.Adoption.REFUSE, Patience.after(timeout));
     }
 
     /**
@@ -140,7 +141,26 @@ public final class Client implements AutoCloseable {
     @CanIgnoreReturnValue
     public Holding adopt(String name, String root, List<String> expected, Duration timeout) {
         return datasets.adopt(
-                datasetName(name), root, Optional.of(new ExpectedFiles(expected)), Patience.after(timeout));
+                datasetName(name),
+                root,
+                Optional.of(new ExpectedFiles(expected)),
+                TemporaryFiles.Adoption.REFUSE,
+                Patience.after(timeout));
+    }
+
+    /**
+     * Adopts a folder from which nobody can remove a broken upload in time. Files with temporary names are bound too, so
+     * that {@link #derive} can leave them out. They match nothing that is expected, and no settlement runs with them.
+     */
+    @CanIgnoreReturnValue
+    public Holding adoptWithTemporaryFiles(
+            String name, String root, Optional<List<String>> expected, Duration timeout) {
+        return datasets.adopt(
+                datasetName(name),
+                root,
+                expected.map(ExpectedFiles::new),
+                TemporaryFiles.Adoption.BIND,
+                Patience.after(timeout));
     }
 
     /**

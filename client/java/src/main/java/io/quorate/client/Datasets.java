@@ -133,7 +133,7 @@ final class Datasets {
         if (bound.isPresent()) {
             requireSame(bound.get(), local.manifestDigest(), local.root());
             if (!bound.get().root().equals(local.root())) {
-                return adopt(name, bound.get().root(), Optional.empty(), deadline);
+                return adopt(name, bound.get().root(), Optional.empty(), TemporaryFiles.Adoption.BIND, deadline);
             }
         }
         return upload(BindDataset.newBuilder().setName(name), local, jobId, bound.isPresent(), deadline);
@@ -163,6 +163,9 @@ final class Datasets {
 
     private Holding upload(
             BindDataset.Builder request, LocalDataset local, Optional<String> jobId, boolean bound, Deadline deadline) {
+        if (!bound) {
+            TemporaryFiles.refuseToUpload(request.getName(), local);
+        }
         request.setRoot(local.root())
                 .addAllBaseRoots(Manifests.baseRoots(local.manifest()))
                 .setFromJob(jobId.orElse(""));
@@ -206,7 +209,12 @@ final class Datasets {
     }
 
     /** A name that is bound already is adopted again to refill a site, which must then read all that it holds. */
-    Holding adopt(String name, String path, Optional<ExpectedFiles> expected, Deadline deadline) {
+    Holding adopt(
+            String name,
+            String path,
+            Optional<ExpectedFiles> expected,
+            TemporaryFiles.Adoption temporary,
+            Deadline deadline) {
         String root = rootAt(path);
         Optional<BindDataset> bound = earlier(name, deadline).map(value -> Requests.datasetOf(value.getDataset()));
         if (bound.isPresent() && expected.isPresent()) {
@@ -220,6 +228,9 @@ final class Datasets {
         boolean repeat = bound.filter(dataset -> dataset.getRoot().equals(root)).isPresent();
         DatasetWitnesses.Agreement agreement = surveys.collectDelivered("dataset " + name, repeat, deadline);
         BindDataset.Builder request = BindDataset.newBuilder().setName(name).setRoot(root);
+        if (bound.isEmpty() && temporary == TemporaryFiles.Adoption.REFUSE) {
+            TemporaryFiles.refuseToAdopt(name, root, manifestOf(withFiles(request, agreement), deadline));
+        }
         if (bound.isEmpty() && expected.isPresent()) {
             require(
                     expected.get(),

@@ -2,7 +2,7 @@ package io.quorate.client;
 
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
-import io.quorate.api.HiddenFiles;
+import io.quorate.protocol.model.FileNames;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.transport.Glob;
@@ -18,7 +18,8 @@ import java.util.stream.Stream;
 /**
  * The files without which a dataset must not be bound. Each line is a path inside the dataset, a glob such as
  * {@code bank-07/*.csv} that some file must match, or a {@link ChecksumLine}. Blank lines, and those that start with #, are
- * skipped. An empty or hidden file gives a job nothing to read, so it matches no path or glob.
+ * skipped. An empty or hidden file gives a job nothing to read, so it matches no path or glob. Nor does a file with a
+ * temporary name, which may be half an upload.
  */
 final class ExpectedFiles {
     private static final String BYTE_ORDER_MARK = "\uFEFF";
@@ -69,7 +70,7 @@ final class ExpectedFiles {
      */
     void requireAmong(Manifest manifest, String subject, Function<List<ManifestFile>, List<ByteString>> sha256) {
         Map<String, ManifestFile> visible = Maps.filterKeys(
-                Maps.uniqueIndex(manifest.getFilesList(), ManifestFile::getPath), path -> !HiddenFiles.isHidden(path));
+                Maps.uniqueIndex(manifest.getFilesList(), ManifestFile::getPath), FileNames::countsAsDelivered);
         Map<String, ManifestFile> filled = Maps.filterValues(visible, file -> file.getLengthBytes() > 0);
         List<String> missing = new ArrayList<>();
         globs.forEach((glob, matcher) -> {
@@ -80,7 +81,7 @@ final class ExpectedFiles {
         checksums.keySet().stream().filter(path -> !visible.containsKey(path)).forEach(missing::add);
         if (!missing.isEmpty()) {
             throw QuorateException.refused(subject + " lacks " + String.join(", ", missing)
-                    + " (an empty or hidden file does not count). Deliver what is missing to every site and repeat"
+                    + " (an empty, hidden or temporary file does not count). Deliver what is missing to every site and repeat"
                     + " this, or add it to a bound dataset with `quorate dataset derive`");
         }
         requireChecksums(checksums.keySet().stream().map(visible::get).toList(), subject, sha256);

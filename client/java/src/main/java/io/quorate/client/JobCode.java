@@ -63,6 +63,10 @@ public record JobCode(Path jar, String className) {
         }
     }
 
+    static boolean readsPayments(String className) {
+        return className.equals(SETTLEMENT) || className.equals(STATEMENTS);
+    }
+
     /** Whether this client has the class itself, from a jar with the same bytes. */
     boolean isSameAsOnClassPath() {
         try {

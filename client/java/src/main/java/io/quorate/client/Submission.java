@@ -158,6 +158,8 @@ final class Submission {
             SortedMap<String, Long> lengths =
                     Datasets.lengthsIn(input.manifests().get(index));
             describeHiddenFiles(request.datasets.get(index), lengths).ifPresent(warnings::add);
+            TemporaryFiles.checkInput(request.code.className(), request.datasets.get(index), lengths.keySet())
+                    .ifPresent(warnings::add);
             UnreadFiles.refuseIfPayments(request.code.className(), lengths);
         }
         SubmitJob job = reusing(program, views, soon, input)

@@ -1,48 +1,68 @@
 package io.quorate.client;
 
-import com.google.common.base.Splitter;
-import com.google.common.collect.Maps;
+import com.google.common.math.LongMath;
 import io.quorate.api.HiddenFiles;
+import io.quorate.protocol.model.FileNames;
+import java.math.RoundingMode;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Refuses a settlement that would pass over a bank's file because of its name. Other jobs keep Hadoop's rule, by which
- * such a name is the way to put a file beside the input.
+ * Refuses a settlement that would pass over a hidden file which may hold payments. A name alone excuses no file. Other
+ * jobs keep Hadoop's rule, by which a hidden name is the way to put a file beside the input.
  */
 final class UnreadFiles {
-    /** What tools leave beside data, and what a delivery is called until it is whole. The last is rsync's. */
-    private static final Pattern MARKER_OR_TEMPORARY = Pattern.compile(
-            "_RECEIPT|_SUCCESS|\\.DS_Store|\\.nfs\\p{XDigit}+|.*\\.(crc|tmp|part|partial|filepart|swp|_COPYING_)|\\..+\\.\\p{Alnum}{6}");
+    /** The shortest valid line has 87 bytes, and zlib packs the most uniform one that we found into 35. */
+    private static final int LEAST_PAYMENT_BYTES = 32;
 
-    /** A folder with a dot is where a delivery is put together. */
-    private static final Pattern WORKING_FOLDER = Pattern.compile("\\..*|_temporary|_logs");
+    /** Hadoop's local file system keeps the checksums of {@code a} in {@code .a.crc}. */
+    private static final Pattern CHECKSUMS = Pattern.compile("\\.(.+)\\.crc", Pattern.DOTALL);
+
+    private static final int CHECKSUMS_HEADER_BYTES = 8;
+    private static final int DATA_BYTES_PER_CHECKSUM = 512;
 
     private UnreadFiles() {}
 
     static void refuseIfPayments(String className, Map<String, Long> lengthsByPath) {
-        if (!className.equals(JobCode.SETTLEMENT) && !className.equals(JobCode.STATEMENTS)) {
+        if (!JobCode.readsPayments(className)) {
             return;
         }
-        Map<String, Long> unread =
-                Maps.filterEntries(lengthsByPath, file -> file.getValue() > 0 && mayBeData(file.getKey()));
+        List<String> unread = lengthsByPath.keySet().stream()
+                .filter(path -> HiddenFiles.isHidden(path) && mayHoldPayments(path, lengthsByPath))
+                .toList();
         if (!unread.isEmpty()) {
-            throw QuorateException.refused(
-                    "settlement would not read " + unread.size()
-                            + " of the files, because a name in their paths starts with _ or a dot: "
-                            + Untrusted.line(String.join(
-                                    ", ", unread.keySet().stream().limit(10).toList()))
-                            + ". Rename them and make a new dataset, or leave them out with `quorate dataset derive --without`");
+            throw QuorateException.refused("settlement would not read " + unread.size()
+                    + " of the files, because a name in their paths starts with _ or a dot: " + Untrusted.paths(unread)
+                    + (unread.stream().anyMatch(FileNames::isTemporary)
+                            ? ". An upload may not have ended. Rename those that are whole"
+                            : ". Rename them")
+                    + " and make a new dataset, or leave them out with `quorate dataset derive --without`");
         }
     }
 
-    private static boolean mayBeData(String path) {
-        if (!HiddenFiles.isHidden(path)) {
+    private static boolean mayHoldPayments(String path, Map<String, Long> lengthsByPath) {
+        long lengthBytes = lengthsByPath.get(path);
+        if (lengthBytes < LEAST_PAYMENT_BYTES) {
             return false;
         }
-        List<String> names = Splitter.on('/').splitToList(path);
-        return !MARKER_OR_TEMPORARY.matcher(names.get(names.size() - 1)).matches()
-                && names.subList(0, names.size() - 1).stream().noneMatch(WORKING_FOLDER.asMatchPredicate());
+        String folder = path.substring(0, path.lastIndexOf('/') + 1);
+        String name = path.substring(folder.length());
+        Matcher checksums = CHECKSUMS.matcher(name);
+        if (checksums.matches()) {
+            Long dataBytes = lengthsByPath.get(folder + checksums.group(1));
+            return dataBytes == null || lengthBytes != lengthOfChecksums(dataBytes);
+        }
+        boolean isReceiptOfDownload = name.equals("_RECEIPT")
+                && lengthsByPath.containsKey(folder + "_SUCCESS")
+                && (lengthsByPath.containsKey(folder + "part-r-00000")
+                        || lengthsByPath.containsKey(folder + "part-m-00000"));
+        return !isReceiptOfDownload;
+    }
+
+    private static long lengthOfChecksums(long dataBytes) {
+        return CHECKSUMS_HEADER_BYTES
+                + Integer.BYTES * LongMath.divide(dataBytes, DATA_BYTES_PER_CHECKSUM, RoundingMode.CEILING);
     }
 }

@@ -1,6 +1,7 @@
 package io.quorate.client;
 
 import io.quorate.protocol.evidence.Limits;
+import java.util.List;
 
 /** Makes a site's words fit to print. Control characters could rewrite a terminal, or forge a line of a log. */
 public final class Untrusted {
@@ -29,5 +30,12 @@ public final class Untrusted {
             case Character.FORMAT, Character.LINE_SEPARATOR, Character.PARAGRAPH_SEPARATOR -> false;
             default -> true;
         };
+    }
+
+    /** The first ten paths, and how many more there are. */
+    static String paths(List<String> paths) {
+        List<String> shown = paths.stream().limit(10).map(Untrusted::line).toList();
+        return String.join(", ", shown)
+                + (paths.size() > shown.size() ? ", and " + (paths.size() - shown.size()) + " more" : "");
     }
 }

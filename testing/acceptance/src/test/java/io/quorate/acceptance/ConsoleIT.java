@@ -221,6 +221,24 @@ class ConsoleIT {
             assertThat(browser.complaints()).isEmpty();
             browser.photograph("superseded");
         }
+        assertCorrectsARefusedNight(payment);
+    }
+
+    /** Part of the test above, since both need the home's one list of expected files. */
+    private void assertCorrectsARefusedNight(String payment) throws IOException, InterruptedException {
+        Path files = lab.write(
+                "misnamed",
+                Map.of("07", payment.formatted("BK07DEFF"), "21", "\n", "_rest", payment.formatted("BK21GB2L")));
+        lab.run("lab deliver %s delivered/2027-01-04", files).expect(0);
+        assertThat(settleNight(2, "settle", lab.file("first"), "2027-01-04")).contains("_rest");
+
+        Path renamed = lab.write("renamed", Map.of("rest", payment.formatted("BK21GB2L")));
+        for (String said : List.of("is accepted", "was submitted before")) {
+            assertThat(settleNight(0, "correct", lab.file("first"), "2027-01-04", 1, renamed, "_rest"))
+                    .contains(said);
+        }
+        assertThat(Lab.joinParts(lab.file("first").resolve("2027-01-04-c1")))
+                .isEqualTo("2027-01-05,EUR,BK07DEFF,BK21GB2L,1,125,0,125,0,0\n");
     }
 
     private String settleNight(String results) throws IOException, InterruptedException {

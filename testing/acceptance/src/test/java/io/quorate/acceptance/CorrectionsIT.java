@@ -92,6 +92,24 @@ class CorrectionsIT {
     }
 
     @Test
+    void aBaseCanBeCorrectedThoughAnUploadThatWasBoundWithItHasEnded() throws IOException {
+        lab.run("lab deliver %s arriving", lab.write("arriving", Map.of("bank", "paid\n", ".late.csv.part", "la")))
+                .expect(0);
+        assertThat(lab.run("dataset adopt arriving arriving").expect(2).err()).contains(".late.csv.part");
+        lab.run("dataset adopt arriving arriving --with-temporary-files").expect(0);
+        for (Path store : STORES.values()) {
+            Files.move(store.resolve("arriving/.late.csv.part"), store.resolve("arriving/late.csv"));
+        }
+
+        lab.run(
+                        "dataset derive arrived --from arriving --put %s",
+                        lab.write("arrived-fix", Map.of("late.csv", "late\n")))
+                .expect(0);
+        lab.commit("arrived", "--input arrived" + COUNT);
+        assertThat(lab.result("arrived")).isEqualTo("late\t1\npaid\t1\n");
+    }
+
+    @Test
     void aChainOfCorrectionsIsRefilledAfterItsEarlierLinksWereRemoved() throws IOException {
         Map<String, String> earlier = Map.of("link-0", "zero\n", "link-1", "one\n".repeat(50_000), "link-2", "two\n");
         lab.put("link-0", Map.of("link-0", "zero\n"));

@@ -2,6 +2,7 @@ package io.quorate.coordinator.console;
 
 import io.quorate.coordinator.console.DeliveryReport.Delivery;
 import io.quorate.coordinator.console.DeliveryReport.State;
+import io.quorate.protocol.model.FileNames;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
@@ -19,14 +20,10 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 
 /** Works out the state of each file under a root, from its listing and the datasets that were made of it. */
 final class DeliveredFiles {
     private static final int MAX_EXAMPLES = 5;
-
-    /** What no job reads, such as a file that is still arriving. The rule is HiddenFiles', whose module a coordinator may not load. */
-    private static final Pattern HIDDEN = Pattern.compile("(^|/)(\\.|_(?![^/]*=))");
 
     private final Deliveries told;
     private final SortedMap<String, StoredFile> files = new TreeMap<>();
@@ -69,8 +66,7 @@ final class DeliveredFiles {
         State missing =
                 isClosed || now.toEpochMilli() >= told.getExpected().getDueEpochMillis() ? State.LATE : State.AWAITED;
         List<StoredFile> counted = files.values().stream()
-                .filter(file ->
-                        file.lengthBytes() > 0 && !HIDDEN.matcher(file.path()).find())
+                .filter(file -> file.lengthBytes() > 0 && FileNames.countsAsDelivered(file.path()))
                 .toList();
         Set<StoredFile> unexpected = new LinkedHashSet<>(counted);
         List<Delivery> deliveries = new ArrayList<>();

@@ -50,7 +50,7 @@ final class DerivedSurveys {
             Manifest manifest = worker.manifests().read(digest, maxBytes);
             checkArgument(
                     RequestRules.fitBaseRoots(Manifests.baseRoots(manifest)), "the manifest names too many roots");
-            return List.copyOf(Manifests.byRoot(manifest, ownRoot).keySet());
+            return List.copyOf(NeededFiles.byRoot(manifest, ownRoot).keySet());
         });
         SortedMap<String, CompletableFuture<SurveyReply>> replies = new TreeMap<>();
         for (String root : roots) {
@@ -78,7 +78,7 @@ final class DerivedSurveys {
             throws IOException {
         Manifest manifest = worker.manifests().read(digest, maxBytes);
         long readBytes = 0;
-        for (var files : Manifests.byRoot(manifest, ownRoot).entrySet()) {
+        for (var files : NeededFiles.byRoot(manifest, ownRoot).entrySet()) {
             SurveyReply reply = replies.get(files.getKey()).join();
             ByteString found = HoldingStatement.parseFrom(reply.getStatement().getPayload())
                     .getManifestDigest();

@@ -53,7 +53,7 @@ final class InputChecker {
         Manifest manifest = manifests.read(command.getManifestDigest(), maxBytes);
         InputChecked.Builder found = InputChecked.newBuilder();
         Map<ByteString, SortedMap<Long, Long>> repairs = inputs.listRepairs();
-        for (var files : Manifests.byRoot(manifest, command.getRoot()).entrySet()) {
+        for (var files : NeededFiles.byRoot(manifest, command.getRoot()).entrySet()) {
             findMissing(files.getKey(), files.getValue(), repairs, maxBytes, found);
         }
 

@@ -106,6 +106,17 @@ class InputCustodyTest {
         }
     }
 
+    @Test
+    void aDeliveredFileThatNoJobReadsMayBeRenamed() throws IOException {
+        for (TestSite site : federation.sites()) {
+            Files.write(site.folder.resolve("in/.late"), original);
+        }
+        federation.adopt("with-a-hidden-file");
+        Files.move(a.folder.resolve("in/.late"), a.folder.resolve("in/late"));
+
+        assertWholeAfterARestart();
+    }
+
     private void inRoot(String... command) throws Exception {
         ProcessBuilder process =
                 new ProcessBuilder(command).directory(file.getParent().toFile());

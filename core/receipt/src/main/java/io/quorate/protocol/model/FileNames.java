@@ -1,0 +1,69 @@
+package io.quorate.protocol.model;
+
+import com.google.common.base.Splitter;
+import java.util.regex.Pattern;
+
+/**
+ * What the path of a dataset's file says about the file. Each rule applies to the file's own name and to that of every
+ * folder above it. A temporary name is only ever a reason to refuse a file or to warn of it: no job leaves a file out for it.
+ */
+public final class FileNames {
+    private static final Pattern HIDDEN = Pattern.compile("(^|/)(\\.|_(?![^/]*=))");
+
+    /** Firefox, rclone, Syncthing, Flume, Camel, Spring and many scripts append one of these. People use them too. */
+    private static final String COMMON_SUFFIX =
+            "\\.(?i:part|partial|tmp|temp|download|upload|uploading|writing|incomplete|in[-_]?progress)\\z";
+
+    /** A suffix such as {@code .csv}, which shows that a whole name came before whatever follows. */
+    private static final String WHOLE_NAME = ".\\.\\p{Alpha}\\p{Alnum}{0,7}";
+
+    private static final Pattern OF_TRANSFER_TOOL = anyOf(
+            // hdfs dfs -put, WinSCP, Chrome, Opera, gsutil, MinIO's client, Resilio and qBittorrent.
+            "\\.(?i:_COPYING_|filepart|crdownload|opdownload|gstmp|part\\.minio|!sync|!qB)\\z",
+            // aria2 and lftp write under the final name, and keep such a file beside it until they are done.
+            "\\.(aria2|lftp-pget-status)\\z",
+            WHOLE_NAME + "(\\.\\p{Alnum}+)?" + COMMON_SUFFIX,
+            // DistCp, ProFTPD, Pure-FTPd, AzCopy, rsync, Spark and Hive.
+            "\\A\\.(distcp\\.tmp|in\\.|pureftpd-upload|azDownload-|~tmp~|rsync-partial|spark-staging|hive-staging)",
+            // Flink, and Hadoop's committers.
+            "\\.inprogress\\.|\\A(_temporary|__magic.*)\\z");
+
+    private static final Pattern TEMPORARY = anyOf(
+            OF_TRANSFER_TOOL.pattern(),
+            COMMON_SUFFIX,
+            "\\A_?(?i:tmp|temp)\\z",
+            // rsync adds six random characters. A word in their place, as in .env.sample, is a person's.
+            "\\A\\..+\\.(?![a-z]{6})\\p{Alnum}{6}\\z",
+            // The AWS command line adds eight random hexadecimal digits. Without a letter they are a date.
+            WHOLE_NAME + "\\.(?!\\d{8})\\p{XDigit}{8}\\z");
+
+    private FileNames() {}
+
+    /** Whether no job reads the file. This is the rule of the API's {@code HiddenFiles}, which a coordinator does not load. */
+    public static boolean isHidden(String path) {
+        return HIDDEN.matcher(path).find();
+    }
+
+    /** Whether the name is of a kind that a file has while it is being written. A whole file may have such a name too. */
+    public static boolean isTemporary(String path) {
+        return anyName(path, TEMPORARY);
+    }
+
+    /** Whether it is a temporary name that only a transfer tool gives, such as {@code a.csv._COPYING_} and unlike {@code a.tmp}. */
+    public static boolean isOfUnfinishedTransfer(String path) {
+        return anyName(path, OF_TRANSFER_TOOL);
+    }
+
+    /** Whether a file at this path can be one that somebody expects. */
+    public static boolean countsAsDelivered(String path) {
+        return !isHidden(path) && !isTemporary(path);
+    }
+
+    private static boolean anyName(String path, Pattern pattern) {
+        return Splitter.on('/').splitToStream(path).anyMatch(pattern.asPredicate());
+    }
+
+    private static Pattern anyOf(String... patterns) {
+        return Pattern.compile(String.join("|", patterns), Pattern.DOTALL);
+    }
+}
