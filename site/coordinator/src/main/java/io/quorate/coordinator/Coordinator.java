@@ -73,7 +73,6 @@ final class Coordinator implements CoreShell {
     private final StoreWorker store;
     private final Server server;
     private final ScheduledExecutorService watch = Executors.newSingleThreadScheduledExecutor(daemons("watch"));
-    private boolean hasSaved;
     private String loggedTrouble = "";
 
     Coordinator(SiteConfiguration site, Journal journal) throws IOException {
@@ -159,6 +158,8 @@ final class Coordinator implements CoreShell {
 
     /** Makes the calling thread the core thread, until {@link #stop}. */
     void run() throws IOException, InterruptedException {
+        // The start can no longer fail, and the store may be written before the journal is.
+        journal.upgrade();
         loop.run(this);
         // It reads the journal, which is about to be closed.
         MoreExecutors.shutdownAndAwaitTermination(chronicler, Duration.ofSeconds(2));
@@ -179,10 +180,6 @@ final class Coordinator implements CoreShell {
             hook.beforeJournalWrite();
         }
         List<Effects.JournalChange> dated = chronicle.withDates(UPGRADE.withVersions(changes));
-        if (!hasSaved) {
-            journal.upgrade();
-            hasSaved = true;
-        }
         journal.commit(dated);
         chronicle.saved(dated);
     }

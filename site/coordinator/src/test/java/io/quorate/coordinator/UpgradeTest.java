@@ -28,6 +28,8 @@ import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UpgradeTest {
     private static final Upgrade CURRENT = new Upgrade(7);
@@ -57,8 +59,10 @@ class UpgradeTest {
         assertThat(objection().orElseThrow()).contains("job second");
     }
 
-    @Test
-    void aCoordinatorNotesTheVersionOfItsJobsAndRefusesAJournalWithAnOlderOne(@TempDir Path folder) throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aCoordinatorNotesTheVersionOfItsJobsAndRefusesAJournalWithAnOlderOne(int format, @TempDir Path folder)
+            throws Exception {
         SiteEntry entry = new SiteEntry(
                 Identity.create(folder.resolve("keys"), "a").member(), HostAndPort.fromParts("127.0.0.1", 7400));
         FederationFile.create(0, List.of(entry), List.of()).write(folder.resolve(FederationFile.NAME));
@@ -76,22 +80,24 @@ class UpgradeTest {
                         folder.resolve("store").toUri())));
 
         Path file = folder.resolve("journal");
-        pragma(file, "user_version = 1");
+        pragma(file, "user_version = " + format);
         try (Journal disk = Journal.open(file, site.journalOwner())) {
             Coordinator coordinator = new Coordinator(site, disk);
             assertThat(pragma(file, "user_version"))
                     .as("its start may still fail")
-                    .isEqualTo(1);
-            coordinator.save(List.of(decision("job/own")));
+                    .isEqualTo(format);
+            coordinator.stop();
+            coordinator.run();
             assertThat(pragma(file, "user_version"))
-                    .as("the first release reads only format 1")
-                    .isEqualTo(2);
+                    .as("earlier releases read up to format 2, and are shut out before anything is saved")
+                    .isEqualTo(3);
+            new Coordinator(site, disk).save(List.of(decision("job/own")));
             assertThat(new Upgrade(Versions.PROTOCOL).objectionTo(disk.reader()))
                     .isEmpty();
 
             disk.commit(List.of(decision("job/older")));
         }
-        pragma(file, "user_version = 1");
+        pragma(file, "user_version = " + format);
         try (Journal disk = Journal.open(file, site.journalOwner())) {
             assertThatThrownBy(() -> new Coordinator(site, disk))
                     .isInstanceOf(ConfigurationException.class)
@@ -99,7 +105,7 @@ class UpgradeTest {
         }
         assertThat(pragma(file, "user_version"))
                 .as("the former release can still end the job")
-                .isEqualTo(1);
+                .isEqualTo(format);
     }
 
     private static int pragma(Path journal, String text) throws SQLException {

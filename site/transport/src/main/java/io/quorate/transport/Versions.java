@@ -12,7 +12,7 @@ public final class Versions {
      * Of the messages, the rules, and the bytes that a task's digest covers. Raise it with any change after which
      * two correct sites could misread or outvote each other. Releases with the same number work together.
      */
-    public static final int PROTOCOL = 7;
+    public static final int PROTOCOL = 8;
 
     /** Of the federation's file. */
     public static final int FEDERATION_FILE = 1;

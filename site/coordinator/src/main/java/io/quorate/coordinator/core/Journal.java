@@ -26,8 +26,11 @@ import org.sqlite.SQLiteConfig;
 
 /** A site's durable memory: a sorted map in one SQLite file. For one thread at a time. */
 public final class Journal implements AutoCloseable {
-    /** Raise it with any change after which an older release would misread the entries. */
-    static final int FORMAT = 2;
+    /**
+     * Raise it with any change after which an older release would misread the entries or the site's store. It is the one number
+     * that every release checks before it starts. {@code StoredSchemaTest} ties it to the stored messages.
+     */
+    static final int FORMAT = 3;
 
     private final Path file;
     private final Connection connection;

@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JournalTest {
     private static final String OWNER = "site a";
@@ -116,6 +118,18 @@ class JournalTest {
 
         setFormat(Journal.FORMAT);
         assertThat(recover()).containsOnlyKeys("vote");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aJournalOfAnEarlierFormatKeepsItsEntriesWhenItIsUpgraded(int format) throws IOException, SQLException {
+        commit(put("vote", "x"));
+        setFormat(format);
+        try (Journal journal = Journal.open(file(), OWNER)) {
+            journal.upgrade();
+        }
+
+        assertThat(recover()).containsOnly(Map.entry("vote", ByteString.copyFromUtf8("x")));
     }
 
     private void setFormat(int format) throws SQLException {
