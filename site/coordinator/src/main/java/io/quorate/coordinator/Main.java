@@ -33,6 +33,13 @@ public final class Main {
      */
     private static final String NEW_STORE = "--new-store";
 
+    /**
+     * Lets {@code rebuild} go on with stores that may lack the latest decisions: copies, and those of an earlier release. It is
+     * off because a name that they lack can then be bound twice. Turn it on only if they are known to lack none, or no newer
+     * store is left. See journal/bugs/rebuild-from-backups.md.
+     */
+    private static final String ACCEPT_OLD_STORES = "--accept-old-stores";
+
     private static final String USAGE = """
             Usage: quorate site COMMAND SITE.toml, or quorate site found FEDERATION.toml
             Runs one provider's site. docs/operating/operating.md has the steps.
@@ -41,6 +48,7 @@ public final class Main {
               init     Writes the first journal. Only when the federation is founded, and never again.
                        It refuses a store that has been used; with --new-store it does not look, for one that is not up yet.
               rebuild  After more than f journals were lost: lets the next run rebuild the register from the sites' stores.
+                       With --accept-old-stores it goes on even if they may lack the latest decisions, which are then lost.
               check    Tries the file, the keys, the journal, the sandbox, the store, the Spark master and the peers' ports.
               run      Runs the coordinator and its engine, until SIGTERM or Ctrl-C.
               stop     Sends it SIGTERM, and waits until both are gone.
@@ -57,6 +65,9 @@ public final class Main {
                 (thread, failure) -> halt("a bug in thread " + thread.getName(), failure));
         try {
             List<String> words = List.of(arguments);
+            List<String> operands = words.stream()
+                    .filter(word -> !word.equals(ACCEPT_OLD_STORES))
+                    .toList();
             if (words.contains("--help") || words.contains("-h")) {
                 System.out.print(USAGE);
             } else if (words.size() == 2 && words.get(0).equals("found")) {
@@ -67,8 +78,8 @@ public final class Main {
                         initialise(Path.of(file), words.contains(NEW_STORE));
                     }
                 }
-            } else if (words.size() == 2 && words.get(0).equals("rebuild")) {
-                orderRebuild(SiteConfiguration.read(Path.of(words.get(1))));
+            } else if (operands.size() == 2 && words.get(0).equals("rebuild")) {
+                orderRebuild(SiteConfiguration.read(Path.of(operands.get(1))), words.contains(ACCEPT_OLD_STORES));
             } else if (words.size() == 2 && words.get(0).equals("check")) {
                 boolean passed = new SiteCheck(SiteConfiguration.read(Path.of(words.get(1))), System.out).run();
                 Runtime.getRuntime().halt(passed ? 0 : EXIT_CANNOT_START);
@@ -144,7 +155,7 @@ public final class Main {
     }
 
     /** Keeps a journal that is there: its votes and locks still count, and a sound one is not affected. */
-    private static void orderRebuild(SiteConfiguration site) throws IOException {
+    private static void orderRebuild(SiteConfiguration site, boolean acceptOldStores) throws IOException {
         try (StateFolder state = StateFolder.lock(site.state())) {
             state.moveIn();
             try (Journal journal = Journal.open(state.journal(), site.journalOwner())) {
@@ -152,7 +163,8 @@ public final class Main {
                 if (journal.hasLostCommits()) {
                     journal.commit(List.of(Register.lostJournal(federation, site.name(), journal.recover())));
                 }
-                journal.commit(List.of(Register.rebuildOrder(federation, site.name(), journal.recover())));
+                journal.commit(
+                        List.of(Register.rebuildOrder(federation, site.name(), journal.recover(), acceptOldStores)));
                 System.out.println(
                         "site " + site.name() + " will rebuild the register at its next run, together with at least "
                                 + (federation.size() - federation.faults() - 1) + " other sites");

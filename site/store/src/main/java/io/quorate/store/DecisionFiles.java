@@ -12,6 +12,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
@@ -23,7 +24,10 @@ import java.util.regex.Pattern;
  * <pre>| SHA-256(path, content) (32) | content |</pre>
  */
 public final class DecisionFiles {
-    private static final String HEAD = StorePaths.REGISTER + "/head-";
+    private static final String HEAD = StorePaths.REGISTER + "/head-%d.v2";
+
+    /** Where releases before protocol 8 keep their heads. Without one there, they rebuild nothing from the store. */
+    private static final String EARLIER_HEAD = StorePaths.REGISTER + "/head-%d";
 
     /** Hadoop deletes a file before it replaces it, and a store without a head counts for nothing in a rebuild. */
     private static final int HEAD_SLOTS = 2;
@@ -76,9 +80,42 @@ public final class DecisionFiles {
 
     /** The latest that is intact. Unless told to skip it, one that the medium cannot produce now is an error. */
     public Optional<RegisterHead> readHead(boolean skipUnreadable) throws IOException {
+        Optional<RegisterHead> earlier = readLatest(EARLIER_HEAD, skipUnreadable);
+        Optional<RegisterHead> latest = readLatest(HEAD, skipUnreadable).or(() -> earlier);
+        if (latest.isEmpty()) {
+            return latest;
+        }
+        RegisterHead head = latest.get();
+        return Optional.of(head.toBuilder()
+                .setOfEarlierRelease(earlier.isPresent())
+                .setCopied(!stampOfPredecessor(head).equals(Optional.of(head.getPredecessorStamp())))
+                .build());
+    }
+
+    /** Notes in the head how the file system identifies the one before it, by which a restored backup is later told from the store. */
+    public void saveHead(RegisterHead head) throws IOException {
+        Optional<String> stamp = stampOfPredecessor(head);
+        if (stamp.isEmpty()) {
+            long before = head.getGeneration() - 1;
+            write(headPath(HEAD, before), head.toBuilder().setGeneration(before).build());
+            stamp = stampOfPredecessor(head);
+        }
+        write(
+                headPath(HEAD, head.getGeneration()),
+                head.toBuilder().setPredecessorStamp(stamp.orElse("")).build());
+    }
+
+    public void deleteHeadsOfEarlierReleases() throws IOException {
+        for (int slot = 0; slot < HEAD_SLOTS; slot++) {
+            volume.delete(headPath(EARLIER_HEAD, slot));
+        }
+        volume.syncNamesIn(StorePaths.REGISTER);
+    }
+
+    private Optional<RegisterHead> readLatest(String pattern, boolean skipUnreadable) throws IOException {
         List<RegisterHead> heads = new ArrayList<>();
         for (int slot = 0; slot < HEAD_SLOTS; slot++) {
-            Optional<ByteString> content = readChecked(HEAD + slot, skipUnreadable);
+            Optional<ByteString> content = readChecked(headPath(pattern, slot), skipUnreadable);
             if (content.isPresent()) {
                 heads.add(RegisterHead.parseFrom(content.get()));
             }
@@ -86,8 +123,16 @@ public final class DecisionFiles {
         return heads.stream().max(Comparator.comparingLong(RegisterHead::getGeneration));
     }
 
-    public void saveHead(RegisterHead head) throws IOException {
-        write(HEAD + head.getGeneration() % HEAD_SLOTS, head);
+    private Optional<String> stampOfPredecessor(RegisterHead head) throws IOException {
+        try {
+            return Optional.of(volume.originOf(headPath(HEAD, head.getGeneration() - 1)));
+        } catch (FileNotFoundException | NoSuchFileException none) {
+            return Optional.empty();
+        }
+    }
+
+    private static String headPath(String pattern, long generation) {
+        return String.format(Locale.ROOT, pattern, Math.floorMod(generation, HEAD_SLOTS));
     }
 
     private void write(String path, MessageLite message) throws IOException {

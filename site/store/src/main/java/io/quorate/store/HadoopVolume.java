@@ -162,6 +162,12 @@ final class HadoopVolume implements Volume {
     }
 
     @Override
+    public String originOf(String path) throws IOException {
+        FileStatus status = fileSystem.getFileStatus(resolve(path));
+        return identityOf(status) + " " + status.getModificationTime();
+    }
+
+    @Override
     public long presentBytes(String path) throws IOException {
         if (fileSystem.getFileStatus(resolve(path)).isDirectory()) {
             throw new FileNotFoundException(path + " is a folder");

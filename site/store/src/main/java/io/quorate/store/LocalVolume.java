@@ -91,6 +91,13 @@ final class LocalVolume implements Volume {
     }
 
     @Override
+    public String originOf(String path) throws IOException {
+        try (Source source = open(path)) {
+            return source.stamp().version();
+        }
+    }
+
+    @Override
     public Sink create(String path) throws IOException {
         return new LocalSink(fence.create(base.resolve(path)));
     }

@@ -31,6 +31,9 @@ interface Volume extends Closeable {
 
     long lengthBytes(String path) throws IOException;
 
+    /** What tells this file from a copy of it. Unlike a {@link Stamp}'s identity, it outlasts a restart of the machine. */
+    String originOf(String path) throws IOException;
+
     /** The length that {@link #list} gives this file. Fails for anything but a file. */
     default long presentBytes(String path) throws IOException {
         open(path).close();

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import io.quorate.powercut.PowerCuts;
+import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.RegisterHead;
 import io.quorate.protocol.wire.Tidy;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +23,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DecisionFilesTest {
@@ -54,6 +57,53 @@ class DecisionFilesTest {
 
         assertThatThrownBy(() -> files.readHead(false)).hasMessageContaining("quorate-register/head-0");
         assertThat(files.readHead(true)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"local,1", "local,4", "hadoop,1", "hadoop,4"})
+    void aCopyOfAStoreIsKnownAsOneUntilItGetsANewHead(String kind, int generations) throws IOException {
+        Path original = scratch.resolve("original");
+        Path copy = scratch.resolve("copy");
+        DecisionFiles files = open(kind, original).decisions();
+        for (int generation = 1; generation <= generations; generation++) {
+            files.saveHead(head(generation));
+        }
+        for (Path file : filesIn(original)) {
+            Path target = copy.resolve(original.relativize(file));
+            Files.createDirectories(target.getParent());
+            // A real copy is made at a later time, which this test does not wait for.
+            Files.setLastModifiedTime(Files.copy(file, target), FileTime.fromMillis(0));
+        }
+        DecisionFiles copied = open(kind, copy).decisions();
+
+        assertThat(files.readHead(false).orElseThrow().getCopied()).isFalse();
+        assertThat(copied.readHead(false).orElseThrow().getCopied()).isTrue();
+        copied.saveHead(head(generations + 1));
+        assertThat(copied.readHead(false).orElseThrow().getCopied()).isFalse();
+    }
+
+    @Test
+    void theHeadOfAnEarlierReleaseIsReadAndMarksTheStoreUntilItIsDeleted() throws IOException {
+        String path = "quorate-register/head-1";
+        ByteString content = head(7).toByteString();
+        Files.createDirectories(scratch.resolve(path).getParent());
+        Files.write(
+                scratch.resolve(path),
+                Digests.sha256(ByteString.copyFromUtf8(path + "\0").concat(content))
+                        .concat(content)
+                        .toByteArray());
+        DecisionFiles files = open("local", scratch).decisions();
+        assertThat(files.readHead(false).orElseThrow().getGeneration()).isEqualTo(7);
+
+        files.saveHead(head(8));
+        assertThat(files.readHead(false).orElseThrow().getOfEarlierRelease()).isTrue();
+        files.deleteHeadsOfEarlierReleases();
+        assertThat(files.readHead(false).orElseThrow().getOfEarlierRelease()).isFalse();
+        assertThat(scratch.resolve(path)).doesNotExist();
+    }
+
+    private static RegisterHead head(int generation) {
+        return RegisterHead.newBuilder().setGeneration(generation).build();
     }
 
     @Test

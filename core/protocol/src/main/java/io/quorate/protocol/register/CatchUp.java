@@ -9,12 +9,14 @@ import io.quorate.protocol.wire.RegisterMessage.OpenInstance;
 import io.quorate.protocol.wire.RegisterMessage.OpenInstances;
 import io.quorate.protocol.wire.RegisterMessage.Survey;
 import io.quorate.protocol.wire.Signed;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What a site does at every start before it signs a vote. From each peer it reads the open
@@ -99,7 +101,7 @@ final class CatchUp {
         if (isDone) {
             return Memory.CAUGHT_UP;
         }
-        return site.disk().isRebuilding() && site.host().isStoreReadBack() ? Memory.READ_FROM_STORE : Memory.UNPROVEN;
+        return site.disk().isRebuilding() ? site.host().storeVerdict().memory() : Memory.UNPROVEN;
     }
 
     boolean isDone() {
@@ -203,9 +205,12 @@ final class CatchUp {
             return site.disk().describeSuspicion().orElseThrow() + "; until then it counts as lost";
         }
         if (site.disk().isRebuilding()) {
-            return memory() == Memory.READ_FROM_STORE
-                    ? "it is rebuilding the register"
-                    : "it is rebuilding the register, and its own store is unread or not whole";
+            return "it is rebuilding the register, and its own store "
+                    + site.host().storeVerdict().description()
+                    + (restsOnCopies()
+                            ? "; too many stores are copies, which may lack what another site has"
+                                    + " (`quorate site rebuild --accept-old-stores` gives that up)"
+                            : "");
         }
         if (site.disk().isOld()) {
             return "its journal is empty or older than its last vote";
@@ -231,7 +236,7 @@ final class CatchUp {
             return true;
         }
         rebuildableSinceMillis = Math.min(rebuildableSinceMillis, nowMillis);
-        return (counted == answers.size() && memory() == Memory.READ_FROM_STORE)
+        return (counted == answers.size() && memory() != Memory.UNPROVEN)
                 || nowMillis - rebuildableSinceMillis >= STRAGGLER_MILLIS;
     }
 
@@ -239,7 +244,7 @@ final class CatchUp {
     private boolean counts(Answer answer) {
         return switch (answer.memory) {
             case CAUGHT_UP -> true;
-            case READ_FROM_STORE -> site.disk().isRebuilding() || isJournalUnsuspected();
+            case READ_FROM_STORE, READ_FROM_COPY -> site.disk().isRebuilding() || isJournalUnsuspected();
             case UNPROVEN, UNRECOGNIZED -> isJournalUnsuspected();
         };
     }
@@ -258,7 +263,8 @@ final class CatchUp {
      */
     private int needed() {
         if (site.disk().isRebuilding()) {
-            return site.allButFaulty() - (memory() == Memory.READ_FROM_STORE ? 1 : 0);
+            int sites = restsOnCopies() ? site.federation().size() : site.allButFaulty();
+            return sites - (memory() == Memory.UNPROVEN ? 0 : 1);
         }
         int peers = 2 * site.federation().faults();
         if (site.disk().isOld()) {
@@ -267,6 +273,19 @@ final class CatchUp {
                     : site.peersAfterLoss();
         }
         return isJournalUnsuspected() ? peers : Math.max(1, peers);
+    }
+
+    /**
+     * Of n-f stores, f+1 once held each acknowledged decision, so f of them may be old. With more copies than that, and one
+     * more for each further site that has answered, only a site that has not answered may still have the decision.
+     */
+    private boolean restsOnCopies() {
+        List<Memory> memories = Stream.concat(
+                        Stream.of(memory()), counted().stream().map(peer -> answers.get(peer).memory))
+                .filter(memory -> memory != Memory.UNPROVEN)
+                .toList();
+        int tolerated = site.federation().faults() + Math.max(0, memories.size() - site.allButFaulty());
+        return !site.disk().acceptsOldStores() && Collections.frequency(memories, Memory.READ_FROM_COPY) > tolerated;
     }
 
     private List<OpenNames> reports() {

@@ -13,6 +13,7 @@ import io.quorate.protocol.wire.RegisterMessage.Listing;
 import io.quorate.protocol.wire.RegisterMessage.Poll;
 import io.quorate.protocol.wire.Signed;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -123,7 +124,15 @@ final class DecisionLog {
     private void append(String name) {
         Invariant.ONE_VALUE_PER_NAME.check(byName.add(name), "%s was decided twice", name);
         byArrival.add(name);
-        fingerprint += new Hasher("quorate decided name")
+        fingerprint += hashOf(name);
+    }
+
+    static long fingerprintOf(Collection<String> names) {
+        return names.stream().mapToLong(DecisionLog::hashOf).sum();
+    }
+
+    private static long hashOf(String name) {
+        return new Hasher("quorate decided name")
                 .add(name)
                 .finish()
                 .asReadOnlyByteBuffer()

@@ -111,7 +111,7 @@ final class DecisionWriter {
         }
         // A store without a head has never been whole, and must not pass for it in a rebuild.
         if ((wasWhole || head.isPresent()) && (save.getByNameCount() > 0 || isHeadBehind())) {
-            save.setHead(newHead());
+            save.setHead(newHead()).setFirstHead(head.isEmpty());
         }
         if (save.getByNameCount() > 0 || save.hasHead()) {
             batch = Optional.of(save.build());
@@ -158,7 +158,8 @@ final class DecisionWriter {
     private boolean isHeadBehind() {
         return head.filter(it -> it.getDecided() == site.log().size()
                         && it.getFingerprint() == site.log().fingerprint()
-                        && it.getSaved() == countSaved())
+                        && it.getSaved() == countSaved()
+                        && it.getRetiredKeys() == countRetiredKeys())
                 .isEmpty();
     }
 
@@ -169,12 +170,25 @@ final class DecisionWriter {
                 : head.map(RegisterHead::getSaved).orElse(0L);
     }
 
+    /** Of the names that {@link #countSaved} counts. */
+    private long savedFingerprint() {
+        return wasWhole && backlog.isEmpty()
+                ? site.log().fingerprint() - DecisionLog.fingerprintOf(fresh)
+                : head.map(RegisterHead::getSavedFingerprint).orElse(0L);
+    }
+
+    private int countRetiredKeys() {
+        return site.federation().retired().bySite().size();
+    }
+
     private RegisterHead newHead() {
         return RegisterHead.newBuilder()
                 .setFederationId(site.federation().id())
                 .setDecided(site.log().size())
                 .setFingerprint(site.log().fingerprint())
                 .setSaved(countSaved())
+                .setSavedFingerprint(savedFingerprint())
+                .setRetiredKeys(countRetiredKeys())
                 .setSerial(site.disk().serial())
                 .setGeneration(generation + 1)
                 .build();

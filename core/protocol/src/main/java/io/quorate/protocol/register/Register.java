@@ -55,8 +55,8 @@ public final class Register {
         /** Whether the journal has been compared with the site's store since the start. */
         boolean isStoreChecked();
 
-        /** Whether the register has every decision that the site's store was ever given. */
-        boolean isStoreReadBack();
+        /** What the site's store counts for in a rebuild. */
+        StoreVerdict storeVerdict();
 
         /** Whether the site's store holds every decision that the register has. */
         boolean isAllSaved();
@@ -112,9 +112,15 @@ public final class Register {
         return RollbackDetector.flagged(federation, site, journal, disk -> disk.setOld(true));
     }
 
-    /** With this entry a site whose journal is empty or old catches up from n-f sites' stores. Only an operator may ask. */
-    public static Effects.Put rebuildOrder(Federation federation, String site, Recovered journal) {
-        return RollbackDetector.flagged(federation, site, journal, disk -> disk.setRebuild(true));
+    /**
+     * With this entry a site whose journal is empty or old catches up from n-f sites' stores. Only an operator may ask.
+     *
+     * @param acceptOldStores whether stores that may lack the latest decisions count like any other
+     */
+    public static Effects.Put rebuildOrder(
+            Federation federation, String site, Recovered journal, boolean acceptOldStores) {
+        return RollbackDetector.flagged(
+                federation, site, journal, disk -> disk.setRebuild(true).setAcceptOldStores(acceptOldStores));
     }
 
     /**

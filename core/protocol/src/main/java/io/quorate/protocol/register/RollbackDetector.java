@@ -121,6 +121,10 @@ final class RollbackDetector {
         return isOld() && state.getRebuild();
     }
 
+    boolean acceptsOldStores() {
+        return state.getAcceptOldStores();
+    }
+
     long serial() {
         return state.getSerial();
     }
@@ -212,7 +216,7 @@ final class RollbackDetector {
 
     void trustAgain() {
         if (state.getOld() || state.getRebuild()) {
-            state.setOld(false).setRebuild(false);
+            state.setOld(false).setRebuild(false).setAcceptOldStores(false);
             save();
         }
     }

@@ -9,6 +9,7 @@ import io.quorate.protocol.wire.DecisionNames;
 import io.quorate.protocol.wire.ListDecisions;
 import io.quorate.protocol.wire.ReadRegisterHead;
 import io.quorate.protocol.wire.RegisterHead;
+import io.quorate.protocol.wire.RegisterMessage.Memory;
 import io.quorate.protocol.wire.StoreCommand;
 import io.quorate.protocol.wire.StoreEvent;
 import io.quorate.protocol.wire.StoredNames;
@@ -64,7 +65,10 @@ public final class StoreMirror {
     private Optional<StoreCommand> asked = Optional.empty();
     private Optional<RegisterHead> head = Optional.empty();
     private Optional<String> failure = Optional.empty();
-    private int storedCount;
+
+    /** What the last listing before the site caught up has found. */
+    private Optional<StoreVerdict.Contents> contents = Optional.empty();
+
     private boolean isSuspect;
 
     /** An earlier start may have learned a name that a rebuild bound anew, and ended before it had replaced the file. */
@@ -140,11 +144,11 @@ public final class StoreMirror {
         return isReconciled;
     }
 
-    /** Files may be missing from the store, if other stores have made up for exactly those. */
-    public boolean isReadBack() {
-        return isReconciled
-                && head.filter(it -> storedCount >= it.getSaved() || site.log().fingerprint() == it.getFingerprint())
-                        .isPresent();
+    public StoreVerdict verdict() {
+        if (!isReconciled || !unread.isEmpty()) {
+            return StoreVerdict.UNREAD;
+        }
+        return contents.map(found -> StoreVerdict.of(site, head, found)).orElse(StoreVerdict.UNREAD);
     }
 
     public boolean isSaved(String name) {
@@ -210,7 +214,10 @@ public final class StoreMirror {
     private void onHead(StoreEvent event) {
         head = Optional.of(event.getRegisterHead())
                 .filter(it -> it.getFederationId().equals(site.federation().id()));
-        writer.foundHead(head, event.getRegisterHead().getGeneration());
+        // A head that may be old is replaced only once the store holds every decision, like a missing one.
+        writer.foundHead(
+                head.filter(it -> !it.getCopied() && !it.getOfEarlierRelease()),
+                event.getRegisterHead().getGeneration());
         phase = Phase.LISTING;
         isChecked = head.isPresent();
         if (head.isEmpty()) {
@@ -241,7 +248,10 @@ public final class StoreMirror {
             }
         }
         hasForgottenFiles |= !isReconciled && !unexplained.isEmpty();
-        storedCount = stored.size();
+        if (!register.mayVote()) {
+            contents = Optional.of(
+                    new StoreVerdict.Contents(stored.size(), DecisionLog.fingerprintOf(stored), List.copyOf(unread)));
+        }
         // Saving compares each file with the journal's decision, and leaves an equal one alone.
         writer.listed(mayHoldOtherValues ? Set.of() : stored);
         mayHoldOtherValues = false;
@@ -252,7 +262,9 @@ public final class StoreMirror {
     private void rest(long nowMillis) {
         phase = Phase.RESTING;
         isReconciled = true;
-        boolean isUrgent = site.disk().isSuspected() || (site.disk().isRebuilding() && !isReadBack());
+        contents = contents.map(found -> found.comparedWith(site.log()));
+        boolean isUrgent = site.disk().isSuspected()
+                || (site.disk().isRebuilding() && verdict().memory() == Memory.UNPROVEN);
         retries.restartAt(nowMillis
                 + (isUrgent
                         ? site.context().timing().allowanceMillis()

@@ -22,6 +22,7 @@ import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.register.Register;
 import io.quorate.protocol.register.StoreMirror;
+import io.quorate.protocol.register.StoreVerdict;
 import io.quorate.protocol.wire.BindDataset;
 import io.quorate.protocol.wire.Blame;
 import io.quorate.protocol.wire.Counter;
@@ -411,8 +412,8 @@ public final class Site implements SiteCore {
         }
 
         @Override
-        public boolean isStoreReadBack() {
-            return mirror.isReadBack();
+        public StoreVerdict storeVerdict() {
+            return mirror.verdict();
         }
 
         @Override

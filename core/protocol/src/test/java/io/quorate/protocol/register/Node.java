@@ -168,8 +168,8 @@ final class Node implements Register.Host {
     }
 
     @Override
-    public boolean isStoreReadBack() {
-        return false;
+    public StoreVerdict storeVerdict() {
+        return StoreVerdict.UNREAD;
     }
 
     @Override

@@ -13,6 +13,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 
 /** The register's folder in a {@link FakeStore}. */
 final class FakeDecisionFiles {
@@ -20,6 +21,9 @@ final class FakeDecisionFiles {
 
     /** Also those that a fault has taken since. */
     final Set<String> everSaved = new HashSet<>();
+
+    /** The head that a site leaves if it dies just after a save. */
+    RegisterHead headBesideLastDecision = RegisterHead.getDefaultInstance();
 
     private Optional<RegisterHead> head = Optional.empty();
 
@@ -33,6 +37,11 @@ final class FakeDecisionFiles {
         head = other.head;
     }
 
+    /** Until the site writes its next one. */
+    void changeHead(UnaryOperator<RegisterHead.Builder> change) {
+        head = head.map(found -> change.apply(found.toBuilder()).build());
+    }
+
     FakeDecisionFiles copy() {
         FakeDecisionFiles copy = new FakeDecisionFiles();
         copy.replaceWith(this);
@@ -44,6 +53,9 @@ final class FakeDecisionFiles {
         everSaved.addAll(save.getByNameMap().keySet());
         if (save.hasHead()) {
             head = Optional.of(save.getHead());
+            if (save.getByNameCount() > 0) {
+                headBesideLastDecision = save.getHead();
+            }
         }
         return StoreEvent.newBuilder().setIntact(true);
     }

@@ -222,7 +222,11 @@ final class Node {
 
     /** What {@code quorate site rebuild} does. Only while it is down. */
     void orderRebuild() {
-        write(List.of(Register.rebuildOrder(world.federation(), site, new Recovered(journal))));
+        orderRebuild(false);
+    }
+
+    void orderRebuild(boolean acceptOldStores) {
+        write(List.of(Register.rebuildOrder(world.federation(), site, new Recovered(journal), acceptOldStores)));
     }
 
     void attachEngine() {

@@ -144,6 +144,131 @@ class RebuildScenarioTest {
         assertThat(scenario.site("a").core().registerTrouble().orElseThrow()).contains("not whole");
     }
 
+    /** As under a federation's file from before a key was replaced. */
+    @Test
+    void aStoreWithADecisionThatDoesNotVerifyIsNotWhole() {
+        runJobsOfEveryEnding();
+        backUp();
+        loseJournals(ALL);
+        String name = Names.OUTCOME + "cancelled";
+        sites(ALL)
+                .forEach(node -> node.store()
+                        .decisions
+                        .byName
+                        .compute(
+                                name,
+                                (unused, decision) -> decision.toBuilder()
+                                        .setPrecommits(
+                                                0,
+                                                decision.getPrecommits(0).toBuilder()
+                                                        .setSignature(decision.getPrecommits(1)
+                                                                .getSignature()))
+                                        .build()));
+        assertRebuildWaits(ALL, "its decision on outcome/cancelled does not verify");
+
+        sites(ALL).forEach(node -> node.store().decisions.replaceWith(storeBackups.get(node)));
+        awaitCancellationAt(ALL);
+    }
+
+    /** Every decision may verify without the new key, and a statement inside one of them not. */
+    @Test
+    void norIsOneThatHasRunWithALaterFederationsFile() {
+        runJobsOfEveryEnding();
+        loseJournals(ALL);
+        sites(ALL).forEach(node -> node.store().decisions.changeHead(head -> head.setRetiredKeys(1)));
+
+        assertRebuildWaits(ALL, "key was replaced after");
+    }
+
+    @Test
+    void norIsOneWhoseLastDecisionMakesUpTheNumberForALostOne() {
+        runJobsOfEveryEnding();
+        loseJournals(ALL);
+        for (Node node : sites(ALL)) {
+            FakeDecisionFiles files = node.store().decisions;
+            files.changeHead(unused -> files.headBesideLastDecision.toBuilder());
+            files.byName.remove(Names.OUTCOME + "cancelled");
+        }
+
+        assertRebuildWaits(ALL, "it has lost decisions");
+    }
+
+    @Test
+    void norIsOneOfAnEarlierReleaseUntilTheOperatorsVouchForIt() {
+        runJobsOfEveryEnding();
+        loseJournals(ALL);
+        sites(ALL).forEach(node -> node.store().decisions.changeHead(head -> head.setOfEarlierRelease(true)));
+        assertRebuildWaits(ALL, "release 0.1.0 may have bound names");
+
+        orderRebuild(ALL, true);
+        awaitCancellationAt(ALL);
+    }
+
+    /** Release 0.1.0 has bound names, and left the stores as they were. */
+    @Test
+    void anUpgradeWithTheJournalsMakesSuchAStoreWhole() {
+        backUp();
+        runJobsOfEveryEnding();
+        for (Node node : sites(ALL)) {
+            node.crash();
+            node.store().decisions.replaceWith(storeBackups.get(node));
+            node.store().decisions.changeHead(head -> head.setOfEarlierRelease(true));
+        }
+        sites(ALL).forEach(Node::start);
+        scenario.await(() -> sites(ALL).stream().allMatch(Node::isReady));
+        loseJournals(ALL);
+        orderRebuild(ALL);
+
+        awaitCancellationAt(ALL);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ab", "abc"})
+    void moreThanFStoresFromBackupsWaitForASiteThatIsLate(String restored) {
+        restoreOlderBackupsAt(restored);
+        scenario.site("d").crash();
+        assertRebuildWaits("abc", "too many stores are copies");
+
+        orderRebuild("d");
+        awaitCancellationAt(ALL);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a,false", "ab,true"})
+    void fewerDoNotAndTheOperatorsCanGiveThatSiteUp(String restored, boolean acceptOldStores) {
+        restoreOlderBackupsAt(restored);
+        scenario.site("d").crash();
+        orderRebuild("abc", acceptOldStores);
+
+        awaitCancellationAt("abc");
+    }
+
+    private void restoreOlderBackupsAt(String restored) {
+        backUp();
+        runJobsOfEveryEnding();
+        loseJournals(ALL);
+        for (Node node : sites(restored)) {
+            node.store().decisions.replaceWith(storeBackups.get(node));
+            node.store().decisions.changeHead(head -> head.setCopied(true));
+        }
+    }
+
+    private void assertRebuildWaits(String names, String reason) {
+        orderRebuild(names);
+        scenario.pass(5 * MINUTE);
+        assertThat(sites(names)).noneMatch(Node::isCaughtUp);
+        assertThat(sites(names))
+                .allSatisfy(node ->
+                        assertThat(node.core().registerTrouble().orElseThrow()).contains(reason));
+    }
+
+    private void awaitCancellationAt(String names) {
+        scenario.await(() -> sites(names).stream().allMatch(Node::isCaughtUp));
+        assertThat(sites(names))
+                .allMatch(node ->
+                        node.core().decision(Names.OUTCOME + "cancelled").isPresent());
+    }
+
     @Test
     void aLiarThatDeniesEveryDecisionSetsNoNameFree() {
         backUp();
@@ -464,8 +589,12 @@ class RebuildScenarioTest {
     }
 
     private void orderRebuild(String names) {
+        orderRebuild(names, false);
+    }
+
+    private void orderRebuild(String names, boolean acceptOldStores) {
         sites(names).forEach(Node::crash);
-        sites(names).forEach(Node::orderRebuild);
+        sites(names).forEach(node -> node.orderRebuild(acceptOldStores));
         sites(names).forEach(Node::start);
     }
 

@@ -36,6 +36,9 @@ final class RegisterCommands {
         if (save.hasHead()) {
             writes.add(() -> {
                 store.decisions().saveHead(save.getHead());
+                if (save.getFirstHead()) {
+                    store.decisions().deleteHeadsOfEarlierReleases();
+                }
                 return null;
             });
         }

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
  * earlier release may still start on it. Comments in those files do not enter the hash.
  */
 class StoredSchemaTest {
-    private static final String PIN = "format 3 has schema f31b4c8172cc4736";
+    private static final String PIN = "format 3 has schema 851605dd113d6cff";
 
     @Test
     void theFormatIsReconsideredWheneverTheSchemaChanges() {
