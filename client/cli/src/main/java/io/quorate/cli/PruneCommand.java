@@ -1,12 +1,15 @@
 package io.quorate.cli;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.quorate.client.Client;
 import io.quorate.client.Expired;
+import io.quorate.client.Pruning;
 import io.quorate.client.QuorateException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -31,11 +34,22 @@ final class PruneCommand extends Subcommand {
 
     @Override
     int run(Client client, Terminal terminal) {
-        Instant cutoff = Instant.now().minus(age);
-        Expired expired = client.expiredBefore(cutoff);
+        Pruning pruning = client.olderThan(age);
+        Instant cutoff = pruning.cutoff();
+        Expired expired = pruning.expired();
         // Outputs first, since a lost part of one that is kept is computed again from its dataset.
-        expired.outputs().forEach(id -> prune("the output of job " + id, () -> client.removeOutput(id)));
-        expired.datasets().forEach(name -> prune("dataset " + name, () -> client.remove(name)));
+        for (String id : expired.outputs()) {
+            prune("the output of job " + id, () -> {
+                client.removeOutput(id);
+                return true;
+            });
+        }
+        List<String> datasets = new ArrayList<>();
+        List<String> kept = new ArrayList<>();
+        for (String name : expired.datasets()) {
+            boolean goes = prune("dataset " + name, () -> pruning.removeIfUnused(name));
+            (goes ? datasets : kept).add(name);
+        }
         if (lines.isEmpty()) {
             lines.add("nothing is older than " + cutoff);
         } else if (!remove) {
@@ -50,21 +64,27 @@ final class PruneCommand extends Subcommand {
                         "outputs",
                         expired.outputs(),
                         "datasets",
-                        expired.datasets()),
+                        datasets,
+                        "kept",
+                        kept),
                 lines);
         return DONE;
     }
 
-    private void prune(String what, Runnable removal) {
+    /** Returns false if the sites have kept it. */
+    @CanIgnoreReturnValue
+    private boolean prune(String what, BooleanSupplier removal) {
         try {
-            if (remove) {
-                removal.run();
+            if (remove && !removal.getAsBoolean()) {
+                lines.add(what + " is kept, since the sites could not confirm that it is still unused");
+                return false;
             }
         } catch (QuorateException failure) {
             throw lines.isEmpty()
                     ? failure
-                    : QuorateException.noAnswer("all before " + what + " is removed, but then " + failure.getMessage());
+                    : QuorateException.noAnswer("all before " + what + " is pruned, but then " + failure.getMessage());
         }
         lines.add(what + (remove ? " is removed" : " would be removed"));
+        return true;
     }
 }

@@ -338,16 +338,21 @@ public final class Client implements AutoCloseable {
         return all.stream().map(job -> job.dated(dates)).toList();
     }
 
-    /** What has not been made or used since the cutoff, for {@link #removeOutput} and {@link #remove}. It changes nothing. */
-    public Expired expiredBefore(Instant cutoff) {
+    /** Finds what has not been made or used for so long, by the sites' clocks. It changes nothing. */
+    public Pruning olderThan(Duration age) {
+        List<Dataset> listed = datasets();
+        // Before the jobs are listed, so that none which is bound later can count as old.
+        Instant cutoff = new DecisionDates(sites).now().minus(age);
         Map<String, Instant> bound = new HashMap<>();
         new DecisionDates(sites)
-                .of(datasets().stream()
+                .of(listed.stream()
                         .map(dataset -> Names.DATASET + dataset.name())
                         .toList())
                 .forEach((name, date) -> bound.put(Names.subjectOf(name), date));
         Set<String> removals = register.list(Names.OUTPUT_REMOVAL, soon()).keySet();
-        return Expired.before(cutoff, jobs(), id -> removals.contains(Names.OUTPUT_REMOVAL + id), bound);
+        List<JobSummary> seen = jobs();
+        Expired expired = Expired.before(cutoff, seen, id -> removals.contains(Names.OUTPUT_REMOVAL + id), bound);
+        return new Pruning(datasets, cutoff, expired, seen);
     }
 
     /** The job's outcome, which is a cancellation unless the job had ended first. */

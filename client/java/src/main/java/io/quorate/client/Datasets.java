@@ -10,12 +10,14 @@ import io.quorate.protocol.evidence.Receipts;
 import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Expiries;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.model.Signer;
 import io.quorate.protocol.wire.BindDataset;
 import io.quorate.protocol.wire.DatasetBinding;
+import io.quorate.protocol.wire.ExpiryCondition;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.Part;
@@ -31,6 +33,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -290,6 +293,36 @@ final class Datasets {
                         Optional.empty(),
                         "the removal of dataset " + name)
                 .send(sites, register, signer, deadline);
+    }
+
+    /** Removes the dataset if the jobs that read it still have this checksum, and returns whether it did. */
+    boolean expire(String name, ByteString readersChecksum) {
+        RemoveDataset removal = RemoveDataset.newBuilder()
+                .setName(name)
+                .setCondition(ExpiryCondition.newBuilder()
+                        .setReadersChecksum(readersChecksum)
+                        .setNonce(UUID.randomUUID().toString()))
+                .build();
+        String subject = "the removal of dataset " + name;
+        Proposal verdict = new DestructiveRequest(
+                        Expiries.nameOf(removal),
+                        Request.newBuilder().setRemoveDataset(removal).build(),
+                        Proposal.Builder::setExpired,
+                        Optional.empty(),
+                        subject)
+                .send(sites, register, signer, Patience.after(sites.patience().answer()))
+                .value();
+        if (verdict.hasExpired()) {
+            var unused = register.offer(
+                    Proposal.newBuilder()
+                            .setName(Names.REMOVAL + name)
+                            .setRemoval(verdict.getExpired())
+                            .build(),
+                    sites.federation().sites(),
+                    subject,
+                    Patience.after(sites.patience().decision()));
+        }
+        return verdict.hasExpired();
     }
 
     /** The binding, which outlives the dataset's removal. */

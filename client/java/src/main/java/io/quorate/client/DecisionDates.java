@@ -1,6 +1,7 @@
 package io.quorate.client;
 
 import com.google.common.collect.Iterables;
+import io.quorate.transport.wire.DatesReply;
 import io.quorate.transport.wire.DatesRequest;
 import java.time.Instant;
 import java.util.Collection;
@@ -15,15 +16,26 @@ record DecisionDates(Sites sites) {
     /** Within what a site takes in one request. */
     private static final int NAMES_AT_ONCE = 2_000;
 
+    /** The latest time that the clocks of f+1 sites have reached. So no f clocks that are ahead can make anything seem older. */
+    Instant now() {
+        int witnesses = sites.federation().witnesses();
+        long epochMillis = Claims.reachedBy(ask(List.of()).stream().map(DatesReply::getNowEpochMillis), witnesses);
+        if (epochMillis == 0) {
+            throw QuorateException.noAnswer(
+                    "fewer than " + witnesses + " sites have told the time; `quorate doctor` says why");
+        }
+        return Instant.ofEpochMilli(epochMillis);
+    }
+
     /** Without the names that too few sites can date. */
     Map<String, Instant> of(Collection<String> names) {
         Map<String, Instant> dates = new HashMap<>();
         for (List<String> page : Iterables.partition(names, NAMES_AT_ONCE)) {
-            Collection<List<Long>> answers = ask(page);
+            Collection<DatesReply> answers = ask(page);
             for (int index = 0; index < page.size(); index++) {
                 int place = index;
                 witnessed(
-                                answers.stream().mapToLong(answer -> answer.get(place)),
+                                answers.stream().mapToLong(answer -> answer.getEpochMillis(place)),
                                 sites.federation().faults())
                         .ifPresent(date -> dates.put(page.get(place), date));
             }
@@ -41,10 +53,10 @@ record DecisionDates(Sites sites) {
                 .findFirst();
     }
 
-    private Collection<List<Long>> ask(List<String> names) {
+    private Collection<DatesReply> ask(List<String> names) {
         DatesRequest request = DatesRequest.newBuilder().addAllNames(names).build();
-        try (QuorumCall<List<Long>> quorumCall =
-                sites.quorumCall(site -> site.ask().dates(request).getEpochMillisList())) {
+        try (QuorumCall<DatesReply> quorumCall =
+                sites.quorumCall(site -> site.ask().dates(request))) {
             return quorumCall
                     .gather(
                             sites.allButFaulty(),
@@ -52,7 +64,7 @@ record DecisionDates(Sites sites) {
                     .answers()
                     .values()
                     .stream()
-                    .filter(answer -> answer.size() == names.size())
+                    .filter(answer -> answer.getEpochMillisCount() == names.size())
                     .toList();
         }
     }

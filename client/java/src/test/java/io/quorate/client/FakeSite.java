@@ -29,6 +29,8 @@ import io.quorate.protocol.wire.SiteView;
 import io.quorate.transport.wire.BlobDigests;
 import io.quorate.transport.wire.BoundFile;
 import io.quorate.transport.wire.ClientServiceGrpc;
+import io.quorate.transport.wire.DatesReply;
+import io.quorate.transport.wire.DatesRequest;
 import io.quorate.transport.wire.DescribeJobRequest;
 import io.quorate.transport.wire.DownloadPiece;
 import io.quorate.transport.wire.DownloadRequest;
@@ -44,6 +46,7 @@ import io.quorate.transport.wire.OfferRequest;
 import io.quorate.transport.wire.SurveyReply;
 import io.quorate.transport.wire.SurveyRequest;
 import io.quorate.transport.wire.UploadPiece;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -60,6 +63,8 @@ import java.util.stream.IntStream;
 
 /** One site of a {@link FakeFederation}. A test makes it lie by replacing one of its fields. */
 final class FakeSite {
+    static final Instant DECIDED_AT = Instant.parse("2001-01-01T00:00:00Z");
+
     final Map<ByteString, ByteString> blobs = new ConcurrentHashMap<>();
     final Map<String, ByteString> parts = new ConcurrentHashMap<>();
     final Map<String, Manifest> roots = new ConcurrentHashMap<>();
@@ -100,6 +105,9 @@ final class FakeSite {
     volatile Kept kept = Kept.getDefaultInstance();
     volatile ClientRole role = ClientRole.OPERATE;
     volatile Optional<Status> offerFailure = Optional.empty();
+    /** What its clock shows. It dates every decision at {@link #DECIDED_AT}. */
+    volatile Instant now = DECIDED_AT;
+
     volatile String doubt = "";
     volatile boolean unsaved;
     volatile boolean savedByQuorum = true;
@@ -219,6 +227,15 @@ final class FakeSite {
                             .flatMap(each -> honestLookup(each).stream())
                             .toList(),
                     out);
+        }
+
+        @Override
+        public void dates(DatesRequest request, StreamObserver<DatesReply> out) {
+            DatesReply.Builder reply = DatesReply.newBuilder().setNowEpochMillis(now.toEpochMilli());
+            request.getNamesList()
+                    .forEach(each -> reply.addEpochMillis(
+                            federation.register.containsKey(each) ? DECIDED_AT.toEpochMilli() : 0));
+            stream(List.of(reply.build()), out);
         }
 
         @Override

@@ -113,7 +113,7 @@ final class ClientService extends ClientServiceGrpc.ClientServiceImplBase {
 
     @Override
     public void dates(DatesRequest request, StreamObserver<DatesReply> reply) {
-        DatesReply.Builder dates = DatesReply.newBuilder();
+        DatesReply.Builder dates = DatesReply.newBuilder().setNowEpochMillis(System.currentTimeMillis());
         request.getNamesList()
                 .forEach(name -> dates.addEpochMillis(
                         dateOf.apply(name).orElse(Instant.EPOCH).toEpochMilli()));

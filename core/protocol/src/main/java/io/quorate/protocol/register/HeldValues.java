@@ -35,7 +35,7 @@ final class HeldValues {
     private Optional<Value> candidate = Optional.empty();
     private Optional<Value> prevoted = Optional.empty();
     private Optional<Value> withdrawn = Optional.empty();
-    private boolean isCandidateFromJournal;
+    private boolean mustJudgeAnew;
     private Federation judgedUnder;
 
     HeldValues(RegisterContext site) {
@@ -55,7 +55,12 @@ final class HeldValues {
     /** It was valid when it was saved, but its client may have been revoked since, so it is judged again. */
     void restoreCandidate(Value value) {
         offer(value);
-        isCandidateFromJournal = true;
+        mustJudgeAnew = true;
+    }
+
+    /** The verdicts that were given so far may no longer hold. */
+    void judgeAgain() {
+        mustJudgeAnew = true;
     }
 
     /** The candidate, or else the last one. That is no longer proposed, but a site that is away may have its polka. */
@@ -85,7 +90,7 @@ final class HeldValues {
 
     /** Tells {@code mayKnowMore} of each peer whose value rests on a decision that this site lacks. */
     void judge(long nowMillis, Consumer<String> mayKnowMore) {
-        if (isCandidateFromJournal || !judgedUnder.equals(site.verifier().federation())) {
+        if (mustJudgeAnew || !judgedUnder.equals(site.verifier().federation())) {
             judgeAnew(nowMillis);
         }
         received.forEach((peer, held) -> {
@@ -113,7 +118,7 @@ final class HeldValues {
 
     /** A client may have been admitted or revoked since the verdicts were given. */
     private void judgeAnew(long nowMillis) {
-        isCandidateFromJournal = false;
+        mustJudgeAnew = false;
         judgedUnder = site.verifier().federation();
         Optional<Value> last = lastCandidate();
         withdrawn = last.filter(value -> site.host().judge(value.proposal()) instanceof Validity.Invalid);

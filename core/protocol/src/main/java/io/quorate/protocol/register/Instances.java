@@ -151,6 +151,10 @@ final class Instances {
         openAfter("").forEach(Instance::hasten);
     }
 
+    void judgeAgain() {
+        byName.values().forEach(instance -> instance.values().judgeAgain());
+    }
+
     void tick(long nowMillis) {
         rumours.keySet().stream()
                 .takeWhile(name -> nowMillis - rumours.get(name).sinceMillis() > RUMOUR_LIFE_MILLIS)

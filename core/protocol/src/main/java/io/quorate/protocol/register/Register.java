@@ -185,6 +185,11 @@ public final class Register {
         finishStep();
     }
 
+    /** A decision may have made values of other names invalid, so the host is asked about them again. */
+    public void judgeAgain() {
+        instances.judgeAgain();
+    }
+
     /** Messages were lost, so a repeat may help. */
     public void repeatSoon() {
         instances.hasten();

@@ -35,6 +35,7 @@ final class Proposals {
     private final Custody custody;
     private final SiteOrder order;
     private final AdmissionControl admissionControl;
+    private final ExpiryGuard expiries;
     private final Evidence evidence;
     private final List<WaitingOffer> waiting = new ArrayList<>();
 
@@ -44,7 +45,9 @@ final class Proposals {
             StoreMirror mirror,
             Custody custody,
             SiteOrder order,
-            AdmissionControl admissionControl) {
+            AdmissionControl admissionControl,
+            ExpiryGuard expiries) {
+        this.expiries = expiries;
         this.mirror = mirror;
         this.admissionControl = admissionControl;
         this.context = context;
@@ -57,9 +60,11 @@ final class Proposals {
     Validity judge(Proposal proposal, long nowMillis) {
         Validity verdict = evidence.check(proposal, register::value);
         Optional<String> delay = mirror.whyNotToSupport(proposal.getName());
-        return verdict instanceof Validity.Valid && delay.isPresent()
-                ? new Validity.Waiting(delay.get())
-                : awaitCode(verdict, proposal, nowMillis);
+        if (verdict instanceof Validity.Valid && delay.isPresent()) {
+            return new Validity.Waiting(delay.get());
+        }
+        verdict = awaitCode(verdict, proposal, nowMillis);
+        return verdict instanceof Validity.Valid ? expiries.support(proposal) : verdict;
     }
 
     private Validity awaitCode(Validity verdict, Proposal proposal, long nowMillis) {
@@ -96,7 +101,7 @@ final class Proposals {
 
     private Optional<String> describeRemoval(Specification job) {
         return JobInputs.names(job).stream()
-                .filter(dataset -> register.isDecided(Names.REMOVAL + dataset))
+                .filter(dataset -> register.isDecided(Names.REMOVAL + dataset) || expiries.hasExpired(dataset))
                 .findFirst()
                 .map(dataset -> "dataset " + dataset + " was removed; put it again under a new name");
     }
@@ -149,19 +154,30 @@ final class Proposals {
                 return new SiteCore.NotYet(delay.reason());
             }
             waiting.add(new WaitingOffer(proposal, nowMillis + MAX_WAIT_MILLIS));
-        } else {
-            register.offer(proposal, nowMillis);
+            return new SiteCore.Taken();
         }
+        return propose(proposal, nowMillis);
+    }
+
+    private SiteCore.Answer propose(Proposal proposal, long nowMillis) {
+        Validity verdict = expiries.support(proposal);
+        if (verdict instanceof Validity.Waiting delay) {
+            return new SiteCore.NotYet(delay.reason());
+        }
+        if (verdict instanceof Validity.Invalid invalid) {
+            // The client of an expiry gets its answer from the register, where this site proposes to keep the dataset.
+            return proposal.hasExpired() ? new SiteCore.Taken() : new SiteCore.Refused(invalid.reason());
+        }
+        register.offer(proposal, nowMillis);
         return new SiteCore.Taken();
     }
 
     void advance(long nowMillis) {
         waiting.removeIf(offer -> {
-            boolean ready = hasCode(offer.proposal(), nowMillis);
-            if (ready) {
-                register.offer(offer.proposal(), nowMillis);
-            }
-            return ready || nowMillis > offer.untilMillis();
+            boolean isAnswered = hasCode(offer.proposal(), nowMillis)
+                    && !(propose(offer.proposal(), nowMillis) instanceof SiteCore.NotYet);
+            return isAnswered || nowMillis > offer.untilMillis();
         });
+        expiries.offerDue(value -> !(offer(value, nowMillis) instanceof SiteCore.NotYet));
     }
 }

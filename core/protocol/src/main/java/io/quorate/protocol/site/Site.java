@@ -12,6 +12,7 @@ import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.core.SteadyClock;
 import io.quorate.protocol.custody.Custody;
 import io.quorate.protocol.custody.CustodyHost;
+import io.quorate.protocol.evidence.Evidence;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.evidence.Validity;
 import io.quorate.protocol.job.FailureDetector;
@@ -62,6 +63,7 @@ public final class Site implements SiteCore {
     private final StoreMirror mirror;
     private final Custody custody;
     private final JobManager jobs;
+    private final ExpiryGuard expiries;
     private final Proposals proposals;
     private final DecisionQueue decisions;
     private final Corrections corrections = new Corrections();
@@ -82,13 +84,15 @@ public final class Site implements SiteCore {
         mirror = new StoreMirror(register, journal);
         custody = new Custody(context, wiring, recentJobs, journal, nowMillis);
         jobs = new JobManager(context, detector, trust, wiring, limits, journal);
+        expiries = new ExpiryGuard(register, new Evidence(context.verifier()));
         proposals = new Proposals(
                 context,
                 register,
                 mirror,
                 custody,
                 new SiteOrder(context.federation(), detector, trust),
-                new AdmissionControl(limits, jobs, custody, register));
+                new AdmissionControl(limits, jobs, custody, register),
+                expiries);
         decisions = new DecisionQueue(register);
     }
 
@@ -206,6 +210,7 @@ public final class Site implements SiteCore {
             return;
         }
         started = true;
+        expiries.start();
         custody.start(ready, clock.millis());
         if (engineAbsence.isEmpty()) {
             greetEngine();
@@ -219,6 +224,7 @@ public final class Site implements SiteCore {
             Invariant.ONLY_WHAT_A_CLIENT_ASKED.check(
                     request.getId().equals(id), "%s is bound to job %s", name, request.getId());
             corrections.add(request);
+            expiries.bound(request);
         }
         if (name.startsWith(Names.OUTCOME) && !jobs.hasEnded(id)) {
             jobs.end(valueOf(Names.JOB + id).getJob(), valueOf(name), clock.millis());
@@ -457,12 +463,15 @@ public final class Site implements SiteCore {
 
         @Override
         public List<Proposal> undecidedValues() {
-            return register.undecidedValues();
+            return register.undecidedValues().stream()
+                    .filter(value -> !expiries.rulesOut(value))
+                    .toList();
         }
 
         @Override
         public void decided(Proposal proposal) {
             decisions.add(proposal.getName());
+            expiries.decided(proposal);
         }
 
         @Override

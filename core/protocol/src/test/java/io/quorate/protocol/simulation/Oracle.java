@@ -12,6 +12,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import io.quorate.protocol.evidence.Receipts;
+import io.quorate.protocol.model.Expiries;
 import io.quorate.protocol.model.JobInputs;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.site.SiteCore;
@@ -314,6 +315,8 @@ final class Oracle {
                                 .getName();
             case REMOVAL ->
                 Names.REMOVAL + requestIn(value.getRemoval()).getRemoveDataset().getName();
+            case EXPIRED -> Expiries.nameOf(requestIn(value.getExpired()).getRemoveDataset());
+            case KEPT -> Expiries.nameOf(requestIn(value.getKept()).getRemoveDataset());
             case OUTPUT_REMOVAL ->
                 Names.OUTPUT_REMOVAL
                         + requestIn(value.getOutputRemoval()).getRemoveOutput().getJobId();

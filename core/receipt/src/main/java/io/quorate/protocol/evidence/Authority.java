@@ -25,6 +25,8 @@ public final class Authority {
             case DATASET -> Optional.of(proposal.getDataset().getRequest());
             case REMOVAL -> Optional.of(proposal.getRemoval());
             case OUTPUT_REMOVAL -> Optional.of(proposal.getOutputRemoval());
+            case EXPIRED -> Optional.of(proposal.getExpired());
+            case KEPT -> Optional.of(proposal.getKept());
             case JOB -> Optional.of(proposal.getJob().getRequest());
             case CANCELLED -> Optional.of(proposal.getCancelled());
             case COMMITTED, FAILED, VALUE_NOT_SET -> Optional.empty();

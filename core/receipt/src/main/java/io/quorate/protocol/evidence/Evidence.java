@@ -3,6 +3,7 @@ package io.quorate.protocol.evidence;
 import static io.quorate.protocol.evidence.Flaw.opened;
 import static io.quorate.protocol.evidence.Flaw.require;
 
+import io.quorate.protocol.model.Expiries;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.JobInputs;
 import io.quorate.protocol.model.Names;
@@ -13,6 +14,7 @@ import io.quorate.protocol.wire.DatasetBinding;
 import io.quorate.protocol.wire.FailureKind;
 import io.quorate.protocol.wire.HoldingStatement;
 import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.RemoveDataset;
 import io.quorate.protocol.wire.Request;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.Specification;
@@ -58,6 +60,7 @@ public final class Evidence {
                 case DATASET -> checkDataset(proposal);
                 case REMOVAL -> checkRemoval(proposal, decided);
                 case OUTPUT_REMOVAL -> checkOutputRemoval(proposal, decided);
+                case EXPIRED, KEPT -> checkExpiry(proposal, decided);
                 case JOB -> checkJob(proposal, decided);
                 case COMMITTED, FAILED, CANCELLED -> checkOutcome(proposal, decided);
                 case VALUE_NOT_SET -> throw new Flaw("the proposal has no value");
@@ -97,10 +100,31 @@ public final class Evidence {
     }
 
     private Validity checkRemoval(Proposal proposal, Function<String, Optional<Proposal>> decided) throws Flaw {
-        String dataset = openRequest(verifier, proposal.getRemoval(), Request.KindCase.REMOVE_DATASET)
-                .getRemoveDataset()
-                .getName();
-        requireName(proposal, Names.REMOVAL, dataset);
+        RemoveDataset removal = openRequest(verifier, proposal.getRemoval(), Request.KindCase.REMOVE_DATASET)
+                .getRemoveDataset();
+        requireName(proposal, Names.REMOVAL, removal.getName());
+        if (removal.hasCondition()) {
+            Optional<Proposal> expiry = decided.apply(Expiries.nameOf(removal));
+            if (expiry.isEmpty()) {
+                return new Validity.Needs(Expiries.nameOf(removal));
+            }
+            require(expiry.get().hasExpired(), "the sites have decided to keep dataset %s", removal.getName());
+        }
+        return onceBound(removal.getName(), decided);
+    }
+
+    /** Which of the two values a site supports depends on the jobs that it knows, and is not a matter of evidence. */
+    private Validity checkExpiry(Proposal proposal, Function<String, Optional<Proposal>> decided) throws Flaw {
+        RemoveDataset removal = openRequest(
+                        verifier, Authority.requestIn(proposal).orElseThrow(), Request.KindCase.REMOVE_DATASET)
+                .getRemoveDataset();
+        require(removal.hasCondition(), "the client asked for a removal without a condition");
+        require(Names.isValid(removal.getName()), "a name is %s", Names.RULE);
+        requireName(proposal, Names.EXPIRY, Names.subjectOf(Expiries.nameOf(removal)));
+        return onceBound(removal.getName(), decided);
+    }
+
+    private static Validity onceBound(String dataset, Function<String, Optional<Proposal>> decided) {
         return decided.apply(Names.DATASET + dataset).isPresent() ? VALID : new Validity.Needs(Names.DATASET + dataset);
     }
 

@@ -7,6 +7,7 @@ import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.wire.BindDataset;
 import io.quorate.protocol.wire.DatasetBinding;
 import io.quorate.protocol.wire.JobBinding;
+import io.quorate.protocol.wire.RemoveDataset;
 import io.quorate.protocol.wire.Request;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.SiteAssignment;
@@ -25,6 +26,10 @@ public final class Requests {
 
     public static BindDataset datasetOf(DatasetBinding binding) {
         return read(binding.getRequest()).getBindDataset();
+    }
+
+    public static RemoveDataset removalOf(Signed request) {
+        return read(request).getRemoveDataset();
     }
 
     /** Every folder that holds files of the dataset. */

@@ -5,7 +5,7 @@ public sealed interface Validity {
     record Valid() implements Validity {}
 
     /**
-     * No correct site will ever support it.
+     * This site will never support it. If {@link Evidence} says so, no correct site will.
      *
      * @param lacksOnlyAuthority whether it may have been valid earlier, before its client lost a role
      */

@@ -10,6 +10,8 @@ public final class Names {
     public static final String JOB = "job/";
     public static final String OUTCOME = "outcome/";
     public static final String OUTPUT_REMOVAL = "output-removal/";
+    /** Its subject is a hash: see {@link Expiries#nameOf}. */
+    public static final String EXPIRY = "expiry/";
 
     public static final String RULE = "1 to 128 of A-Z a-z 0-9 . _ -, not starting with . or -";
     private static final Pattern VALID = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9._-]{0,127}");
@@ -23,7 +25,7 @@ public final class Names {
 
     /** Whether the register could bind this name: one of the kinds above, and a valid subject. */
     public static boolean isBindable(String name) {
-        return Stream.of(DATASET, REMOVAL, JOB, OUTCOME, OUTPUT_REMOVAL).anyMatch(name::startsWith)
+        return Stream.of(DATASET, REMOVAL, JOB, OUTCOME, OUTPUT_REMOVAL, EXPIRY).anyMatch(name::startsWith)
                 && isValid(subjectOf(name));
     }
 

@@ -22,7 +22,7 @@ import java.util.Optional;
  * One of the register's decisions, without its bulk.
  *
  * @param at when this site learned of it; empty if that was before it kept dates
- * @param order empty for an outcome that no client asked for
+ * @param order empty for an outcome that no client asked for, and for an expiry, whose request takes effect as a removal
  * @param result only for a job that is committed
  * @param failures only for a job that failed
  */
@@ -42,6 +42,7 @@ record Bound(
     static Bound of(Decision decision, Optional<Instant> at) {
         Proposal proposal = parse(Proposal.parser(), decision.getProposal());
         Optional<Order> order = Authority.requestIn(proposal)
+                .filter(any -> !proposal.getName().startsWith(Names.EXPIRY))
                 .map(signed -> new Order(signed.getSigner(), parse(Request.parser(), signed.getPayload())));
         List<Account> failures = proposal.getFailed().getStatementsList().stream()
                 .map(signed -> new Account(signed.getSigner(), parse(FailureStatement.parser(), signed.getPayload())))
