@@ -15,7 +15,7 @@ A provider's own HDFS needs the same care, and Quorate cannot give it: no call o
 The review of commit 4742309 found that only this file said so. [The operating guide](../docs/operating/operating.md#hdfs-and-power-cuts) now says what to set.
 `site check` verifies what a client can see: `dfs.datanode.synconclose`, on the web pages of the DataNodes that take a trial file (`HdfsAnswersIT`).
 It cannot verify the NameNode. Whether an image survives depends on a mount option or a power supply, which HDFS reports nowhere. Only a superuser can have an image saved, and that one is not synced either.
-That advice has not been tried with real power cuts.
+That advice has not been tried with real power cuts. A torn image [has since been found to be recoverable](bugs/a-power-cut-tore-the-namenodes-image.md).
 
 ## A failed write that looked like a bad request
 

@@ -52,6 +52,8 @@ public final class Main {
               check    Tries the file, the keys, the journal, the sandbox, the store, the Spark master and the peers' ports.
               run      Runs the coordinator and its engine, until SIGTERM or Ctrl-C.
               stop     Sends it SIGTERM, and waits until both are gone.
+              recover-namenode FOLDER
+                       On an HDFS NameNode's machine, with a folder of its dfs.namenode.name.dir: lets it start after a power cut.
 
             Examples:
               quorate site check site.toml
@@ -85,6 +87,8 @@ public final class Main {
                 Runtime.getRuntime().halt(passed ? 0 : EXIT_CANNOT_START);
             } else if (words.size() == 2 && words.get(0).equals("stop")) {
                 StateFolder.stopOwner(SiteConfiguration.stateIn(Path.of(words.get(1))));
+            } else if (words.size() == 2 && words.get(0).equals("recover-namenode")) {
+                new NameNodeRecovery(Path.of(words.get(1)), System.out).run();
             } else if (words.size() == 2 && words.get(0).equals("run")) {
                 run(SiteConfiguration.read(Path.of(words.get(1))));
             } else {

@@ -134,8 +134,9 @@ final class SiteCheck {
         } catch (IOException e) {
             out.println("note     no DataNode could be asked whether " + DataNodeSync.SETTING + " is true (" + e + ")");
         }
-        out.println("note     a default NameNode can lose its image in a power cut, and no client can see whether this"
-                + " one is safe; see \"HDFS and power cuts\" in docs/operating/operating.md");
+        out.println(
+                "note     a default NameNode can lose its image in a power cut, so run `quorate site recover-namenode`"
+                        + " before each of its starts; see \"HDFS and power cuts\" in docs/operating/operating.md");
     }
 
     /** Notes only: a cluster's executors may have a user of their own, and nothing here tells it from a bank's. */

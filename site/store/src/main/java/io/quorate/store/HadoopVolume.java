@@ -62,6 +62,8 @@ class HadoopVolume implements Volume {
     private final boolean hasBlocks;
 
     private volatile boolean isFit;
+    private volatile Optional<FileSystem> probing = Optional.empty();
+    private volatile Optional<DataNodeWatch> dataNodes = Optional.empty();
 
     HadoopVolume(URI location, Map<String, String> settings) throws IOException {
         Configuration configuration = new Configuration();
@@ -181,7 +183,7 @@ class HadoopVolume implements Volume {
             throw new FileNotFoundException(path + " is a folder");
         }
         FileStatus status = entriesOf(resolve(path)).next();
-        OptionalLong loss = HdfsReplicas.firstLostByte(status);
+        OptionalLong loss = HdfsReplicas.firstLostByte(status, dataNodes);
         return loss.isPresent() ? loss.getAsLong() : readableBytes(status, false);
     }
 
@@ -362,7 +364,9 @@ class HadoopVolume implements Volume {
             } else {
                 String name = escaped ? UploadedNames.original(path) : path;
                 limit.addFile(name.length());
-                OptionalLong loss = isDelivery ? OptionalLong.empty() : HdfsReplicas.firstLostByte(status);
+                OptionalLong loss = isDelivery
+                        ? OptionalLong.empty()
+                        : HdfsReplicas.firstLostByte(status, isInput ? dataNodes : Optional.empty());
                 // The site's own files are open only while it writes them, and then nobody asks for their length.
                 long lengthBytes = loss.isPresent()
                         ? loss.getAsLong()
@@ -470,7 +474,16 @@ class HadoopVolume implements Volume {
 
     @Override
     public SortedSet<String> foldersOnOneDisk(String folder) throws IOException {
-        return hasBlocks ? HdfsReplicas.foldersOnOneDisk(fileSystem, resolve(folder)) : new TreeSet<>();
+        return hasBlocks ? HdfsReplicas.foldersOnOneDisk(fileSystem, resolve(folder), dataNodes) : new TreeSet<>();
+    }
+
+    @Override
+    public synchronized Optional<DataNodeWatch> watchDataNodes() throws IOException {
+        if (probing.isEmpty() && fileSystem instanceof DistributedFileSystem) {
+            probing = impatientClient(fileSystem.getConf(), DataNodeProbe.PATIENCE_MILLIS);
+            dataNodes = probing.map(client -> new DataNodeWatch(new DataNodeProbe((DistributedFileSystem) client)));
+        }
+        return dataNodes;
     }
 
     @Override
@@ -495,6 +508,7 @@ class HadoopVolume implements Volume {
         try (Closer clients = Closer.create()) {
             clients.register(fileSystem);
             impatient.ifPresent(clients::register);
+            probing.ifPresent(clients::register);
             impatientWithIndexes.ifPresent(clients::register);
         }
     }

@@ -4,9 +4,11 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.net.URI;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.BlockLocation;
 import org.apache.hadoop.fs.FileStatus;
@@ -16,8 +18,9 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.RemoteIterator;
 import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
 import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 
-/** What a NameNode knows of the replicas of blocks. */
+/** What a NameNode knows of the replicas of blocks, less those that a {@link DataNodeWatch} knows to be out of reach. */
 final class HdfsReplicas {
     /** Opening a file brings the locations of its first ten blocks, so up to here a look at all of them is free. */
     private static final long PREFETCHED_BYTES = 1L << 30;
@@ -43,16 +46,17 @@ final class HdfsReplicas {
                 .toList();
     }
 
-    /** See {@link Volume#foldersOnOneDisk}. A file that has lost a block is not among them: waiting would not mend it. */
-    static SortedSet<String> foldersOnOneDisk(FileSystem hdfs, Path folder) throws IOException {
+    /** See {@link Volume#foldersOnOneDisk}. A file of which the NameNode has given up a block is not among them: waiting would not mend it. */
+    static SortedSet<String> foldersOnOneDisk(FileSystem hdfs, Path folder, Optional<DataNodeWatch> watch)
+            throws IOException {
         SortedSet<String> folders = new TreeSet<>();
         try {
             RemoteIterator<LocatedFileStatus> entries = hdfs.listLocatedStatus(folder);
             while (entries.hasNext()) {
                 LocatedFileStatus entry = entries.next();
                 if (entry.isDirectory()) {
-                    folders.addAll(foldersOnOneDisk(hdfs, entry.getPath()));
-                } else if (entry.getReplication() > 1 && fewestReplicas(entry.getBlockLocations()) == 1) {
+                    folders.addAll(foldersOnOneDisk(hdfs, entry.getPath(), watch));
+                } else if (isShortOfReplicas(entry, watch)) {
                     folders.add(folder.getName());
                 }
             }
@@ -60,6 +64,27 @@ final class HdfsReplicas {
             folders.clear();
         }
         return folders;
+    }
+
+    private static boolean isShortOfReplicas(LocatedFileStatus file, Optional<DataNodeWatch> watch) throws IOException {
+        int wanted = Math.min(2, file.getReplication());
+        int listed = fewestReplicas(file.getBlockLocations());
+        return listed > 0 && (firstByteServedByFewerThan(wanted, file, watch).isPresent() || listed < wanted);
+    }
+
+    /** Empty for an open file, whose last block still changes, and for an erasure-coded one, whose DataNodes hold only cells. */
+    private static OptionalLong firstByteServedByFewerThan(int wanted, FileStatus file, Optional<DataNodeWatch> watch) {
+        if (watch.isPresent()
+                && file instanceof HdfsLocatedFileStatus located
+                && located.getLocatedBlocks() != null
+                && !located.getLocatedBlocks().isUnderConstruction()
+                && !file.isErasureCoded()) {
+            return located.getLocatedBlocks().getLocatedBlocks().stream()
+                    .filter(block -> block.getBlockSize() > 0 && watch.get().countServing(block) < wanted)
+                    .mapToLong(LocatedBlock::getStartOffset)
+                    .findFirst();
+        }
+        return OptionalLong.empty();
     }
 
     /** Reading such a file would say the same, but only after many seconds of retries for each block. */
@@ -72,7 +97,12 @@ final class HdfsReplicas {
     }
 
     /** The NameNode lists a file at its full length though no DataNode has its blocks. This is where the first of those starts. */
-    static OptionalLong firstLostByte(FileStatus file) throws IOException {
+    static OptionalLong firstLostByte(FileStatus file, Optional<DataNodeWatch> watch) throws IOException {
+        return LongStream.concat(firstByteGivenUp(file).stream(), firstByteServedByFewerThan(1, file, watch).stream())
+                .min();
+    }
+
+    private static OptionalLong firstByteGivenUp(FileStatus file) throws IOException {
         if (file instanceof HdfsLocatedFileStatus located && located.getBlockLocations() != null) {
             for (BlockLocation block : located.getBlockLocations()) {
                 if (fewestReplicas(new BlockLocation[] {block}) == 0) {

@@ -7,6 +7,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 
 /**
@@ -100,6 +101,14 @@ public final class Store implements Closeable {
             throw new IOException("a file did not read back as it was written");
         }
         volume.probeFolder(path);
+    }
+
+    /**
+     * From now on a replica of input or output counts only while its DataNode serves. The caller keeps the watch up to
+     * date, so only a coordinator asks for it. Empty unless the store is an HDFS.
+     */
+    public Optional<DataNodeWatch> watchDataNodes() throws IOException {
+        return volume.watchDataNodes();
     }
 
     /** The web pages of a few DataNodes: those that take a trial file. None unless the store is an HDFS. */

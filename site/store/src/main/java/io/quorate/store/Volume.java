@@ -10,6 +10,7 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.Future;
@@ -129,9 +130,14 @@ interface Volume extends Closeable {
     /** The machines whose disks hold most of this range, best first. Empty if no machine is better than another. */
     List<String> hosts(String path, long offsetBytes, long lengthBytes) throws IOException;
 
-    /** The names of the folders, this one or below, with a file that is meant to have several replicas and has one. */
+    /** The names of the folders, this one or below, with a file that is meant to have several replicas and has one, or whose only replica is out of reach. */
     default SortedSet<String> foldersOnOneDisk(String folder) throws IOException {
         return new TreeSet<>();
+    }
+
+    /** See {@link Store#watchDataNodes}. */
+    default Optional<DataNodeWatch> watchDataNodes() throws IOException {
+        return Optional.empty();
     }
 
     /** The web pages of the DataNodes that hold the file's first block. */

@@ -1,12 +1,15 @@
 package io.quorate.acceptance;
 
 import static com.google.common.io.RecursiveDeleteOption.ALLOW_INSECURE;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
 import com.google.gson.JsonElement;
 import io.quorate.acceptance.harness.Lab;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Order;
@@ -27,6 +30,8 @@ class LostDisksIT {
         lab.commit("count", "--input night --job wordcount --partitions 1 --prefer c,d");
         assertThat(lab.result("count").lines()).containsExactlyInAnyOrder("a\t1", "b\t2", "c\t2", "d\t1");
 
+        recoverFromATornImage(lab);
+
         loseDisks(lab);
         // A site lists its files at its start, and otherwise once an hour.
         lab.run("lab kill d:coordinator").expect(0);
@@ -34,6 +39,23 @@ class LostDisksIT {
         Lab.awaitUntil(
                 "site d says that it has lost the dataset",
                 () -> lab.run("sites").out().contains("does not hold dataset night"));
+    }
+
+    /** Hadoop never syncs an image, so a power cut can leave it empty. */
+    private static void recoverFromATornImage(Lab lab) throws IOException {
+        Path names = lab.home().resolve("sites/d/store/namenode");
+        assertThat(lab.run("site recover-namenode %s", names).expect(2).err()).contains("a NameNode is running");
+        lab.run("lab kill d").expect(0);
+        Files.write(names.resolve("current/fsimage_" + "0".repeat(19)), new byte[0], TRUNCATE_EXISTING);
+
+        lab.run("site recover-namenode %s", names).expect(0);
+
+        lab.run("lab restart d --wait").expect(0);
+        Lab.awaitUntil("site d has found its dataset", () -> !lacksDataset(lab));
+    }
+
+    private static boolean lacksDataset(Lab lab) {
+        return lab.run("sites").out().contains("does not hold dataset night");
     }
 
     private static void loseDisks(Lab lab) throws IOException {
