@@ -88,4 +88,22 @@ class KeptMapsClusterTest {
         assertThat(reading.finish().end(false).reused()).hasSize(8);
         Rig.eventually(() -> files.stream().filter(file -> !Files.exists(file)).count() >= 8);
     }
+
+    @Test
+    void aDeadExecutorsFilesGoThoughAnEarlierOneWasKilledBeforeItClaimedItsFolder() throws Exception {
+        TestJob job = new TestJob(rig, "orphaned", 1, TestJob.ordinaryFiles(1));
+        job.run(0, false, "a2");
+        Path own = rig.files(".data").stream()
+                .filter(file -> file.startsWith(rig.folder.resolve("spark/a1-scratch")))
+                .findFirst()
+                .orElseThrow()
+                .getParent()
+                .getParent();
+        Files.createDirectory(own.resolveSibling("blockmgr-never-claimed"));
+
+        replaceTheExecutorOf("a1");
+
+        assertThat(own).doesNotExist();
+        job.close();
+    }
 }

@@ -89,6 +89,17 @@ class ScratchDiskTest {
     }
 
     @Test
+    void aHalfWrittenShuffleFileGoesWithTheRunThatFailed() throws Exception {
+        TestJob job = new TestJob(rig, "half-written", 2, fileOfKilobytes(2_000));
+        limitFilesTo("1000000");
+
+        assertThat(job.run(0, false, "a2").getMachine()).isEqualTo("a2");
+
+        Rig.eventually(() -> rig.files("").stream()
+                .noneMatch(file -> file.getFileName().toString().contains(".data.")));
+    }
+
+    @Test
     void aSpillThatDoesNotFitCostsOneTaskAndTheRestOfTheJobAvoidsTheMachine() throws Exception {
         TestJob job = new TestJob(rig, "spill", 4, fileOfKilobytes(25_000));
         limitFilesTo("1000000");

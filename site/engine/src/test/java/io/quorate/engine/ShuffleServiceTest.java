@@ -2,6 +2,8 @@ package io.quorate.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.protocol.wire.EngineCommand;
+import io.quorate.protocol.wire.Machines;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -77,6 +79,29 @@ class ShuffleServiceTest {
         finish();
 
         assertThat(job.computed()).containsExactlyInAnyOrderElementsOf(job.all());
+    }
+
+    @Test
+    void norAPreparedMapOnceEveryJobIsClosed() throws Exception {
+        Night night = new Night(rig, "prepared").deliver("b", Night.lines("b", 25_000));
+        quarantine("a2");
+        night.prepare();
+        quarantine();
+        replaceTheExecutorOfA1();
+        // Spark knows nothing of this file, so it goes only when the new executor tidies the folder.
+        Path stray = Files.createFile(mapFiles.get(0).resolveSibling("shuffle_0_0_0.data.half-written"));
+        job.close();
+        Rig.eventually(() -> !Files.exists(stray));
+
+        assertThat(night.open(opening -> {}).finish().end(false).reused()).hasSize(8);
+
+        // That drops the kept outputs.
+        quarantine("a1");
+        quarantine();
+    }
+
+    private static void quarantine(String... machines) {
+        rig.send(EngineCommand.newBuilder().setQuarantine(Machines.newBuilder().addAllNames(List.of(machines))));
     }
 
     @Test

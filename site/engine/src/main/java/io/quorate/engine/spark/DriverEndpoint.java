@@ -33,16 +33,22 @@ final class DriverEndpoint extends SparkListener implements DriverPlugin {
     private final DynamicAllocation allocation;
     private final ShuffleWarmUp warmUp;
     private final Predicate<ShuffleId> isKept;
+    private final ShuffleRegistry registry;
     private volatile long executorHeapBytes;
     private volatile long shareBytes = 256 << 20;
 
     DriverEndpoint(
-            EngineProperties settings, SparkDriver.Owner owner, ShuffleWarmUp warmUp, Predicate<ShuffleId> isKept) {
+            EngineProperties settings,
+            SparkDriver.Owner owner,
+            ShuffleWarmUp warmUp,
+            Predicate<ShuffleId> isKept,
+            ShuffleRegistry registry) {
         this.settings = settings;
         this.owner = owner;
         this.allocation = new DynamicAllocation(settings);
         this.warmUp = warmUp;
         this.isKept = isKept;
+        this.registry = registry;
     }
 
     /** A core's share of the heap of the executor that joined last. Until one has, the least that is advised. */
@@ -176,7 +182,9 @@ final class DriverEndpoint extends SparkListener implements DriverPlugin {
         if (message instanceof Heartbeat beat) {
             silent.heardFrom(beat.machine().executor());
             // An executor that Spark has given up may wake once more.
-            return executors.containsKey(beat.machine().executor()) ? planner.heartbeat(beat) : new Messages.Refused();
+            return executors.containsKey(beat.machine().executor())
+                    ? new Messages.HeartbeatAnswer(planner.heartbeat(beat), registry.live())
+                    : new Messages.Refused();
         }
         Object welcome = executors.get(((Messages.Hello) message).executor());
         return welcome != null ? welcome : new Messages.Refused();

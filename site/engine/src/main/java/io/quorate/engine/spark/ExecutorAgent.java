@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -30,6 +29,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.apache.spark.ExceptionFailure;
 import org.apache.spark.FetchFailed;
+import org.apache.spark.TaskContext;
 import org.apache.spark.TaskFailedReason;
 import org.apache.spark.api.plugin.ExecutorPlugin;
 import org.apache.spark.api.plugin.PluginContext;
@@ -84,12 +84,12 @@ final class ExecutorAgent implements ExecutorPlugin {
 
     private final ExecutorFolders folders = new ExecutorFolders();
     private final Queue<ProbeResult> probes = new ConcurrentLinkedQueue<>();
-    private final Set<Thread> taskThreads = ConcurrentHashMap.newKeySet();
+    private final Map<Thread, Long> attemptsByThread = new ConcurrentHashMap<>();
     private final AtomicBoolean taskStarted = new AtomicBoolean();
     private final ExecutorService threads = Executors.newCachedThreadPool(
             new ThreadFactoryBuilder().setNameFormat("agent-%d").setDaemon(true).build());
     private volatile ShuffleFolders shuffleFolders = new ShuffleFolders(List.of());
-    private ServedFolders served = new ServedFolders(List.of());
+    private volatile ScratchSweeper sweeper = new ScratchSweeper(List.of(), false, attempt -> false);
     private volatile boolean stopped;
     private volatile boolean siteHasWork;
 
@@ -148,7 +148,8 @@ final class ExecutorAgent implements ExecutorPlugin {
                 new AtomicInteger(),
                 new AtomicReference<>(List.of()));
         while (!stopped && !taskRunner.needsRestart()) {
-            if (heartbeat(services) instanceof Heartbeat.Reply reply) {
+            if (heartbeat(services) instanceof Messages.HeartbeatAnswer orders) {
+                Heartbeat.Reply reply = orders.reply();
                 if (reply.restart()) {
                     return;
                 }
@@ -156,7 +157,7 @@ final class ExecutorAgent implements ExecutorPlugin {
                 services.alarms().set(reply.alarms());
                 siteHasWork = reply.siteHasWork();
                 services.stoppedRuns().set(reply.stoppedRuns());
-                served.deleteIfUnused(reply.driverStatus(), threads);
+                sweeper.heard(orders.shuffles(), threads);
                 if (reply.probe()) {
                     threads.execute(() -> probes.add(welcome.keyProbe().before(() -> probe(services))));
                 }
@@ -173,7 +174,7 @@ final class ExecutorAgent implements ExecutorPlugin {
             List<ProbeResult> ended = List.copyOf(probes);
             Object reply = services.ask(new Heartbeat(
                     services.machine(),
-                    taskStarted.getAndSet(false) || !taskThreads.isEmpty(),
+                    taskStarted.getAndSet(false) || !attemptsByThread.isEmpty(),
                     services.taskRunner().takeProgress(),
                     services.taskFailed().getAndSet(false),
                     ended));
@@ -214,19 +215,21 @@ final class ExecutorAgent implements ExecutorPlugin {
 
     @Override
     public void onTaskStart() {
-        taskThreads.add(Thread.currentThread());
+        attemptsByThread.put(Thread.currentThread(), TaskContext.get().taskAttemptId());
         taskStarted.set(true);
         shuffleFolders.restore();
     }
 
     @Override
     public void onTaskSucceeded() {
-        taskThreads.remove(Thread.currentThread());
+        attemptsByThread.remove(Thread.currentThread());
     }
 
     @Override
     public void onTaskFailed(TaskFailedReason reason) {
-        taskThreads.remove(Thread.currentThread());
+        attemptsByThread.remove(Thread.currentThread());
+        // At once, since Spark's next try needs the space.
+        sweeper.sweepOwnFolders();
         if (reason instanceof FetchFailed failure) {
             // Spark names a shuffle file after the attempt that wrote it.
             PairedRdd.runsOf(failure.mapId()).forEach(run -> services().tell(new Messages.FetchFailed(run)));
@@ -244,16 +247,13 @@ final class ExecutorAgent implements ExecutorPlugin {
                 .orElseGet(() -> driver.conf().get("spark.local.dir"));
         List<Path> roots =
                 Splitter.onPattern("[,:]").splitToStream(disks).map(Path::of).toList();
-        List<Path> own = folders.claimUnclaimed(roots);
-        List<Path> orphans = ExecutorFolders.orphansBeside(own);
+        List<Path> own = ExecutorFolders.ofThisExecutor();
+        folders.claim(own);
         // With the shuffle service, finished maps outlive their executor: none of four ran again after a kill. The time
         // that this saves was not measured. It is off since the provider must run the service, and no probe tests it.
         // Turn it on with dynamic allocation, or where executors are often killed. See journal/shuffle-service.md.
-        if (driver.conf().getBoolean("spark.shuffle.service.enabled", false)) {
-            served = new ServedFolders(orphans);
-        } else {
-            orphans.forEach(ExecutorFolders::delete);
-        }
+        boolean hasShuffleService = driver.conf().getBoolean("spark.shuffle.service.enabled", false);
+        sweeper = new ScratchSweeper(own, hasShuffleService, attemptsByThread::containsValue);
         shuffleFolders = ShuffleFolders.of(own, roots);
         return own.isEmpty()
                 ? Files.createTempDirectory(Files.createDirectories(roots.get(0)), "quorate-")

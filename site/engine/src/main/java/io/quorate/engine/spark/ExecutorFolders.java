@@ -2,6 +2,7 @@ package io.quorate.engine.spark;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
@@ -9,17 +10,22 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.apache.spark.SparkEnv;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Deletes the shuffle files of killed executors. A worker would keep them until the application ends,
+ * Finds the folders of killed executors. A worker would keep them until the application ends,
  * which an engine never does, and for ever if it was killed too. So each executor holds a lock for each of its
- * folders, and the next one deletes those whose lock is free.
+ * folders, and the {@link ScratchSweeper} of another sees to those whose lock is free.
  */
 public final class ExecutorFolders {
     private static final Logger LOG = LoggerFactory.getLogger(ExecutorFolders.class);
+
+    /** The one subfolder in which Spark, as the engine sets it up, writes an executor's shuffle files. */
+    static final String SHUFFLE_FOLDER = "00";
 
     private static final String LOCK_SUFFIX = ".lock";
     private static final String LOCK_PREFIX = "quorate-";
@@ -27,7 +33,7 @@ public final class ExecutorFolders {
     /** Open until the process ends. */
     private final List<FileChannel> locks = new ArrayList<>();
 
-    private void claim(Path own) throws IOException {
+    private void lock(Path own) throws IOException {
         // Locked before it has its name, so that no neighbour ever finds it free.
         Path draft = own.resolve("quorate.draft");
         FileChannel lock = FileChannel.open(draft, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -37,25 +43,28 @@ public final class ExecutorFolders {
     }
 
     /**
-     * For an executor that cannot ask Spark for its folders. Its own is the one on each disk that nobody has claimed,
-     * unless there are several. Returns those that it has claimed.
+     * The folder that Spark has made for this executor on each disk. No public call names them, and nothing on a disk tells them from
+     * those of an executor that is starting too, or was killed as it started. With a Spark whose internals differ, this is empty.
      */
-    public List<Path> claimUnclaimed(List<Path> disks) throws IOException {
-        List<Path> own = new ArrayList<>();
-        for (Path disk : disks) {
-            List<Path> unclaimed = children(disk, "blockmgr-*").stream()
-                    .filter(folder -> !Files.exists(lockOf(folder)))
+    static List<Path> ofThisExecutor() {
+        try {
+            return Arrays.stream(
+                            SparkEnv.get().blockManager().diskBlockManager().localDirs())
+                    .map(File::toPath)
                     .toList();
-            if (unclaimed.size() == 1) {
-                own.add(unclaimed.get(0));
-            }
+        } catch (LinkageError e) {
+            LOG.warn("With this Spark, failed tasks and killed executors leave their files on the scratch disks", e);
+            return List.of();
         }
+    }
+
+    /** Marks these folders as in use, for as long as this process lives. */
+    void claim(List<Path> own) throws IOException {
         for (Path folder : own) {
-            claim(folder);
+            lock(folder);
             // Spark makes its one subfolder only once, and a cleaner of temporary files would remove it while empty.
-            Files.write(Files.createDirectories(folder.resolve("00")).resolve("quorate.lock"), new byte[0]);
+            Files.write(Files.createDirectories(folder.resolve(SHUFFLE_FOLDER)).resolve("quorate.lock"), new byte[0]);
         }
-        return own;
     }
 
     /** The folders of executors that have ended on the same machine. Spark may have deleted some of them already. */

@@ -1,5 +1,7 @@
 package io.quorate.engine.spark;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
 import io.quorate.engine.model.OutputSnapshot;
@@ -16,12 +18,10 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import org.apache.spark.Partitioner;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.rdd.PartitionPruningRDD;
 import org.apache.spark.rdd.RDD;
-import org.apache.spark.rdd.ShuffledRDD;
 import org.apache.spark.storage.StorageLevel;
 import scala.Function1;
 import scala.Tuple2;
@@ -36,6 +36,7 @@ import scala.Tuple2;
  */
 final class JobShuffles {
     private final JavaSparkContext spark;
+    private final ShuffleRegistry registry;
     private final Supplier<Integer> slicesOfJob;
 
     private final Map<ShuffleId, JavaRDD<SlicedShuffle.Slices>> shuffles = new ConcurrentHashMap<>();
@@ -46,11 +47,18 @@ final class JobShuffles {
     /** The engine's shuffles that have outlived their jobs. */
     private final Map<ShuffleId, JavaRDD<SlicedShuffle.Slices>> kept;
 
+    private boolean deleted;
+
     /** @param slices is asked once, when the first stage is defined. It may wait for the store */
-    JobShuffles(JavaSparkContext spark, Supplier<Integer> slices, Map<ShuffleId, JavaRDD<SlicedShuffle.Slices>> kept) {
+    JobShuffles(
+            JavaSparkContext spark,
+            ShuffleRegistry registry,
+            Supplier<Integer> slices,
+            Map<ShuffleId, JavaRDD<SlicedShuffle.Slices>> kept) {
         this.kept = kept;
         this.slicesOfJob = Suppliers.memoize(slices::get);
         this.spark = spark;
+        this.registry = registry;
     }
 
     /** How many neighbouring reduces of this stage can share a fetch. */
@@ -67,6 +75,7 @@ final class JobShuffles {
 
     /** Returns the action that runs the stage, and waits for its end. The size is that of the groups in its output. */
     synchronized Runnable define(TaskSet stage, int groupSize, IntFunction<List<String>> locationsByBatch) {
+        checkState(!deleted, "the job has been closed");
         int job = stage.job().serial();
         int number = stage.number();
         int partitions = stage.writesShuffle() ? stage.job().layout().size(stage.round() + 1) : 0;
@@ -89,17 +98,9 @@ final class JobShuffles {
         }
         // Spark runs a shuffle's stage only for a job that reads the shuffle. So one more partition, which stays
         // empty, gives a job something to read.
-        JavaRDD<Tuple2<Integer, ShuffleBlock>> shuffle = shuffle(tasks, output);
+        JavaRDD<Tuple2<Integer, ShuffleBlock>> shuffle = registry.create(new ShuffleId(job, number), tasks, output);
         shuffles.put(new ShuffleId(job, number), new SlicedShuffle(shuffle.rdd(), output).toJavaRDD());
         return () -> shuffle.collectPartitions(new int[] {output.numPartitions() - 1});
-    }
-
-    static JavaRDD<Tuple2<Integer, ShuffleBlock>> shuffle(
-            RDD<Tuple2<Integer, ShuffleBlock>> blocks, Partitioner partitioner) {
-        return new ShuffledRDD<Integer, ShuffleBlock, ShuffleBlock>(
-                        blocks, partitioner, PlacedRdd.anyType(), PlacedRdd.anyType(), PlacedRdd.anyType())
-                .setSerializer(new BlockSerializer())
-                .toJavaRDD();
     }
 
     private JavaRDD<SlicedShuffle.Slices> inputOf(TaskSet stage) {
@@ -131,6 +132,7 @@ final class JobShuffles {
 
     /** Has every executor delete the job's shuffle files. */
     synchronized void delete() {
+        deleted = true;
         List.copyOf(shuffles.keySet()).forEach(this::delete);
     }
 
@@ -139,8 +141,7 @@ final class JobShuffles {
         // RDD.
         Optional<RDD<?>> reader = Optional.ofNullable(middleRounds.remove(id));
         reader.ifPresent(tasks -> tasks.persist(StorageLevel.DISK_ONLY()));
-        Optional.ofNullable(shuffles.remove(id))
-                .ifPresent(shuffle -> shuffle.rdd().cleanShuffleDependencies(false));
+        Optional.ofNullable(shuffles.remove(id)).ifPresent(shuffle -> registry.delete(id, shuffle, false));
         reader.ifPresent(tasks -> tasks.unpersist(false));
     }
 }

@@ -5,6 +5,7 @@ import io.quorate.engine.model.Assignment;
 import io.quorate.engine.model.HeldOutput;
 import io.quorate.engine.model.SampleAnswer;
 import io.quorate.engine.model.TaskBatch;
+import io.quorate.engine.plan.Heartbeat;
 import io.quorate.engine.plan.JobStages;
 import io.quorate.engine.plan.TaskReport;
 import io.quorate.engine.task.KeyProbe;
@@ -21,6 +22,8 @@ final class Messages {
 
     record Welcome(String host, int cores, int warmUpJobs, KeyProbe keyProbe, MachineSettings settings)
             implements Serializable {}
+
+    record HeartbeatAnswer(Heartbeat.Reply reply, LiveShuffles shuffles) implements Serializable {}
 
     /**
      * Spark is making a lost part of a kept shuffle again, whose job is closed. It is left empty. The reduces then miss

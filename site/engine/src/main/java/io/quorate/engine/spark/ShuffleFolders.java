@@ -24,7 +24,9 @@ record ShuffleFolders(List<Path> folders) {
                 .map(File::toPath)
                 .toList();
         return new ShuffleFolders((own.isEmpty() ? found : own)
-                .stream().map(folder -> folder.resolve("00")).toList());
+                .stream()
+                        .map(folder -> folder.resolve(ExecutorFolders.SHUFFLE_FOLDER))
+                        .toList());
     }
 
     /** A folder that cannot be made fails the task that needs it, and then the probe. */

@@ -1,6 +1,7 @@
 package io.quorate.engine.spark;
 
 import com.google.common.primitives.Ints;
+import io.quorate.engine.model.ShuffleId;
 import io.quorate.engine.plan.TaskReport;
 import io.quorate.kernel.Frame;
 import java.io.IOException;
@@ -42,8 +43,15 @@ final class ShuffleWarmUp {
     /** Real jobs' serials start at one, so the driver answers these messages and does nothing. */
     private static final int NO_JOB = 0;
 
+    private static final ShuffleId SHUFFLE = new ShuffleId(NO_JOB, 0);
+
+    private final ShuffleRegistry registry;
     private final AtomicInteger jobsLeft = new AtomicInteger();
     private final AtomicBoolean running = new AtomicBoolean();
+
+    ShuffleWarmUp(ShuffleRegistry registry) {
+        this.registry = registry;
+    }
 
     void executorJoined(int warmUpJobs) {
         jobsLeft.set(Math.min(warmUpJobs, MOST_JOBS));
@@ -72,9 +80,10 @@ final class ShuffleWarmUp {
     }
 
     /** Returns when the job has ended. */
-    private static void run(JavaSparkContext spark, int cores) {
+    private void run(JavaSparkContext spark, int cores) {
         int tasks = Ints.constrainToRange(cores, LEAST_TASKS, MOST_TASKS);
-        JavaRDD<Tuple2<Integer, ShuffleBlock>> shuffle = JobShuffles.shuffle(
+        JavaRDD<Tuple2<Integer, ShuffleBlock>> shuffle = registry.create(
+                SHUFFLE,
                 new PlacedRdd<>(
                         spark.parallelize(Collections.emptyList(), tasks),
                         map -> List.of(),
@@ -83,7 +92,7 @@ final class ShuffleWarmUp {
         try {
             new PlacedRdd<>(shuffle, partition -> List.of(), ShuffleWarmUp::read).count();
         } finally {
-            shuffle.rdd().cleanShuffleDependencies(true);
+            registry.delete(SHUFFLE, shuffle, true);
         }
     }
 

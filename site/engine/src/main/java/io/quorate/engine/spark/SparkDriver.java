@@ -86,13 +86,13 @@ public final class SparkDriver {
     private final DriverEndpoint endpoint;
     private final AtomicBoolean awaitingExecutor = new AtomicBoolean();
     private final AtomicBoolean probingScheduler = new AtomicBoolean();
-    private final ShuffleWarmUp warmUp = new ShuffleWarmUp();
+    private final ShuffleRegistry registry = new ShuffleRegistry();
+    private final ShuffleWarmUp warmUp = new ShuffleWarmUp(registry);
     private final AtomicInteger datasetsBeingHashed = new AtomicInteger();
     private final AtomicInteger hashingJobs = new AtomicInteger();
     private final AtomicInteger surveys = new AtomicInteger();
     private final AtomicInteger submissions = new AtomicInteger();
     private final JavaSparkContext spark;
-    private final ExecutorFolders folders = new ExecutorFolders();
     /** By job, how often one of its stages has been cancelled to be submitted again. */
     private final Multiset<Integer> resubmissions = ConcurrentHashMultiset.create();
 
@@ -108,13 +108,10 @@ public final class SparkDriver {
     public SparkDriver(EngineProperties settings, Path scratch, Owner owner) throws IOException {
         this.settings = settings;
         this.owner = owner;
-        this.endpoint = new DriverEndpoint(settings, owner, warmUp, keptShuffles::containsKey);
+        this.endpoint = new DriverEndpoint(settings, owner, warmUp, keptShuffles::containsKey, registry);
         EnginePlugin.setDriver(endpoint);
         this.spark = new JavaSparkContext(SparkSettings.of(settings, scratch));
         SparkPorts.guardBlocks();
-        if (!settings.isEmbedded()) {
-            folders.claimUnclaimed(List.of(scratch));
-        }
     }
 
     public boolean isStopped() {
@@ -186,8 +183,8 @@ public final class SparkDriver {
     /** Returns at once. The hosts that have a batch's input are listed under its first task. */
     public void submit(TaskSet stage, Map<Integer, List<String>> hostsByTask) {
         JobHandle job = stage.job();
-        JobShuffles shuffles =
-                jobs.computeIfAbsent(job.serial(), serial -> new JobShuffles(spark, () -> slicesOf(job), keptShuffles));
+        JobShuffles shuffles = jobs.computeIfAbsent(
+                job.serial(), serial -> new JobShuffles(spark, registry, () -> slicesOf(job), keptShuffles));
         submissions.incrementAndGet();
         running.add(stage);
         threads.execute(() -> {
@@ -348,7 +345,7 @@ public final class SparkDriver {
         for (ShuffleId id : List.copyOf(keptShuffles.keySet())) {
             if (!kept.contains(id)) {
                 JavaRDD<?> shuffle = keptShuffles.remove(id);
-                threads.execute(() -> shuffle.rdd().cleanShuffleDependencies(false));
+                threads.execute(() -> registry.delete(id, shuffle, false));
             }
         }
     }

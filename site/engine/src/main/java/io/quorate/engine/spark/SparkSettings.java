@@ -72,6 +72,8 @@ final class SparkSettings {
         conf.set("spark.shuffle.reduceLocality.enabled", "false");
         // ExecutorFolders keeps this one from being removed.
         conf.set("spark.diskStore.subDirectories", "1");
+        // With the old protocol, a shuffle file's name would not tell which attempt is writing it.
+        conf.set("spark.shuffle.useOldFetchProtocol", "false");
         conf.set("spark.serializer", "org.apache.spark.serializer.JavaSerializer");
         prepend(conf, "spark.plugins", EnginePlugin.class.getName(), ",");
         prepend(conf, "spark.executor.extraClassPath", executorClasspath(settings), File.pathSeparator);
