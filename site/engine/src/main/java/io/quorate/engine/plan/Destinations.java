@@ -12,9 +12,11 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -36,6 +38,9 @@ final class Destinations {
 
     /** Two seconds, in which stopped reduces give their cores back. */
     private static final int PREFERRING_TICKS = 4;
+
+    /** So many tasks name nearly every executor that a stage of 90,000 does. */
+    private static final int TASKS_LOOKED_AT = 2_000;
 
     private final int sparkTasks;
     private final IntFunction<List<MachineInfo>> bySparkTask;
@@ -103,6 +108,16 @@ final class Destinations {
     /** Empty once a task has started. If Spark asks after that, it is making lost outputs again. */
     Optional<IntFunction<List<MachineInfo>>> atFirst() {
         return Optional.of(bySparkTask).filter(any -> started.isEmpty());
+    }
+
+    /** The executors that the tasks which have not started name. */
+    Set<MachineInfo> awaited() {
+        return IntStream.range(0, sparkTasks)
+                .filter(task -> !started.get(task))
+                .mapToObj(bySparkTask)
+                .limit(TASKS_LOOKED_AT)
+                .flatMap(List::stream)
+                .collect(Collectors.toSet());
     }
 
     void started(int sparkTask) {

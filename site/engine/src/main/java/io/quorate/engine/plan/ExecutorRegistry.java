@@ -126,6 +126,11 @@ final class ExecutorRegistry {
                 .toList();
     }
 
+    /** For work that avoids no machine for reasons of its own. */
+    List<MachineInfo> acceptableToAll() {
+        return acceptable(Set.of(), Set.of());
+    }
+
     /** Whether the executor is among the {@linkplain #acceptable acceptable}. The usual answer looks at no other. */
     boolean isAcceptable(MachineInfo machine, Set<String> failing, Set<String> avoided) {
         String name = machine.name();

@@ -76,6 +76,8 @@ public final class JobStages {
     private long ticks;
     private boolean windingDown;
     private boolean paused;
+    private boolean makingWay;
+    private boolean endedTask;
     private boolean outranked;
 
     JobStages(
@@ -191,7 +193,7 @@ public final class JobStages {
             }
         }
         dropWaitingIfWindingDown();
-        if (!paused) {
+        if (startsTasks()) {
             stages.submitWaiting(false);
         }
     }
@@ -242,6 +244,43 @@ public final class JobStages {
         return paused;
     }
 
+    private boolean startsTasks() {
+        return !paused && !makingWay;
+    }
+
+    /** A job that makes way for an equal starts no task, and its running tasks go on: see {@link CoreSharing}. */
+    void setMakingWay(boolean now) {
+        if (now && !makingWay) {
+            stages.all().forEach(this::withdraw);
+        }
+        makingWay = now;
+    }
+
+    /** To be called once at each tick. */
+    CoreClaim takeCoreClaim() {
+        int cores = busyRuns().size();
+        boolean hasWork = !paused && hasPendingTask() && (makingWay || hasUnfinishedStage());
+        CoreClaim claim = new CoreClaim(hasWork, cores, cores == 0 || countStagesAwaitingCores() > 0, endedTask);
+        endedTask = false;
+        return claim;
+    }
+
+    /** The runs that have a task, and so are not about to give their cores back. */
+    List<BatchAttempt> busyRuns() {
+        return runs.values().stream().filter(run -> !run.tasks.isEmpty()).toList();
+    }
+
+    List<MachineInfo> awaitedMachines() {
+        return stages.awaitedMachines();
+    }
+
+    /** Stops the run, and lets its tasks wait for another stage. */
+    void stopAndPutBack(BatchAttempt run) {
+        RoundState round = stages.roundOf(run.stage);
+        run.tasks.stream().filter(task -> round.isAssigned(task, run.stage)).forEach(round::putBack);
+        run.stop();
+    }
+
     /** A job has left its scratch space to this one, which should not go on avoiding the machines that it found full. */
     void roomWasMade() {
         placement.forgiveSoon();
@@ -270,7 +309,7 @@ public final class JobStages {
         deferred.step(
                 () -> rounds.all().stream().mapToInt(RoundState::assignedCount).sum() < executors.cores());
         dropWaitingIfWindingDown();
-        if (!paused) {
+        if (startsTasks()) {
             stages.step();
         }
     }
@@ -387,7 +426,7 @@ public final class JobStages {
     }
 
     private boolean fits(TaskSet stage, MachineInfo machine) {
-        return !paused
+        return startsTasks()
                 && stages.inputIsCurrent(stage)
                 && placement.accepts(stage.request(), machine)
                 && !(stage.readsSetAside() && setAside.isSlow(machine));
@@ -497,6 +536,7 @@ public final class JobStages {
         int task = run.tasks.remove();
         setAside.taskEnded(stages.roundOf(run.stage), task);
         run.endedTasks++;
+        endedTask = true;
         speculationOf(run.stage).taskEnded(run, task, report, runs.values());
         RoundState state = stages.roundOf(run.stage);
         if (report instanceof TaskReport.Computed computed) {
@@ -634,9 +674,7 @@ public final class JobStages {
         if (run == null || !run.inputLost) {
             return false;
         }
-        RoundState round = stages.roundOf(run.stage);
-        run.tasks.stream().filter(task -> round.isAssigned(task, run.stage)).forEach(round::putBack);
-        run.stop();
+        stopAndPutBack(run);
         lostOutputs.makeNeededAgain(this::hasTaskToStart);
         return true;
     }

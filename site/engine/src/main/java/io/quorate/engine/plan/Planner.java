@@ -47,6 +47,7 @@ public final class Planner {
     private final SchedulerHealth scheduler = new SchedulerHealth();
     private final WorkingJobs working = new WorkingJobs();
     private final Preemption preemption = new Preemption();
+    private final CoreSharing sharing = new CoreSharing(executors);
     private final Map<String, JobStages> jobs = new LinkedHashMap<>();
     private final Map<String, PreparationJob> preparations = new LinkedHashMap<>();
     private final PlannerEffects effects = new PlannerEffects();
@@ -241,7 +242,7 @@ public final class Planner {
 
     /** The only machines that may be given work; empty if any may. */
     public List<MachineInfo> restriction() {
-        return executors.asRestriction(executors.acceptable(Set.of(), Set.of()));
+        return executors.asRestriction(executors.acceptableToAll());
     }
 
     public Heartbeat.Reply heartbeat(Heartbeat beat) {
@@ -360,6 +361,7 @@ public final class Planner {
     /** Tells a coordinator that has just connected how the machines are. */
     public void connected() {
         working.connected();
+        sharing.connected();
         preemption.connected();
         announcedProblems = Map.of();
         announceProblems();
@@ -422,6 +424,7 @@ public final class Planner {
         demand.ifPresent(each -> each.tick(executors, needsAnotherMachine()));
         announceChanges();
         announceKept(false);
+        sharing.tick(jobs.values(), hashing).ifPresent(effects.events()::add);
         jobs.values().forEach(JobStages::tick);
         boolean contended =
                 hashing || jobs.values().stream().anyMatch(job -> !job.job().preparing() && job.hasUnfinishedStage());

@@ -115,6 +115,26 @@ final class StageTable {
                 .count();
     }
 
+    /** The machines on which a free core would start a task. If Spark has started every task once, it can only have retries left. */
+    List<MachineInfo> awaitedMachines() {
+        boolean onlyRetries = countAwaitingCores() == 0;
+        return unfinishedStages.stream()
+                .map(stages::get)
+                .filter(stage -> onlyRetries || queueOf(stage).awaitsCores())
+                .flatMap(stage -> awaitedBy(stage).stream())
+                .distinct()
+                .filter(executors::isAlive)
+                .toList();
+    }
+
+    private Collection<MachineInfo> awaitedBy(TaskSet stage) {
+        Destinations named = destinations.get(stage.number());
+        if (named != null && queueOf(stage).awaitsCores()) {
+            return named.awaited();
+        }
+        return stage.machines().isEmpty() ? placement.acceptable(stage.request()) : stage.machines();
+    }
+
     /** By Spark task, the only machines that may run it now; empty if any may. */
     IntFunction<List<MachineInfo>> machinesFor(TaskSet stage) {
         List<MachineInfo> all = placement.restriction(stage.request());

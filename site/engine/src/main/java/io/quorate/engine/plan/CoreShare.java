@@ -1,0 +1,98 @@
+package io.quorate.engine.plan;
+
+import java.util.Optional;
+
+/** What {@link CoreSharing} remembers of one job, or of the hashing of input, from tick to tick. */
+final class CoreShare {
+    /** Twenty seconds. Tasks that end sooner are left to Spark, which shares their cores at no cost. */
+    static final int PATIENCE_TICKS = 40;
+
+    /** Three seconds. Shorter waits, and shorter gaps between a job's rounds, are ordinary. */
+    private static final int MOMENT_TICKS = 6;
+
+    private static final double TURN_GROWTH = 1.5;
+
+    private CoreClaim claim = CoreClaim.NONE;
+
+    /** For how long it has held cores without ending a task. */
+    private int keepingTicks;
+
+    /** For how long it has wanted more cores while it had less than its share. */
+    private int shortTicks;
+
+    /** For how long it has had work and no core. */
+    private int starvedTicks;
+
+    private int idleTicks;
+
+    /** How often its oldest task has been stopped since it last ended one. */
+    private int lostTurns;
+
+    private Optional<CoreShare> makingWayFor = Optional.empty();
+
+    /** For how long it has made way while it had less than its share. */
+    private int makingWayTicks;
+
+    void tick(CoreClaim now, int fairCores) {
+        claim = now;
+        boolean isShort = now.hasWork() && now.cores() < fairCores;
+        keepingTicks = now.cores() > 0 && !now.endedTask() ? keepingTicks + 1 : 0;
+        shortTicks = isShort && now.wantsMore() && !isMakingWay() ? shortTicks + 1 : 0;
+        starvedTicks = now.hasWork() && now.cores() == 0 && !now.endedTask() ? starvedTicks + 1 : 0;
+        idleTicks = now.hasWork() ? 0 : Math.min(idleTicks + 1, MOMENT_TICKS);
+        makingWayTicks = isShort && isMakingWay() ? makingWayTicks + 1 : 0;
+        lostTurns = now.endedTask() ? 0 : lostTurns;
+        makingWayFor = makingWayFor.filter(
+                other -> other.idleTicks < MOMENT_TICKS && !now.endedTask() && makingWayTicks < turnTicks());
+    }
+
+    /** Its job has been closed, so nobody need make way for it. */
+    void close() {
+        idleTicks = MOMENT_TICKS;
+    }
+
+    int cores() {
+        return claim.cores();
+    }
+
+    int lostTurns() {
+        return lostTurns;
+    }
+
+    boolean hasLostPatience() {
+        return shortTicks >= PATIENCE_TICKS;
+    }
+
+    /** Whether Spark has long had no core of it to give to another. */
+    boolean keepsItsCores() {
+        return keepingTicks >= PATIENCE_TICKS;
+    }
+
+    boolean isStarved() {
+        return starvedTicks >= MOMENT_TICKS;
+    }
+
+    /** How long its oldest task is safe. This grows with each lost turn, so a task of any length ends at last. */
+    double turnTicks() {
+        return PATIENCE_TICKS * Math.pow(TURN_GROWTH, lostTurns);
+    }
+
+    void loseTurn() {
+        lostTurns++;
+    }
+
+    /** Tasks have been stopped for it, and Spark needs time to hand their cores over. */
+    void wasServed() {
+        shortTicks = 0;
+    }
+
+    /** It starts no task until the other has no work, or it ends a task itself, or it has been short of cores for a turn. */
+    void makeWayFor(CoreShare other) {
+        makingWayFor = Optional.of(other);
+        makingWayTicks = 0;
+    }
+
+    boolean isMakingWay() {
+        return makingWayFor.isPresent();
+    }
+}

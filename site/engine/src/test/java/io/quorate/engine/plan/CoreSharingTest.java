@@ -1,0 +1,281 @@
+package io.quorate.engine.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.quorate.engine.model.MachineInfo;
+import io.quorate.engine.model.ProbeResult;
+import io.quorate.protocol.model.StageGraph;
+import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.EngineEvent;
+import io.quorate.protocol.wire.OpenJob;
+import io.quorate.protocol.wire.RunTasks;
+import io.quorate.protocol.wire.Specification;
+import io.quorate.protocol.wire.TaskResult;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Jobs of one priority on a Spark that, like the real one, gives a free core to the job with the fewest, and else to the oldest. */
+class CoreSharingTest {
+    private static final int ENDLESS = Integer.MAX_VALUE;
+    private static final int MINUTE = 120;
+
+    private static final class Run {
+        TaskSet stage;
+        int batch;
+        long id;
+        MachineInfo machine;
+        Deque<Integer> tasks;
+        int ticks;
+    }
+
+    private final Planner planner = new Planner();
+    private final List<MachineInfo> machines = new ArrayList<>();
+    private final Map<String, Integer> taskTicks = new HashMap<>();
+    private final Map<String, Integer> tasksLeft = new HashMap<>();
+    private final List<Run> queued = new ArrayList<>();
+    private final List<Run> running = new ArrayList<>();
+    private Map<String, String> waits = Map.of();
+    private long lastRun;
+    private int stops;
+
+    @ParameterizedTest
+    @CsvSource({"1, 1", "2, 1", "8, 1", "1, 3", "2, 3", "8, 3"})
+    void aSmallJobEndsBesideEndlessOnesWhichThenGetTheirCoresBack(int cores, int endlessJobs) {
+        join("a1", cores);
+        IntStream.range(0, endlessJobs).forEach(job -> submit("endless-" + job, 20, ENDLESS));
+        pass(MINUTE);
+
+        submit("small", 8, 1);
+
+        assertEndsWithin("small", endlessJobs * MINUTE);
+        pass(MINUTE);
+        assertThat(running).hasSize(cores);
+    }
+
+    @Test
+    void aWaitingJobIsToldWhoHoldsTheCores() {
+        join("a1", 1);
+        submit("endless", 2, ENDLESS);
+        submit("small", 30, 1);
+
+        pass(10);
+        assertThat(waits).isEqualTo(Map.of("small", "endless"));
+        pass(45);
+        assertThat(waits).isEqualTo(Map.of("endless", "small"));
+        pass(MINUTE);
+        assertThat(waits).isEmpty();
+    }
+
+    @Test
+    void aLargeJobGetsHalfOfTheCoresAndNoMoreIsStopped() {
+        join("a1", 16);
+        submit("endless", 40, ENDLESS);
+        pass(MINUTE);
+        submit("large", 2_000, 10);
+
+        pass(5 * MINUTE);
+
+        assertThat(coresOf("large")).isEqualTo(8);
+        assertThat(stops).isEqualTo(8);
+    }
+
+    @Test
+    void jobsWhoseTasksEndLoseNone() {
+        join("a1", 4);
+        submit("first", 100, 30);
+        pass(10);
+        submit("second", 100, 30);
+
+        assertEndsWithin("second", 20 * MINUTE);
+        assertThat(stops).isZero();
+    }
+
+    @Test
+    void longTasksThatTakeTurnsAtOneCoreAllEnd() {
+        join("a1", 1);
+        submit("endless", 1, ENDLESS);
+        submit("first", 1, 10 * MINUTE);
+        submit("second", 1, 10 * MINUTE);
+
+        assertEndsWithin("first", 300 * MINUTE);
+        assertEndsWithin("second", 300 * MINUTE);
+    }
+
+    @Test
+    void aLongTaskEndsThoughSmallJobsNeverStopComing() {
+        join("a1", 1);
+        submit("long", 1, 5 * MINUTE);
+
+        for (int job = 0; tasksLeft.get("long") > 0; job++) {
+            assertThat(job).isLessThan(20);
+            submit("small-" + job, 1, 1);
+            assertEndsWithin("small-" + job, 6 * MINUTE);
+        }
+    }
+
+    @Test
+    void theCoreIsFreedOnAMachineThatTheWaitingTaskMayUse() {
+        join("a1", 4);
+        join("a2", 4);
+        submit("endless", 8, ENDLESS);
+        pass(MINUTE);
+
+        submit("small", 1, 1, "a1");
+
+        assertEndsWithin("small", MINUTE);
+        assertThat(stops).isOne();
+    }
+
+    @Test
+    void hashingGetsACoreToo() {
+        join("a1", 2);
+        submit("endless", 8, ENDLESS);
+        planner.setHashing(true);
+
+        pass(5 * MINUTE);
+        assertThat(running).hasSize(1);
+
+        planner.setHashing(false);
+        pass(10);
+        assertThat(running).hasSize(2);
+    }
+
+    private void join(String name, int cores) {
+        machines.add(new MachineInfo(name, name, name, cores));
+        pass(1);
+    }
+
+    private void submit(String id, int maps, int ticksPerTask, String... avoided) {
+        taskTicks.put(id, ticksPerTask);
+        tasksLeft.put(id, maps + 1);
+        Specification.Builder job = Specification.newBuilder().setMaps(maps).addPartitions(1);
+        planner.open(OpenJob.newBuilder().setJobId(id).setSpecification(job).build(), List.of());
+        planner.run(RunTasks.newBuilder()
+                .setJobId(id)
+                .addAllTasks(IntStream.rangeClosed(0, maps).boxed().toList())
+                .addAllAvoidMachines(List.of(avoided))
+                .build());
+        step();
+    }
+
+    private void assertEndsWithin(String id, int ticks) {
+        for (int tick = 0; tick < ticks && tasksLeft.get(id) > 0; tick++) {
+            pass(1);
+        }
+        assertThat(tasksLeft.get(id)).as("tasks left of job %s", id).isZero();
+    }
+
+    private long coresOf(String id) {
+        return running.stream().filter(run -> run.stage.job().id().equals(id)).count();
+    }
+
+    private void pass(int ticks) {
+        ProbeResult passed = new ProbeResult(ProbeResult.Finding.PASSED, "");
+        for (int tick = 0; tick < ticks; tick++) {
+            for (MachineInfo machine : machines) {
+                List<Long> stopped = planner.heartbeat(new Heartbeat(machine, true, false, List.of(passed)))
+                        .stoppedRuns();
+                runsOn(machine).forEach(run -> advance(run, stopped.contains(run.id)));
+                fill(machine);
+            }
+            planner.close(id -> tasksLeft.get(id) == 0);
+            queued.removeIf(run -> planner.find(run.stage.job().id()).isEmpty());
+            planner.tick();
+            step();
+        }
+    }
+
+    private List<Run> runsOn(MachineInfo machine) {
+        return running.stream().filter(run -> run.machine.equals(machine)).toList();
+    }
+
+    private JobStages jobOf(Run run) {
+        return planner.find(run.stage.job().id()).orElseThrow();
+    }
+
+    private void fill(MachineInfo machine) {
+        while (runsOn(machine).size() < machine.cores()) {
+            Optional<Run> next = queued.stream()
+                    .filter(run -> run.stage.machines().isEmpty()
+                            || run.stage.machines().contains(machine))
+                    .min(Comparator.<Run>comparingLong(
+                                    run -> coresOf(run.stage.job().id()))
+                            .thenComparingInt(run -> run.stage.job().serial()));
+            if (next.isEmpty()) {
+                return;
+            }
+            Run run = next.get();
+            queued.remove(run);
+            running.add(run);
+            run.id = ++lastRun;
+            run.machine = machine;
+            run.tasks = new ArrayDeque<>(jobOf(run)
+                    .start(run.stage.number(), run.batch, run.id, machine.executor())
+                    .orElseThrow()
+                    .taskBatch()
+                    .tasks());
+            if (run.tasks.isEmpty()) {
+                end(run);
+            }
+        }
+    }
+
+    private void advance(Run run, boolean isStopped) {
+        if (isStopped) {
+            stops++;
+            end(run);
+        } else if (++run.ticks >= taskTicks.get(run.stage.job().id())) {
+            run.ticks = 0;
+            StageGraph layout = run.stage.job().layout();
+            Attempt attempt = Attempt.newBuilder()
+                    .setJobId(run.stage.job().id())
+                    .setTask(run.tasks.remove())
+                    .setResult(TaskResult.newBuilder().setDigest(ByteString.copyFromUtf8("right")))
+                    .build();
+            TaskReport report = new TaskReport.Computed(List.of(attempt), new SegmentSums(layout, run.stage.round()));
+            if (jobOf(run).taskEnded(run.id, report) != JobStages.Next.RUN_NEXT_TASK) {
+                end(run);
+            }
+        }
+    }
+
+    private void end(Run run) {
+        running.remove(run);
+        jobOf(run).runEnded(run.id, true);
+        if (List.of(running, queued).stream().flatMap(List::stream).noneMatch(other -> other.stage.equals(run.stage))) {
+            jobOf(run).stageEnded(run.stage.number(), Optional.empty());
+        }
+        step();
+    }
+
+    private void step() {
+        PlannerEffects effects = planner.step();
+        for (TaskSet stage : effects.stages()) {
+            for (int batch = 0; batch < stage.sparkTasks(); batch++) {
+                Run run = new Run();
+                run.stage = stage;
+                run.batch = batch;
+                queued.add(run);
+            }
+        }
+        for (EngineEvent event : effects.events()) {
+            if (event.hasCoreWaits()) {
+                waits = event.getCoreWaits().getHolderByJobMap();
+            } else if (event.hasAttempt()) {
+                assertThat(event.getAttempt().hasResult()).isTrue();
+                tasksLeft.merge(event.getAttempt().getJobId(), -1, Integer::sum);
+            }
+        }
+    }
+}
