@@ -13,6 +13,6 @@ file, and one line without an end. Word count certified nonsense for both.
 The last was chosen, since it follows from the encodings and needs no threshold. I had guessed that no test held a zero beside a LF. Four did, to show that such
 lines are not taken for tar or the like; those lines now run under `byteLines()`, as settlement's do.
 
-Streaming and Hadoop jobs are left as they were. A cluster hands them these bytes too, and it is what they are judged against.
+Streaming and Hadoop jobs were left as they were, since a cluster hands them these bytes too. They [later got a weaker check](bugs/utf16-appended-passed-in-streaming.md).
 
 No rule can find all UTF-16: `上海` without a mark or a line's end is the ASCII text `\nNwm`.

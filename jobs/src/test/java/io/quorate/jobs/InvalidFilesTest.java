@@ -22,6 +22,7 @@ import io.quorate.kernel.LoadedJob;
 import io.quorate.kernel.Resources;
 import io.quorate.kernel.Split;
 import io.quorate.kernel.TaskOutcome;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -34,6 +35,7 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.DeflaterInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -118,6 +120,41 @@ class InvalidFilesTest {
                             ISO_8859_1))
                     .isEqualTo(NaiveSettlement.settle(lines.subList(0, lines.size() - 1)));
         }
+    }
+
+    /** Appended to a line without a LF, the data's start may pass for that line's last field. */
+    @Test
+    void compressedDataStopsTheNightWhereverItStartsAndWhateverTheLimit() throws Exception {
+        for (int lines = 1; lines <= 40; lines++) {
+            String text = valid(7 * lines);
+            byte[] more = valid(500 + lines).getBytes(ISO_8859_1);
+            for (String before : List.of(text, text.strip(), text + "3f2b", text + "x".repeat(10_000 * lines))) {
+                for (byte[] packed : List.of(gzip(more), deflate(more))) {
+                    String file = before + new String(packed, ISO_8859_1) + (lines % 2 == 0 ? text : "");
+                    assertThatThrownBy(
+                                    () -> run(Map.of("max.rejected", "100%"), 3, 5_000, ONE_STRIPE, bytes(file)),
+                                    "%s bytes after %s",
+                                    packed.length,
+                                    before.length())
+                            .isInstanceOf(JobFailure.class)
+                            .hasMessageContaining("compressed data");
+                }
+            }
+        }
+    }
+
+    @Test
+    void validLinesMayHoldCompressedDataInAField() throws Exception {
+        List<String> lines = new ArrayList<>();
+        for (byte[] packed : List.of(gzip(new byte[9]), deflate(new byte[9]))) {
+            valid(300).lines().forEach(line -> lines.add(line + new String(packed, ISO_8859_1)));
+            lines.add("a line that is rejected");
+        }
+        byte[] result = run(Map.of(), 3, 5_000, ONE_STRIPE, bytes(String.join("\n", lines)))
+                .result();
+        assertThat(new String(result, ISO_8859_1))
+                .isEqualTo(NaiveSettlement.settle(lines))
+                .contains("REJECTED,2\n");
     }
 
     @Test
@@ -316,5 +353,11 @@ class InvalidFilesTest {
             out.write(file);
         }
         return compressed.toByteArray();
+    }
+
+    private static byte[] deflate(byte[] file) throws IOException {
+        try (DeflaterInputStream packed = new DeflaterInputStream(new ByteArrayInputStream(file))) {
+            return packed.readAllBytes();
+        }
     }
 }

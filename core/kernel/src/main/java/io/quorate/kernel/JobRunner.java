@@ -117,6 +117,7 @@ final class JobRunner {
         LineBatches batches = mapper instanceof BatchMapper batched ? new LineBatches(batched, lines, context) : null;
         while (lines.next()) {
             tally.addLines(1);
+            long rejected = tally.rejected();
             try {
                 if (lines.isTooLong()) {
                     mapper.skipLongLine(context);
@@ -127,6 +128,9 @@ final class JobRunner {
                 throw blame.onJob(thrown, lines.describePlace());
             }
             blame.afterJobCode();
+            if (tally.rejected() > rejected) {
+                lines.onRejected();
+            }
             if (batches != null) {
                 batches.mapBuffered();
             }

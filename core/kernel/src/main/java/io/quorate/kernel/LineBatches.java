@@ -46,10 +46,14 @@ final class LineBatches {
             if (left[line]) {
                 tally.addLines(line + 1 - counted);
                 counted = line + 1;
+                long rejected = tally.rejected();
                 try {
                     mapper.map(lines.lineAt(starts, line), context);
                 } catch (Throwable thrown) {
                     throw context.task.blame().onJob(thrown, lines.describePlace());
+                }
+                if (tally.rejected() > rejected) {
+                    lines.onRejected();
                 }
             }
         }

@@ -138,6 +138,16 @@ class InputFormatsTest extends InputFixture {
         assertReads("a", gzipWith(4, "\6\0BC\2\0\n\n"), "");
     }
 
+    @Test
+    void aCommentOfGzipMayHaveLinesUnlessTheyAreRecords() throws Exception {
+        for (String comment : List.of(
+                "Exported by the nightly batch of 2027-01-05\n",
+                "Exported by the nightly batch.\r\nDo not edit.\r\n")) {
+            assertReads("a", gzipWith(16, comment + "\0") + pack("gzip", "one\n"), "one\n");
+        }
+        assertRefused("a", gzipWith(16, RECORD + "\0"), "decoding would skip");
+    }
+
     /** A member without content, with the field of its header that this flag announces. */
     private static String gzipWith(int flag, String field) throws IOException {
         String empty = pack("gzip", "");
@@ -149,7 +159,7 @@ class InputFormatsTest extends InputFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"gzip", "bzip2", "zstd", "xz", "LZMA", "LZ4", "zip"})
+    @ValueSource(strings = {"gzip", "bzip2", "zstd", "xz", "LZMA", "LZ4", "zip", "deflate"})
     void compressedDataThatWasAppendedToTextFailsTheJob(String compression) throws Exception {
         // A header may hold a LF: here in gzip's time.
         String packed = pack(compression, "last\n").replace("\u008b\b\0\0", "\u008b\b\0\n");

@@ -41,7 +41,7 @@ class TextInputTest extends InputFixture {
         for (String stored : List.of(saved, pack("gzip", saved), pack("zip", saved))) {
             assertThat(read(ofLines, "a", stored).equals(LINES)).isTrue();
         }
-        assertThat(read(ofLines, "a", "a\rb\r\r\nlast\r")).isEqualTo("a\rb\r\nlast\n");
+        assertThat(read(ofLines, "a", "a\rb\r\r\nlast\r")).isEqualTo("a\rb\r\nlast\r\n");
         assertThat(read(ofLines, "a", pack("gzip", MARK))).isEmpty();
     }
 

@@ -79,7 +79,7 @@ final class ReaderTrial implements HadoopTask.Body {
                         InputFormat.class, task.configuration.getClassByName(source.format()))
                 .createRecordReader(split, attempt)) {
             reader.initialize(split, uncounted(task, split, reader));
-            if (holds(reader, LineRecordReader.class::isInstance, MAX_WRAPPERS)) {
+            if (readsLines(reader)) {
                 return Finding.HADOOPS_LINES;
             }
             if (!readsText(reader)) {
@@ -107,6 +107,11 @@ final class ReaderTrial implements HadoopTask.Body {
                 reader,
                 part -> part instanceof LineReader || part instanceof Reader || part instanceof Scanner,
                 MAX_WRAPPERS);
+    }
+
+    /** Whether Hadoop's own reader of lines is at work, which neither decodes by content nor knows any wide encoding. */
+    static boolean readsLines(RecordReader<?, ?> reader) throws IllegalAccessException {
+        return holds(reader, LineRecordReader.class::isInstance, MAX_WRAPPERS);
     }
 
     private static boolean holds(Object reader, Predicate<Object> wanted, int wrappersLeft)

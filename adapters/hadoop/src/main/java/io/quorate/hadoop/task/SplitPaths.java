@@ -25,4 +25,25 @@ public final class SplitPaths {
             HadoopInternals.write(FileSplit.class, "file", split, paths.get(0));
         }
     }
+
+    /** @param piece its place among the split's files */
+    static long offsetOf(InputSplit split, int piece) {
+        return split instanceof CombineFileSplit combined ? combined.getOffset(piece) : ((FileSplit) split).getStart();
+    }
+
+    /** Gives a piece another stretch of its file. */
+    static void move(InputSplit split, int piece, long offsetBytes, long lengthBytes) {
+        if (split instanceof CombineFileSplit combined) {
+            HadoopInternals.write(
+                    CombineFileSplit.class,
+                    "totLength",
+                    split,
+                    combined.getLength() - combined.getLength(piece) + lengthBytes);
+            combined.getStartOffsets()[piece] = offsetBytes;
+            combined.getLengths()[piece] = lengthBytes;
+        } else {
+            HadoopInternals.write(FileSplit.class, "start", split, offsetBytes);
+            HadoopInternals.write(FileSplit.class, "length", split, lengthBytes);
+        }
+    }
 }

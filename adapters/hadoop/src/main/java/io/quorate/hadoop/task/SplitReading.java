@@ -23,7 +23,7 @@ final class SplitReading {
     /** True gives a job its files exactly as Hadoop would hand them over, and false gives them decoded. */
     static final String RAW_INPUT = "quorate.raw.input";
 
-    private static final Set<String> SUFFIXES_THE_KERNEL_DECODES = Set.of(".gz", ".bz2", ".zst");
+    static final Set<String> SUFFIXES_THE_KERNEL_DECODES = Set.of(".gz", ".bz2", ".zst");
 
     /** Hadoop's codecs for these can take plain text for a block that was cut short, and then end without an error. */
     private static final Set<String> SUFFIXES_OF_BLOCKS = Set.of(".lz4", ".snappy");

@@ -8,6 +8,10 @@ import java.util.Arrays;
 /**
  * Reads the lines that start within a split, holding no more than the longest one that the job allows. Unless the job's
  * input is raw, a file that is not text throws {@link UnreadableInputException}.
+ *
+ * <p>Ordinary lines pass through a {@link TextScan}. Byte lines may hold anything in a field, so compressed data counts
+ * there only at a line's start, in a line that the mapper rejects, or, if the job judges files, where it runs on into the
+ * next line. That also spares valid lines a search of every byte.
  */
 public final class LineReader implements AutoCloseable {
     private static final int CHUNK_BYTES = DatasetFile.CHUNK_BYTES;
@@ -20,12 +24,20 @@ public final class LineReader implements AutoCloseable {
 
     public static final int BUFFER_BYTES = READ_BYTES + CHUNK_BYTES;
 
+    /** How far a line that is too long is searched for compressed data. One map does that, however long the line is. */
+    private static final int SEARCHED_BYTES_OF_LONG_LINE = 16 << 20;
+
     private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
     private final ReadingTask task;
     private final int longestLineBytes;
     private final boolean raw;
     private final boolean readsText;
+    private final boolean readsByteLines;
+
+    /** So many bytes after a line are in the buffer before the line is given out, unless the file ends sooner. */
+    private final int lookaheadBytes;
+
     private final TextCheck check;
     private final Bytes line = new Bytes();
     private final LineFeeds lineFeeds = new LineFeeds();
@@ -41,6 +53,13 @@ public final class LineReader implements AutoCloseable {
     /** Where in the file the byte at {@code limit} is. */
     private long readEnd;
 
+    /** Null unless the lines are ordinary ones. */
+    private TextScan scan;
+
+    // Where in the buffer the line is that was shown last.
+    private int shownStart;
+    private int shownEnd;
+
     private long splitEnd;
     private long lineStart;
     private boolean tooLong;
@@ -48,6 +67,8 @@ public final class LineReader implements AutoCloseable {
     public LineReader(Plan plan, byte[] buffer, ReadingTask task) {
         this.raw = plan.raw();
         this.readsText = !raw && !plan.hasByteLines();
+        this.readsByteLines = !raw && plan.hasByteLines();
+        this.lookaheadBytes = readsByteLines ? AppendedStreams.LOOKAHEAD_BYTES : 0;
         this.check = TextCheck.ofLines(plan);
         this.longestLineBytes = plan.longestLineBytes();
         this.buffer = buffer;
@@ -116,22 +137,21 @@ public final class LineReader implements AutoCloseable {
         if (lineStart >= splitEnd) {
             return false;
         }
-        if (!raw) {
-            if (limit - position < CompressionFormat.HEADER_BYTES && readEnd < fileLength) {
+        if (readsByteLines) {
+            if (!hasLookahead(position)) {
                 read();
                 if (lineStart == fileLength) {
                     return false;
                 }
             }
-            refuseAppendedStream(position);
+            refuseStreamAt(position);
         }
         int end = findLineFeed(position);
-        while (end == limit && readEnd < fileLength) {
-            int searched = limit - position;
+        while (!hasLookahead(end)) {
+            int searched = end - position;
             // The last byte may turn out to be the CR of a CRLF.
             if (searched - 1 > longestLineBytes) {
-                tooLong = true;
-                skipRestOfLine();
+                skipLongLine();
                 return true;
             }
             read();
@@ -140,12 +160,23 @@ public final class LineReader implements AutoCloseable {
             }
             end = findLineFeed(searched);
         }
-        if (readsText) {
-            refuseWideLine(position, end);
-        }
         tooLong = view(position, end).length() > longestLineBytes;
+        if (tooLong) {
+            skipLongLine();
+            return true;
+        }
+        if (check == TextCheck.JUDGED_LINES) {
+            refuseStreamThatRunsOn(position, end);
+        }
         position = Math.min(end + 1, limit);
         return true;
+    }
+
+    /** The mapper has rejected the line that was shown last, so compressed data in it is no field's content. */
+    public void onRejected() {
+        if (readsByteLines) {
+            refuseStreamIn(shownStart, shownEnd);
+        }
     }
 
     /**
@@ -155,23 +186,28 @@ public final class LineReader implements AutoCloseable {
      * @param starts gets where each starts, and then where the line after them does
      */
     public int nextLines(int[] starts) {
-        // A line that starts in the last bytes of the buffer is left to next(), which reads on to see a whole header.
-        long stop = Math.min(limit - (readEnd - splitEnd), limit - CompressionFormat.HEADER_BYTES);
+        long stop = limit - (readEnd - splitEnd);
         starts[0] = position;
         // Where the line before had a CR, the next will have one too.
         int found = position < stop && !endsWithCarriageReturn(0, position - 1)
                 ? lineFeeds.findStarts(buffer, limit, starts)
                 : 0;
+        // A line that ends in the last bytes of the buffer is left to next(), which reads on.
+        while (found > 0 && !hasLookahead(starts[found] - 1)) {
+            found--;
+        }
         // Usually all of them together are short enough, and lie within the split.
         int count = starts[found] - position <= longestLineBytes && starts[found] <= stop ? found : 0;
         while (count < found && starts[count] < stop && starts[count + 1] - starts[count] - 1 <= longestLineBytes) {
             count++;
         }
-        for (int index = 0; index < count && !raw; index++) {
-            refuseAppendedStream(starts[index]);
+        for (int index = 0; index < count && readsByteLines; index++) {
+            refuseStreamAt(starts[index]);
+        }
+        for (int index = 0; index < count && check == TextCheck.JUDGED_LINES; index++) {
+            refuseStreamThatRunsOn(starts[index], starts[index + 1] - 1);
         }
         for (int index = 0; index < count && readsText; index++) {
-            refuseWideLine(starts[index], starts[index + 1] - 1);
             if (endsWithCarriageReturn(starts[index], starts[index + 1] - 1)) {
                 count = index;
             }
@@ -209,7 +245,10 @@ public final class LineReader implements AutoCloseable {
     }
 
     private Bytes view(int start, int end) {
-        return line.view(buffer, start, end - start - (endsWithCarriageReturn(start, end) ? 1 : 0));
+        shownStart = start;
+        shownEnd = end;
+        boolean endsWithCrlf = end < limit && endsWithCarriageReturn(start, end);
+        return line.view(buffer, start, end - start - (endsWithCrlf ? 1 : 0));
     }
 
     private boolean endsWithCarriageReturn(int start, int end) {
@@ -225,21 +264,47 @@ public final class LineReader implements AutoCloseable {
         }
     }
 
-    private void refuseAppendedStream(int start) {
+    private boolean hasLookahead(int index) {
+        return limit - index > lookaheadBytes || readEnd >= fileLength;
+    }
+
+    private void refuseStreamAt(int start) {
         if (AppendedStreams.startsAt(buffer, start, limit)) {
             throw AppendedStreams.foundIn(file.path());
         }
     }
 
-    /**
-     * Every line's end in UTF-16 or UTF-32 puts a zero beside a LF, whatever the script. A last line has no end to show
-     * that, so it may have no zero at all.
-     */
-    private void refuseWideLine(int start, int end) {
-        int step = end == limit ? 1 : Math.max(1, end - 1 - start);
-        for (int index = start; index < end; index += step) {
-            if (buffer[index] == 0) {
-                throw new UnreadableInputException(file.path(), TextCheck.ZERO_AT_LINE_END);
+    private void refuseStreamIn(int start, int end) {
+        if (AppendedStreams.startsIn(buffer, start, end, limit)) {
+            throw AppendedStreams.foundIn(file.path());
+        }
+    }
+
+    /** Data that was appended to a line without a LF passes for its last field, up to the first LF in that data. */
+    private void refuseStreamThatRunsOn(int start, int end) {
+        if (!AppendedStreams.startsPlain(buffer, end + 1, limit)) {
+            refuseStreamIn(start, end);
+        }
+    }
+
+    private void skipLongLine() throws IOException {
+        tooLong = true;
+        shownEnd = shownStart;
+        if (check == TextCheck.JUDGED_LINES) {
+            searchLongLine();
+        }
+        skipRestOfLine();
+    }
+
+    private void searchLongLine() throws IOException {
+        for (int left = SEARCHED_BYTES_OF_LONG_LINE; ; read()) {
+            int end = Math.min(findLineFeed(position), position + left);
+            int judged = hasLookahead(end) ? end : Math.max(position, limit - lookaheadBytes);
+            refuseStreamIn(position, judged);
+            left -= judged - position;
+            position = judged;
+            if (hasLookahead(end)) {
+                return;
             }
         }
     }
@@ -249,6 +314,7 @@ public final class LineReader implements AutoCloseable {
         limit = 0;
         lineFeeds.forget();
         readEnd = offset;
+        scan = readsText ? new TextScan(check, file.path()) : null;
     }
 
     /** Gives up at the end of the split, after which no line is ours. */
@@ -289,6 +355,9 @@ public final class LineReader implements AutoCloseable {
         position = 0;
         limit = unread + length;
         lineFeeds.forget();
+        if (scan != null) {
+            scan.accept(readEnd - length, buffer, unread, limit, readEnd == fileLength);
+        }
     }
 
     /** Returns {@code limit} if there is none. */

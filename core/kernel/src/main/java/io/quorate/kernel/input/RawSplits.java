@@ -3,7 +3,6 @@ package io.quorate.kernel.input;
 import io.quorate.api.Plan;
 import io.quorate.api.RawSplit;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -11,9 +10,6 @@ import java.util.function.Consumer;
 /** Shows splits to a mapper that finds its own records. All that fails in the store is noted as the machine's trouble. */
 public final class RawSplits {
     private static final int CHUNK_BYTES = DatasetFile.CHUNK_BYTES;
-
-    /** A LF and a header. */
-    private static final int SEAM_BYTES = 1 + CompressionFormat.HEADER_BYTES;
 
     @FunctionalInterface
     private interface Reading<T> {
@@ -57,7 +53,9 @@ public final class RawSplits {
 
         private long start;
         private int held;
-        private boolean isText;
+
+        /** Null until the split has to be text. */
+        private TextScan scan;
 
         BufferedSplit(DatasetFile file) {
             this.file = file;
@@ -80,8 +78,6 @@ public final class RawSplits {
             }
             if (positionBytes < start || positionBytes >= start + held) {
                 task.refuseAfterTrouble();
-                long heldEnd = start + held;
-                byte[] seam = Arrays.copyOfRange(buffer, Math.max(0, held - SEAM_BYTES), held);
                 held = 0;
                 start = positionBytes - positionBytes % CHUNK_BYTES;
                 int wanted = (int) Math.min(buffer.length, fileLengthBytes() - start);
@@ -91,8 +87,8 @@ public final class RawSplits {
                     throw task.onMachine(thrown);
                 }
                 held = wanted;
-                if (isText) {
-                    refuseAppendedStream(start == heldEnd ? seam : new byte[0]);
+                if (scan != null) {
+                    scan(start, buffer, held);
                 }
             }
             int count = (int) Math.min(length, start + held - positionBytes);
@@ -102,23 +98,38 @@ public final class RawSplits {
 
         abstract void checkStart() throws IOException;
 
-        /** From now on, reading also fails the job where a line starts compressed data. */
+        /** From now on, reading also fails the job where something else than text begins. */
         @Override
         public final void requireText() {
             blaming(() -> {
                 checkStart();
                 return this;
             });
-            isText = true;
-            refuseAppendedStream(new byte[0]);
+            scan = new TextScan(check, path());
+            scanChunkBefore();
+            if (held > 0) {
+                scan(start, buffer, held);
+            }
         }
 
-        /** @param before the bytes before the buffer's, in which a header may begin */
-        private void refuseAppendedStream(byte[] before) {
-            byte[] seam = Arrays.copyOf(before, before.length + Math.min(held, SEAM_BYTES));
-            System.arraycopy(buffer, 0, seam, before.length, seam.length - before.length);
-            if (AppendedStreams.isIn(seam, seam.length) || AppendedStreams.isIn(buffer, held)) {
-                throw task.insistOn(AppendedStreams.foundIn(path()));
+        /** The split before this one may have read too little to judge its last bytes. */
+        private void scanChunkBefore() {
+            long offset = offsetBytes();
+            if (offset > 0 && offset % CHUNK_BYTES == 0 && offset < fileLengthBytes()) {
+                byte[] chunk = new byte[CHUNK_BYTES];
+                blaming(() -> {
+                    file.read(offset - CHUNK_BYTES, chunk, 0, CHUNK_BYTES);
+                    return this;
+                });
+                scan(offset - CHUNK_BYTES, chunk, CHUNK_BYTES);
+            }
+        }
+
+        private void scan(long positionBytes, byte[] bytes, int length) {
+            try {
+                scan.accept(positionBytes, bytes, 0, length, positionBytes + length == fileLengthBytes());
+            } catch (UnreadableInputException e) {
+                throw task.insistOn(e);
             }
         }
     }

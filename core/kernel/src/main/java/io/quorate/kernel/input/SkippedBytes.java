@@ -6,7 +6,7 @@ import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.Arrays;
+import java.util.regex.Pattern;
 import org.apache.commons.compress.compressors.gzip.ExtraField;
 import org.apache.commons.compress.compressors.gzip.GzipParameters;
 
@@ -17,6 +17,12 @@ import org.apache.commons.compress.compressors.gzip.GzipParameters;
 final class SkippedBytes {
     /** The indexes that real tools keep there have no such run. */
     private static final int LEAST_TEXT_BYTES = 32;
+
+    /** A screenful. A longer comment of several lines may be a file's content. */
+    private static final int LONGEST_REMARK_BYTES = 1024;
+
+    /** Eight fields in one line. In prose, a space follows a comma or a semicolon. */
+    private static final Pattern RECORD = Pattern.compile("(?>[^\\n]*?[,;|\\t](?! )){7}");
 
     private SkippedBytes() {}
 
@@ -40,15 +46,26 @@ final class SkippedBytes {
     }
 
     static void check(GzipParameters header) throws IOException {
-        for (String text : Arrays.asList(header.getFileName(), header.getComment())) {
-            if (text != null) {
-                check(new ByteArrayInputStream(text.getBytes(ISO_8859_1)), text.length());
-            }
+        if (header.getFileName() != null) {
+            check(header.getFileName());
+        }
+        if (header.getComment() != null && !isRemark(header.getComment())) {
+            check(header.getComment());
         }
         if (header.getExtraField() != null) {
             for (ExtraField.SubField field : header.getExtraField()) {
                 check(new ByteArrayInputStream(field.getPayload()), field.getPayload().length);
             }
         }
+    }
+
+    private static void check(String text) throws IOException {
+        check(new ByteArrayInputStream(text.getBytes(ISO_8859_1)), text.length());
+    }
+
+    /** The format allows a comment several lines. */
+    private static boolean isRemark(String comment) {
+        return comment.length() <= LONGEST_REMARK_BYTES
+                && !RECORD.matcher(comment).find();
     }
 }

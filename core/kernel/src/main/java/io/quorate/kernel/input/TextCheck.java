@@ -9,7 +9,10 @@ import java.io.InputStream;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
-/** What a kind of job accepts as text. It looks at a file's head, and further only if the first line is longer. */
+/**
+ * What a kind of job accepts as text. It looks at a file's head, and further only if the first line is longer.
+ * {@link TextScan} watches the rest.
+ */
 enum TextCheck {
     /** For a mapper of ordinary lines. */
     LINES,
@@ -25,6 +28,11 @@ enum TextCheck {
             return LINES;
         }
         return plan.judgesFiles() ? JUDGED_LINES : BYTE_LINES;
+    }
+
+    /** Whether a field may hold any bytes, even those of a compressed file. */
+    boolean takesAnyBytes() {
+        return this == BYTE_LINES || this == JUDGED_LINES;
     }
 
     /** Opens the content at its start. */
@@ -68,7 +76,7 @@ enum TextCheck {
 
     /** If the head has no line's end, only the end of the first line can show CRs alone, or UTF-16 without a mark. */
     void requireInFirstLine(String path, byte[] head, Opener opener) throws IOException {
-        if (this == BYTE_LINES || this == JUDGED_LINES || head.length < DatasetFile.CHUNK_BYTES || has(head, '\n')) {
+        if (takesAnyBytes() || head.length < DatasetFile.CHUNK_BYTES || has(head, '\n')) {
             return;
         }
         try (InputStream content = opener.open()) {

@@ -6,11 +6,33 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Recognises UTF-16 and UTF-32 in any script. It asks nothing of Unicode's tables, which differ between JDKs. */
 final class WideEncodings {
+    /** How far {@link #isAround} looks to either side. */
+    static final int NEARBY_BYTES = 32;
+
+    /** Three wide characters of Latin, a wide CRLF, four of another alphabet, or a byte order mark. */
+    private static final Pattern WIDE_CHARACTERS = Pattern.compile(
+            "(?:[^\\x00]\\x00(?:\\x00\\x00)?){3}|\\r\\x00{1,3}\\n|[^\\x00]([\\x03-\\x06\\x0e])(?:.\\1){3}|\\xff\\xfe|\\xfe\\xff"
+                    + "|(?:[^\\x00]{2}\\x00\\x00){3}",
+            Pattern.DOTALL);
+
+    /** Ideographs show only as bytes that are no UTF-8. So do other alphabets in single bytes, so this counts only at a zero beside a LF. */
+    private static final int LEAST_BAD_BYTES = 8;
+
     private WideEncodings() {}
+
+    /** Whether the bytes near {@code index}, among those from {@code start} up to {@code limit}, have a zero and wide text. */
+    static boolean isAround(byte[] bytes, int start, int index, int limit) {
+        byte[] nearby =
+                Arrays.copyOfRange(bytes, Math.max(start, index - NEARBY_BYTES), Math.min(limit, index + NEARBY_BYTES));
+        return TextCheck.has(nearby, '\0')
+                && (WIDE_CHARACTERS.matcher(new String(nearby, ISO_8859_1)).find()
+                        || (index < limit && count(new String(nearby, UTF_8), "\ufffd") >= LEAST_BAD_BYTES));
+    }
 
     static Optional<String> ofMark(byte[] head) {
         String start = new String(head, 0, Math.min(head.length, 4), ISO_8859_1);
