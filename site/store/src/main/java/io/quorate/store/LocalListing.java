@@ -4,6 +4,7 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -24,6 +25,8 @@ final class LocalListing {
             "is neither a file nor a folder, nor a link to one inside the store; mend it or remove it";
     private static final String REACHED_TWICE =
             "is a folder that links lead to more than once, so its files would count twice; remove the links";
+    private static final String NAME_IS_NO_TEXT =
+            "has a name that is not text in this site's locale, as one in Latin-1 is not in UTF-8; rename it";
 
     /** Linux takes no longer path, so nothing deeper could be read. */
     private static final int MOST_PATH_CHARACTERS = 4_095;
@@ -82,6 +85,10 @@ final class LocalListing {
         if (path.toString().length() > MOST_PATH_CHARACTERS) {
             throw new FileSystemException(path.toString(), null, "File name too long");
         }
+        if (!isText(path.getFileName())) {
+            skipped.accept(path, NAME_IS_NO_TEXT);
+            return;
+        }
         OpenFolder folder;
         try {
             BasicFileAttributes attributes = parent.attributes(path.getFileName());
@@ -103,6 +110,15 @@ final class LocalListing {
             throw Fence.withWholePath(e, path);
         }
         enter(path, folder);
+    }
+
+    /** A manifest has paths as text, so a name that changes when it is decoded could never be opened again. */
+    private static boolean isText(Path name) {
+        try {
+            return name.equals(name.getFileSystem().getPath(name.toString()));
+        } catch (InvalidPathException notInThisLocale) {
+            return false;
+        }
     }
 
     private void addFile(Path file, BasicFileAttributes attributes) {

@@ -100,6 +100,28 @@ class StoreTest {
         }
     }
 
+    /** Java cannot write a name in Latin-1, so a shell does. */
+    @Test
+    void aDeliveryWithANameThatIsNoTextIsRefusedAndHidesNoBoundFile() throws Exception {
+        String script =
+                "n=$(printf 'Z\\374rich'); mkdir -p file folder/$n; echo 1 | tee file/Bern file/$n folder/Bern folder/$n/a";
+        assertThat(new ProcessBuilder("sh", "-c", script)
+                        .directory(folder.toFile())
+                        .start()
+                        .waitFor())
+                .isZero();
+        try (Store local = Store.open(folder.toUri().toString(), Map.of(), Fixtures.KEY)) {
+            for (String root : List.of("file", "folder")) {
+                assertThatThrownBy(() -> local.inputs().listDelivered(root))
+                        .isInstanceOf(IllegalArgumentException.class)
+                        .hasMessageContainingAll(root + "/Z", "rename it");
+                assertThat(local.inputs().list(root, Long.MAX_VALUE))
+                        .map(StoredFile::path)
+                        .containsExactly("Bern");
+            }
+        }
+    }
+
     /** Digests of a secret's first byte, its first two bytes and so on would give all of it away. */
     @Test
     void aLinkThatIsSwappedInAfterTheListingIsNotHashed() throws IOException {
