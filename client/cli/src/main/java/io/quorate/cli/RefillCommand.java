@@ -3,6 +3,7 @@ package io.quorate.cli;
 import io.quorate.client.Client;
 import io.quorate.client.Dataset;
 import io.quorate.client.QuorateException;
+import io.quorate.client.Refilled;
 import io.quorate.client.SitesReport;
 import io.quorate.transport.Units;
 import java.time.Duration;
@@ -18,7 +19,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "refill",
         description =
-                "Gives a site every dataset that it lacks, from the other sites, and names those that it still lacks.",
+                "Has a site read all its datasets, gives it what is missing or damaged from the other sites, and names those that it still lacks.",
         footer = {"%nExamples:", "  quorate dataset refill north"})
 final class RefillCommand extends Subcommand {
     @Parameters(paramLabel = "SITE")
@@ -35,40 +36,51 @@ final class RefillCommand extends Subcommand {
     int run(Client client, Terminal terminal) {
         List<String> refilled = new ArrayList<>();
         SortedMap<String, String> lacking = new TreeMap<>();
-        for (String name : lackedDatasets(client)) {
-            terminal.note("refilling dataset " + name);
-            refill(client, name).ifPresentOrElse(why -> lacking.put(name, why), () -> refilled.add(name));
+        List<String> intact = new ArrayList<>();
+        requireMember(client);
+        List<Dataset> datasets = client.datasets();
+        SitesReport before = reportOfSite(client);
+        // A site learns of damage only when it reads its files, so its word spares no dataset the reading.
+        for (Dataset dataset : datasets) {
+            terminal.note("checking and refilling dataset " + dataset.name());
+            Refilled result = refill(client, dataset.name());
+            boolean wasWhole =
+                    !result.wereFilesSent() && before.holding(dataset).holders().contains(site);
+            result.lack()
+                    .ifPresentOrElse(
+                            why -> lacking.put(dataset.name(), why),
+                            () -> (wasWhole ? intact : refilled).add(dataset.name()));
         }
         List<String> lines = new ArrayList<>();
-        lines.add("site " + site + " was refilled with " + Units.count(refilled.size(), "dataset"));
+        lines.add("site " + site + " was refilled with " + Units.count(refilled.size(), "dataset") + ", and had "
+                + intact.size() + " intact");
         lacking.forEach((name, why) -> lines.add("it still lacks dataset " + name + ": " + why));
-        terminal.result(Json.object("site", site, "refilled", refilled, "lacking", lacking), lines);
+        terminal.result(Json.object("site", site, "refilled", refilled, "intact", intact, "lacking", lacking), lines);
         return lacking.isEmpty() ? DONE : QuorateException.Kind.NO_ANSWER.exitCode();
     }
 
-    private List<String> lackedDatasets(Client client) {
+    private void requireMember(Client client) {
         List<String> known = client.verifier().federation().sites();
         if (!known.contains(site)) {
             throw QuorateException.refused("there is no site '" + site + "', only " + String.join(", ", known));
         }
-        List<Dataset> datasets = client.datasets();
+    }
+
+    private SitesReport reportOfSite(Client client) {
         SitesReport report = client.site(site);
         if (report.unreachable().containsKey(site)) {
             throw QuorateException.noAnswer(
                     "site " + site + " " + report.unreachable().get(site) + "; start it, and repeat this");
         }
-        return datasets.stream()
-                .filter(dataset -> !report.holding(dataset).holders().contains(site))
-                .map(Dataset::name)
-                .toList();
+        return report;
     }
 
     /** One dataset that no site has must not stop the others. */
-    private Optional<String> refill(Client client, String name) {
+    private Refilled refill(Client client, String name) {
         try {
             return client.refill(name, site, timeout);
         } catch (QuorateException failure) {
-            return Optional.of(failure.getMessage());
+            return new Refilled(false, Optional.of(failure.getMessage()));
         }
     }
 }

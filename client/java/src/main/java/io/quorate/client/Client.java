@@ -211,10 +211,10 @@ public final class Client implements AutoCloseable {
     }
 
     /**
-     * Carries the dataset's uploaded files from the other sites to this one, and has it hash them and any delivered ones.
-     * Returns why it still lacks the dataset, or nothing once it holds it.
+     * Has the site read its whole copy of the dataset, and carries the uploaded files that are missing or damaged to it from
+     * the other sites.
      */
-    public Optional<String> refill(String name, String site, Duration timeout) {
+    public Refilled refill(String name, String site, Duration timeout) {
         return datasets.refill(datasetName(name), site, Patience.after(timeout));
     }
 

@@ -212,6 +212,7 @@ final class Datasets {
     Holding adopt(String name, String path, Optional<ExpectedFiles> expected, Deadline deadline) {
         String root = rootAt(path);
         Optional<BindDataset> bound = earlier(name, deadline).map(value -> Requests.datasetOf(value.getDataset()));
+        bound.ifPresent(dataset -> requireRoot(name, dataset.getRoot(), root));
         if (bound.isPresent() && expected.isPresent()) {
             require(expected.get(), bound.get(), "dataset " + name + " is bound already, and", deadline);
         }
@@ -220,8 +221,7 @@ final class Datasets {
                 root,
                 bound.isPresent() ? DatasetWitnesses.Reading.EVERY_FILE : DatasetWitnesses.Reading.NEW_FILES,
                 priority);
-        boolean repeat = bound.filter(dataset -> dataset.getRoot().equals(root)).isPresent();
-        DatasetWitnesses.Agreement agreement = surveys.collectDelivered("dataset " + name, repeat, deadline);
+        DatasetWitnesses.Agreement agreement = surveys.collectDelivered("dataset " + name, bound.isPresent(), deadline);
         BindDataset.Builder request = BindDataset.newBuilder().setName(name).setRoot(root);
         if (bound.isEmpty() && expected.isPresent()) {
             require(
@@ -240,7 +240,7 @@ final class Datasets {
                 new SiteChecksums(sites, dataset.getRoot(), priority, deadline)::of);
     }
 
-    Optional<String> refill(String name, String site, Deadline deadline) {
+    Refilled refill(String name, String site, Deadline deadline) {
         BindDataset dataset = Requests.datasetOf(find(name, deadline).getDataset());
         return new Refill(sites, dataset, manifestOf(dataset, deadline)).at(site, deadline);
     }
@@ -435,7 +435,21 @@ final class Datasets {
         Dataset dataset = Dataset.of(register.offer(proposal, sites.federation().sites(), "dataset " + name, soon)
                 .value());
         requireSame(dataset, agreement.manifestDigest(), request.getRoot());
+        requireRoot(name, dataset.root(), request.getRoot());
         return new Holding(dataset, List.copyOf(agreement.statements().keySet()), agreement.others());
+    }
+
+    /** Jobs read a dataset only under the root of its binding, so equal files elsewhere are no copy of it. */
+    private static void requireRoot(String name, String boundRoot, String root) {
+        if (!boundRoot.equals(root)) {
+            String remedy = RequestRules.isUploadRoot(root)
+                    ? "choose another name"
+                    : DatasetAdvice.toAdoptCorrected(name, root);
+            throw new QuorateException(
+                    QuorateException.Kind.CONFLICT,
+                    "dataset " + name + " is bound to other files: those under " + boundRoot
+                            + ", where its jobs look for them. To use those under " + root + ", " + remedy);
+        }
     }
 
     private static void requireSame(Dataset bound, ByteString manifestDigest, String root) {

@@ -38,6 +38,7 @@ final class Delivery {
     private final Optional<String> jobId;
     private final DatasetWitnesses surveys;
     private final AtomicLong sentBytes = new AtomicLong();
+    private volatile boolean hasUploaded;
 
     /** @param jobId the job whose parts these files are; a site copies those that it holds from its own store */
     Delivery(LocalDataset local, Optional<String> jobId, DatasetWitnesses surveys, Executor threads) {
@@ -50,6 +51,11 @@ final class Delivery {
     /** To all sites together. */
     long sentBytes() {
         return sentBytes.get();
+    }
+
+    /** Also if they were all empty. */
+    boolean hasSentFiles() {
+        return hasUploaded || sentBytes() > 0;
     }
 
     /** The same as {@link #to}, for a dataset that is bound. Uploaded files of its base come from the other sites. */
@@ -197,6 +203,7 @@ final class Delivery {
     }
 
     private void send(Channel channel, Queue<Integer> unsent) {
+        hasUploaded = true;
         try (UploadStream upload = new UploadStream(channel, sentBytes::addAndGet)) {
             for (Integer index = unsent.poll(); index != null; index = unsent.poll()) {
                 DatasetFile.Builder target = DatasetFile.newBuilder()

@@ -41,7 +41,10 @@ public record SitesReport(
             } else {
                 others.put(
                         site,
-                        custody.map(each -> Untrusted.line(each.getProblem())).orElse("does not know of it yet"));
+                        custody.map(each -> each.getProblem().isEmpty()
+                                        ? "has not looked at its copy yet"
+                                        : Untrusted.line(each.getProblem()))
+                                .orElse("does not know of it yet"));
             }
         });
         return new Holding(dataset, holders, others);

@@ -212,6 +212,33 @@ class DatasetsTest extends WithFakeSites {
     }
 
     @Test
+    void equalFilesInAnotherFolderAreNoCopyOfABoundDataset() {
+        deliver(8, 8, 8, 8);
+        federation.client().adopt("second", "inbox", AMPLE);
+        federation.sites.values().forEach(site -> site.roots.put("archive", site.roots.remove("inbox")));
+
+        assertFails(CONFLICT, "those under inbox", () -> federation.client().adopt("second", "archive", AMPLE));
+    }
+
+    @Test
+    void refillNamesAChangedFileAndOverlooksALateOne() {
+        deliver(9, 8, 8, 8);
+        federation.client().adopt("second", "inbox", AMPLE);
+        federation
+                .site("b")
+                .roots
+                .compute(
+                        "inbox",
+                        (root, files) -> files.toBuilder()
+                                .addFiles(files.getFiles(0).toBuilder().setPath("very-late"))
+                                .build());
+
+        assertThat(federation.client().refill("second", "a", AMPLE).lack().orElseThrow())
+                .contains("other bytes in lines");
+        assertThat(federation.client().refill("second", "b", AMPLE).lack()).isEmpty();
+    }
+
+    @Test
     void adoptIsRefusedWhenTooFewSitesAgree() {
         assertFails(REFUSED, "no such folder", () -> federation.client().adopt("second", "inbox", AMPLE));
         deliver(9, 9, 8, 8);

@@ -17,6 +17,7 @@ import io.quorate.coordinator.core.Journal;
 import io.quorate.coordinator.engine.EngineSupervisor;
 import io.quorate.coordinator.peers.Peers;
 import io.quorate.coordinator.store.SiteFiles;
+import io.quorate.coordinator.store.StoreWatch;
 import io.quorate.coordinator.store.StoreWorker;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Effects;
@@ -71,6 +72,7 @@ final class Coordinator implements CoreShell {
     private final Peers peers;
     private final EngineSupervisor engine;
     private final StoreWorker store;
+    private final StoreWatch storeWatch;
     private final Server server;
     private final ScheduledExecutorService watch = Executors.newSingleThreadScheduledExecutor(daemons("watch"));
     private boolean hasSaved;
@@ -107,6 +109,9 @@ final class Coordinator implements CoreShell {
         Store files = site.openStore();
         store = new StoreWorker(files, event -> {
             // Each event answers a command, so the core itself bounds how many can wait.
+            var unused = loop.post(new Event.FromStore(event));
+        });
+        storeWatch = new StoreWatch(files, site.store(), chronicle.latestName(), event -> {
             var unused = loop.post(new Event.FromStore(event));
         });
         AccessTrail accesses = new AccessTrail(
@@ -146,6 +151,7 @@ final class Coordinator implements CoreShell {
         }
         engine.start();
         peers.start();
+        storeWatch.start(daemons("store-watch"));
         var unused = watch.scheduleWithFixedDelay(this::logRegister, 3, 3, TimeUnit.SECONDS);
         FederationWatch clients = new FederationWatch(site.federationPath(), site.federation(), this::adopt);
         unused = watch.scheduleWithFixedDelay(clients::look, 1, 1, TimeUnit.SECONDS);
@@ -192,6 +198,7 @@ final class Coordinator implements CoreShell {
         effects.messages().forEach(peers::send);
         effects.engine().forEach(this::command);
         effects.store().forEach(store::perform);
+        effects.store().forEach(storeWatch::note);
     }
 
     /** Between two of the core's events, so that each is judged under one file. */

@@ -50,6 +50,15 @@ public final class DecisionFiles {
         write(path, decision);
     }
 
+    /** Whether the name has a file, which is not read. */
+    public boolean has(String name) throws IOException {
+        try {
+            return volume.lengthBytes(pathOf(name)) > 0;
+        } catch (FileNotFoundException | NoSuchFileException missing) {
+            return false;
+        }
+    }
+
     /** Empty if it is missing or damaged. */
     public Optional<Decision> read(String name) throws IOException {
         Optional<ByteString> content = readChecked(pathOf(name), true);

@@ -19,7 +19,7 @@ class UpkeepIT {
 
     @Test
     void aWipedSiteIsRefilledByOneCommandAndWhatIsOldIsPruned() throws IOException {
-        lab.put("put", Map.of("one", "b a\n", "deep/two", "a\n"));
+        lab.put("put", Map.of("one", "b a\n", "deep/two", "a\n", "empty", ""));
         lab.run("dataset derive derived --from put --put %s", lab.write("fix", Map.of("one", "c\n")))
                 .expect(0);
         for (int site = 0; site < 4; site++) {
@@ -39,6 +39,14 @@ class UpkeepIT {
         String root =
                 lab.run("dataset show put --json").expect(0).json().get("root").getAsString();
         assertThat(store(3).resolve(root).resolve("deep/two")).hasContent("a\n");
+
+        // Damage of the same length shows in no listing, so the site still calls itself a holder.
+        Files.writeString(store(3).resolve(root).resolve("deep/two"), "z\n");
+        lab.run("dataset refill d").expect(0);
+        assertThat(store(3).resolve(root).resolve("deep/two")).hasContent("a\n");
+        Files.delete(store(3).resolve(root).resolve("empty"));
+        lab.run("dataset refill d").expect(0);
+        assertThat(store(3).resolve(root).resolve("empty")).isEmptyFile();
 
         lab.commit("counted", "--input derived --job wordcount");
         JsonObject job = lab.run("jobs --json")

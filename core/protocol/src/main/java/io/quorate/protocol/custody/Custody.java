@@ -186,6 +186,10 @@ public final class Custody {
         site.timers().setTime(nowMillis);
         if (event.hasBadCopy()) {
             outputs.find(event.getBadCopy()).ifPresent(StoredOutput::suspect);
+        } else if (event.hasReplaced()) {
+            inputs.storeReplaced();
+            openOutputs.storeReplaced();
+            outputs.storeReplaced();
         } else if (event.hasJobOnOneDisk()) {
             jobOnOneDisk = event.getJobOnOneDisk();
         } else {

@@ -169,6 +169,20 @@ final class EndedJobs {
             this.hasOutput = hasOutput;
         }
 
+        String id() {
+            return id;
+        }
+
+        /** Forgets that the output was ever scrubbed. One that rests is woken only when its turn comes. */
+        void scrubAnew() {
+            if (awake.containsKey(this)) {
+                output().ifPresent(StoredOutput::forgetScrubs);
+            } else {
+                resting = parseResting().toBuilder().setScrubbed(false).build().toByteArray();
+            }
+            scrubs.start(false);
+        }
+
         boolean hasRemovedInput() {
             return datasets.stream()
                     .anyMatch(name -> inputs.find(name)

@@ -60,7 +60,10 @@ final class HeldInput {
     private boolean checked;
     private boolean checking;
     private boolean checkAgain;
-    private int refills;
+
+    /** Grows whenever the answer to a check that is under way becomes out of date. */
+    private int generation;
+
     private int failedChecks;
 
     /** After a restart the site announces even that nothing has changed: its peers may have heard otherwise. */
@@ -117,6 +120,13 @@ final class HeldInput {
         return checked;
     }
 
+    /** The sites with a whole copy. This site's own signature counts only if its store cannot have been replaced since. */
+    List<String> wholeHolders() {
+        return dataset.holders().stream()
+                .filter(holder -> dataset.isWholeAt(holder) && (owed.isChecked() || !holder.equals(site.self())))
+                .toList();
+    }
+
     /** For the operator. Empty while the copy is whole, as far as the site knows. */
     Optional<String> problem() {
         return loss().or(() -> Optional.of(gap).filter(words -> !words.isEmpty()))
@@ -134,7 +144,7 @@ final class HeldInput {
 
     /** The engine has just hashed every file, and all match. */
     void refilled() {
-        refills++;
+        generation++;
         suspects.clear();
         damagedBytes = 0;
         loss = "";
@@ -142,6 +152,13 @@ final class HeldInput {
         stopRepair();
         publish();
         release();
+    }
+
+    /** The copy counts as unchecked until the new store has been listed. */
+    void storeReplaced() {
+        generation++;
+        owed.storeReplaced();
+        check();
     }
 
     void damaged(BoundJob job, DamagedInput damage) {
@@ -215,11 +232,11 @@ final class HeldInput {
                     .setManifestDigest(dataset.manifestDigest())
                     .addAllSuspects(suspects)
                     .build();
-            int refillsBefore = refills;
+            int generationBefore = generation;
             site.call(StoreCommand.newBuilder().setCheckInput(command), event -> {
                 checking = false;
                 rechecking.after(site.timing().scrubMillis());
-                if (refills != refillsBefore) {
+                if (generation != generationBefore) {
                     check();
                 } else if (event.hasInputChecked()) {
                     onChecked(command.getSuspectsList(), event.getInputChecked());
@@ -254,7 +271,8 @@ final class HeldInput {
             }
         } else if (sound && suspects.isEmpty()) {
             loss = "";
-            gap = "";
+            // Which chunks differ is found out when a job reads them, and they may then be few enough to repair.
+            gap = found.getChangedPath().isEmpty() ? "" : "its copy has other bytes in " + found.getChangedPath();
         } else if (!sound && loss.isEmpty()) {
             respondTo(found);
         }

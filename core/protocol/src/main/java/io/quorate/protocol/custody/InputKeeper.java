@@ -200,6 +200,10 @@ final class InputKeeper {
                 .forEach(this::promise);
     }
 
+    void storeReplaced() {
+        List.copyOf(unpurged.values()).forEach(HeldInput::storeReplaced);
+    }
+
     /** Those whose files must stay. */
     List<BoundDataset> kept() {
         return inputs.values().stream()
@@ -213,9 +217,7 @@ final class InputKeeper {
             if (!input.dataset().isRemoved()) {
                 view.addDatasetsBuilder()
                         .setName(input.dataset().name())
-                        .addAllHolders(input.dataset().holders().stream()
-                                .filter(input.dataset()::isWholeAt)
-                                .toList())
+                        .addAllHolders(input.wholeHolders())
                         .setProblem(input.problem().orElse(""));
             }
         }

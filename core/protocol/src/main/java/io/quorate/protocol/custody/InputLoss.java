@@ -47,6 +47,15 @@ final class InputLoss {
         setOwed(true);
     }
 
+    /** Whether the site has looked for the dataset in the store that it has now, if only to sign for it. */
+    boolean isChecked() {
+        return checked;
+    }
+
+    void storeReplaced() {
+        checked = false;
+    }
+
     /** The store has been looked at. */
     void found(boolean isHeld) {
         checked = true;

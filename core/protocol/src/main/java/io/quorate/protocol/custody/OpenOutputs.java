@@ -49,6 +49,10 @@ final class OpenOutputs {
         records.clear();
     }
 
+    void storeReplaced() {
+        byJob.values().forEach(output -> output.parts().storeReplaced());
+    }
+
     /** See {@link OpenOutput#end}. */
     boolean ended(String jobId) {
         return byJob.remove(jobId).end();

@@ -95,6 +95,14 @@ final class OutputKeeper {
                 shortage -> shortOutputs.compute(job.id(), (id, last) -> shortage.orElse(null)));
     }
 
+    /** The site is not ready until it has read each job's output in the new store. */
+    void storeReplaced() {
+        jobs.withOutput().forEach(job -> {
+            readiness.report(job.id(), LossState.UNCHECKED);
+            job.scrubAnew();
+        });
+    }
+
     boolean isRemoved(String jobId) {
         return removed.contains(jobId);
     }

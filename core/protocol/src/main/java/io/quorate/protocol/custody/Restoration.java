@@ -58,6 +58,10 @@ final class Restoration {
 
     private final SortedMap<Integer, Fetcher.Errand> copying = new TreeMap<>();
     private BitSet toCopy = new BitSet();
+
+    /** The parts that the engine says it has just stored, until a scrub has looked for them. */
+    private BitSet recomputed = new BitSet();
+
     private boolean needed;
     private boolean isLastResort;
     private boolean recomputing;
@@ -182,8 +186,21 @@ final class Restoration {
                 site.nowMillis() + Math.min(pauseMillis, site.timing().scrubMillis());
     }
 
+    /** A run has succeeded only if the store shows its parts: the engine may be writing somewhere else. */
     void scrubbed() {
         awaitingScrub = false;
+        if (recomputed.intersects(copies.own())) {
+            failedRuns = 0;
+        } else if (!recomputed.isEmpty()) {
+            runFailed("its store does not show the parts that its engine wrote");
+        }
+        recomputed = new BitSet();
+    }
+
+    private void runFailed(String reason) {
+        failedRuns++;
+        failedRunMillis = site.nowMillis();
+        site.incident(job.id(), "could not recompute the output: " + reason);
     }
 
     /**
@@ -334,11 +351,7 @@ final class Restoration {
         recomputing = true;
         recomputer.recompute(job, result, parts, failure -> {
             recomputing = false;
-            failedRuns = failure.isPresent() ? failedRuns + 1 : 0;
-            failure.ifPresent(reason -> {
-                failedRunMillis = site.nowMillis();
-                site.incident(job.id(), "could not recompute the output: " + reason);
-            });
+            failure.ifPresentOrElse(this::runFailed, () -> recomputed = parts);
             // Only the scrub's word makes a part held. If it finds none, the pause keeps this from spinning.
             pause();
             awaitingScrub = true;

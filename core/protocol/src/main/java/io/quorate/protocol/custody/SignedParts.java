@@ -87,6 +87,13 @@ final class SignedParts {
         onChange.run();
     }
 
+    /** All parts are read again, as after a start. */
+    void storeReplaced() {
+        unread.addAll(records.keySet());
+        checking.within(0);
+        onChange.run();
+    }
+
     /** False until the store has been read after a start, and while it fails. */
     boolean isChecked() {
         return unread.isEmpty();

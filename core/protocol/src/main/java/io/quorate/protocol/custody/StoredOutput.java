@@ -94,6 +94,11 @@ final class StoredOutput implements Scrubber.Subject, Audit.Subject, Restoration
         loss.doubtEverything();
     }
 
+    /** Nothing is concluded or announced until the next scrub has ended. */
+    void forgetScrubs() {
+        scrubbed = false;
+    }
+
     /** Whether nothing is under way that would call this object, and {@link #rest} would leave nothing out. */
     boolean canRest() {
         return !scrubs.isBusy() && audit.isIdle() && restoration.isIdle();

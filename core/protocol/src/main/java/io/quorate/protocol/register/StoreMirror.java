@@ -73,6 +73,7 @@ public final class StoreMirror {
     private boolean hasForgottenFiles;
     private boolean isChecked;
     private boolean isReconciled;
+    private boolean mustStartOver;
 
     /** Reads the journal's key for itself. It must be made before the register takes a message. */
     public StoreMirror(Register register, Recovered journal) {
@@ -91,6 +92,12 @@ public final class StoreMirror {
 
     /** To be called last in each turn, so that a new decision leaves for the store with the turn's other effects. */
     public void advance(long nowMillis) {
+        if (mustStartOver && asked.isEmpty()) {
+            mustStartOver = false;
+            phase = Phase.HEAD;
+            isReconciled = false;
+            retries.restartAt(nowMillis);
+        }
         if (site.disk().isOld()) {
             suspect();
         }
@@ -101,6 +108,11 @@ public final class StoreMirror {
         if (isChecked && register.mayVote()) {
             writer.advance(nowMillis);
         }
+    }
+
+    /** The store was replaced, so all phases are gone through again, once it has answered the present command. */
+    public void startOver() {
+        mustStartOver = true;
     }
 
     public void onAnswer(StoreEvent event, long nowMillis) {

@@ -106,6 +106,9 @@ public final class Site implements SiteCore {
         } else if (event instanceof Event.FromStore store && StoreMirror.isAnswer(store.event())) {
             mirror.onAnswer(store.event(), clock.millis());
         } else if (event instanceof Event.FromStore store) {
+            if (store.event().getReplaced()) {
+                mirror.startOver();
+            }
             custody.onStoreEvent(store.event(), clock.millis());
         } else if (event instanceof Event.EngineDetached detached) {
             engineAbsence = Optional.of(detached.reason());

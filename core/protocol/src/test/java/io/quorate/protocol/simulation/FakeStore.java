@@ -62,6 +62,9 @@ final class FakeStore {
     boolean failing;
     /** It keeps no part, and says that it has them all. */
     boolean pretends;
+
+    /** Parts are written without an error, but to a folder in which nobody looks. */
+    boolean misplacesParts;
     /** The most that a command takes. */
     int latencyMillis = 3;
 
@@ -103,7 +106,7 @@ final class FakeStore {
     }
 
     void write(StoredPart part) {
-        if (!pretends) {
+        if (!pretends && !misplacesParts) {
             parts.add(part);
             everWritten.add(part);
         }

@@ -146,6 +146,11 @@ public final class Chronicle {
         return journal.get(JournalKeys.DATES + name).map(Chronicle::readDate);
     }
 
+    /** The name that this site learned of last. */
+    public Optional<String> latestName() {
+        return newest("", bound -> Optional.of(bound.name()), 1).stream().findFirst();
+    }
+
     /** Their bindings, newest first. */
     List<Bound> openJobs() {
         return openJobs.stream()

@@ -1,6 +1,7 @@
 package io.quorate.coordinator.engine;
 
 import com.google.common.hash.Hashing;
+import io.quorate.coordinator.store.FolderIdentity;
 import java.io.File;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -27,28 +28,33 @@ final class EngineProcess {
     private final ProcessHandle handle;
     private final Optional<Process> child;
     private final Path folder;
+    private final List<FolderIdentity> mounted;
 
-    private EngineProcess(ProcessHandle handle, Optional<Process> child, Path folder) {
+    private EngineProcess(ProcessHandle handle, Optional<Process> child, Path folder, List<FolderIdentity> mounted) {
+        this.mounted = mounted;
         this.handle = handle;
         this.child = child;
         this.folder = folder;
     }
 
-    /** Adopts the engine that an earlier coordinator left, unless the settings have changed since. */
+    /** Adopts the engine that an earlier coordinator left, unless the settings or its sandbox's folders have changed since. */
     static EngineProcess adoptOrStart(EngineSettings settings) throws IOException, InterruptedException {
+        // Read before the sandbox is made, so that a change in between costs a restart and is not overlooked.
+        List<FolderIdentity> mounted =
+                settings.sandbox().map(Sandbox::writableFolders).orElse(List.of());
         Optional<EngineProcess> running = runningIn(settings.folder());
         if (running.isPresent()) {
             Path file = propertiesFile(settings);
-            if (Files.exists(file) && Files.readString(file).equals(propertiesText(settings))) {
+            if (Files.exists(file) && Files.readString(file).equals(propertiesText(settings, mounted))) {
                 LOG.info(
                         "found the engine running as process {}",
                         running.get().handle.pid());
-                return running.get();
+                return new EngineProcess(running.get().handle, Optional.empty(), settings.folder(), mounted);
             }
-            LOG.info("replacing the running engine, whose settings have changed or whose folder is gone");
+            LOG.info("replacing the running engine, whose settings have changed or whose folders were replaced");
             running.get().stop(Duration.ZERO);
         }
-        return start(settings);
+        return start(settings, mounted);
     }
 
     static Optional<EngineProcess> runningIn(Path folder) {
@@ -59,13 +65,21 @@ final class EngineProcess {
                                 .user()
                                 .equals(ProcessHandle.current().info().user()))
                 .findFirst()
-                .map(handle -> new EngineProcess(handle, Optional.empty(), folder));
+                .map(handle -> new EngineProcess(handle, Optional.empty(), folder, List.of()));
     }
 
     boolean isRunning() {
         // A dead process that nobody has reaped counts as alive, but has no command line. A sandbox's process reaps
         // the engine only while it lives itself, and Ctrl-C ends it first.
         return handle.isAlive() && (child.filter(Process::isAlive).isPresent() || bearsMark(handle, folder));
+    }
+
+    /** A path that leads to one folder for the engine, in its sandbox, and to another or none for the coordinator. */
+    Optional<Path> replacedFolder() {
+        return mounted.stream()
+                .filter(FolderIdentity::hasChanged)
+                .map(FolderIdentity::path)
+                .findFirst();
     }
 
     long pid() {
@@ -108,12 +122,13 @@ final class EngineProcess {
         return process.info().commandLine().orElse("").endsWith(" quorate-guard");
     }
 
-    private static EngineProcess start(EngineSettings settings) throws IOException, InterruptedException {
+    private static EngineProcess start(EngineSettings settings, List<FolderIdentity> mounted)
+            throws IOException, InterruptedException {
         Files.createDirectories(settings.folder());
         Files.createDirectories(settings.scratch());
         // It holds Spark's secret and the store's credentials, and a temporary file is readable by its owner only.
         Path draft = Files.createTempFile(settings.folder(), "engine", ".draft");
-        Files.writeString(draft, propertiesText(settings));
+        Files.writeString(draft, propertiesText(settings, mounted));
         Files.move(draft, propertiesFile(settings), StandardCopyOption.ATOMIC_MOVE);
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
@@ -135,7 +150,7 @@ final class EngineProcess {
         ProcessHandle engine = settings.sandbox().isPresent() ? childOf(process) : process.toHandle();
         LOG.info("started the engine as process {}", engine.pid());
         Files.writeString(settings.folder().resolve("engine.pid"), engine.pid() + "\n");
-        return new EngineProcess(engine, Optional.of(process), settings.folder());
+        return new EngineProcess(engine, Optional.of(process), settings.folder(), mounted);
     }
 
     /** The sandbox's own process stands in if it has ended already, so that its end is reported as the engine's. */
@@ -164,13 +179,14 @@ final class EngineProcess {
     }
 
     /** The same settings give the same text. Its first line stands for those that are not properties. */
-    private static String propertiesText(EngineSettings settings) throws IOException {
+    private static String propertiesText(EngineSettings settings, List<FolderIdentity> mounted) throws IOException {
         Properties properties = new Properties();
         properties.putAll(settings.properties());
         StringWriter text = new StringWriter();
         properties.store(text, null);
         String launch = Hashing.sha256()
-                .hashUnencodedChars(settings.javaArguments() + "" + settings.environment() + settings.sandbox())
+                .hashUnencodedChars(
+                        settings.javaArguments() + "" + settings.environment() + settings.sandbox() + mounted)
                 .toString();
         return text.toString()
                 .lines()

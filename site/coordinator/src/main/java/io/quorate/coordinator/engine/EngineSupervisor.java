@@ -130,14 +130,13 @@ public final class EngineSupervisor {
             if (!process.isRunning()) {
                 return Optional.of(process.describeExit());
             }
-            // Without that file it could not be reached again, and a sandbox cannot see a folder that is made anew.
-            if (attached().isPresent()
-                    && (!Files.exists(control)
-                            || settings.sandbox()
-                                    .filter(Sandbox::hasLostAFolder)
-                                    .isPresent())) {
-                return Optional.of(
-                        "the engine's temporary files were deleted, from " + settings.scratch() + " or its sandbox");
+            // Without that file it could not be reached again.
+            if (attached().isPresent() && !Files.exists(control)) {
+                return Optional.of("the engine's temporary files were deleted, from " + settings.scratch());
+            }
+            Optional<Path> replaced = process.replacedFolder();
+            if (replaced.isPresent()) {
+                return Optional.of("the engine's folder " + replaced.get() + " was deleted, replaced or mounted over");
             }
             if (attached().filter(EngineConnection::wasHeard).isPresent()) {
                 watch.heard(now);

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.quorate.coordinator.store.FolderIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,8 +48,14 @@ public record Sandbox(List<Path> readable, List<Path> writable, List<Path> hidde
         }
     }
 
-    boolean hasLostAFolder() {
-        return !Files.exists(temporary) || !writable.stream().allMatch(Files::exists);
+    /**
+     * The folders that an engine would write to if it were started now. It keeps those for as long as it runs, whatever their
+     * paths lead to later.
+     */
+    List<FolderIdentity> writableFolders() {
+        return Stream.concat(writable.stream(), Stream.of(temporary))
+                .map(FolderIdentity::afterCreating)
+                .toList();
     }
 
     /** Only while no engine runs. */

@@ -94,6 +94,9 @@ final class InputChecker {
                     && !repairs.containsKey(file.getDigest())
                     && found.getDifferingPathsCount() < MAX_DIFFERING_PATHS) {
                 found.addDifferingPaths(file.getPath());
+                if (present == file.getLengthBytes()) {
+                    found.setChangedPath(file.getPath());
+                }
             }
             if (present >= file.getLengthBytes()) {
                 continue;

@@ -64,6 +64,32 @@ class SandboxTest {
                 .isEmpty();
     }
 
+    /** The sandbox's mount follows the folder that was moved away, so that engine would go on writing into it. */
+    @Test
+    void anEngineIsAdoptedOnlyWhileItsFoldersAreTheSame() throws Exception {
+        assumeThatItRuns(sandboxOf(site).around(List.of("true")));
+        EngineSettings settings = idleEngineIn(site);
+        EngineProcess first = EngineProcess.adoptOrStart(settings);
+        try {
+            while (!Files.exists(site.resolve("engine/tmp/started"))) {
+                Thread.sleep(20);
+            }
+            EngineProcess adopted = EngineProcess.adoptOrStart(settings);
+            assertThat(adopted.pid()).isEqualTo(first.pid());
+            assertThat(adopted.replacedFolder()).isEmpty();
+
+            Files.move(settings.scratch(), site.resolve("former"));
+            Files.createDirectory(settings.scratch());
+
+            assertThat(adopted.replacedFolder()).contains(settings.scratch());
+            EngineProcess second = EngineProcess.adoptOrStart(settings);
+            second.stop(Duration.ZERO);
+            assertThat(second.pid()).isNotEqualTo(first.pid());
+        } finally {
+            first.stop(Duration.ZERO);
+        }
+    }
+
     /** Ctrl-C ends the sandbox's process too. In a container nobody then reaps the engine. */
     @Test
     void anEngineIsStoppedThoughNobodyReapsIt() throws Exception {
@@ -82,13 +108,7 @@ class SandboxTest {
 
         public static void main(String[] arguments) throws Exception {
             Path site = Path.of(arguments[0]);
-            EngineProcess engine = EngineProcess.adoptOrStart(new EngineSettings(
-                    site.resolve("engine"),
-                    site.resolve("engine/scratch"),
-                    List.of("-Xmx64m", "-cp", CLASSPATH, IdleEngine.class.getName()),
-                    ImmutableSortedMap.of(),
-                    ImmutableSortedMap.of(),
-                    Optional.of(sandboxOf(site))));
+            EngineProcess engine = EngineProcess.adoptOrStart(idleEngineIn(site));
             while (!Files.exists(site.resolve("engine/tmp/started"))) {
                 Thread.sleep(20);
             }
@@ -109,6 +129,16 @@ class SandboxTest {
             Files.createFile(Path.of("started"));
             Thread.currentThread().join();
         }
+    }
+
+    private static EngineSettings idleEngineIn(Path site) {
+        return new EngineSettings(
+                site.resolve("engine"),
+                site.resolve("engine/scratch"),
+                List.of("-Xmx64m", "-cp", CLASSPATH, IdleEngine.class.getName()),
+                ImmutableSortedMap.of(),
+                ImmutableSortedMap.of(),
+                Optional.of(sandboxOf(site)));
     }
 
     private static Sandbox sandboxOf(Path site) {

@@ -12,6 +12,7 @@ import io.quorate.protocol.wire.CustodyMessage;
 import io.quorate.protocol.wire.DamagedInput;
 import io.quorate.protocol.wire.Fetch;
 import io.quorate.protocol.wire.Manifest;
+import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.store.HashMemory;
 import io.quorate.store.InputFile;
 import io.quorate.store.StoredFile;
@@ -51,6 +52,45 @@ class InputCustodyTest {
         federation.run(2_000);
         assertThat(a.custody().holds("d", "night")).isTrue();
         assertThat(a.custody().view().getDatasets(0).getHoldersList()).containsExactly("a", "b", "c", "d");
+    }
+
+    @Test
+    void aSiteThatHasNotLookedAtItsStoreDoesNotCallItselfAHolder() throws IOException {
+        federation.run(2_000);
+        Files.delete(file);
+        for (Path blob : a.files("blobs")) {
+            Files.delete(blob);
+        }
+
+        a.restart();
+
+        assertThat(a.custody().view().getDatasets(0).getHoldersList()).doesNotContain("a");
+    }
+
+    @Test
+    void aCopyInWhichHashingFoundOtherBytesIsNotCalledWhole() throws IOException {
+        federation.run(2_000);
+        damage(2);
+        // The engine remembers the digests that it finds when it hashes a folder.
+        ManifestFile changed = a.store
+                .inputs()
+                .index("f1", FILE_BYTES, List.of(a.store.inputs().hash("in", "f1", 0, FILE_BYTES)));
+        a.store
+                .hashMemory()
+                .remember(
+                        "in",
+                        Manifests.of(List.of(changed)),
+                        HashMemory.stampsOf("in", a.store.inputs().list("in"), 0));
+        a.survey("in");
+        federation.run(2_000);
+        assertThat(a.custody().view().getDatasets(0).getProblem()).contains("other bytes in f1");
+        assertThat(federation.site("b").custody().view().getDatasets(0).getHoldersList())
+                .doesNotContain("a");
+
+        Files.write(file, original);
+        a.survey("in");
+        federation.run(2_000);
+        assertThat(a.custody().view().getDatasets(0).getHoldersList()).contains("a");
     }
 
     /** So little is cut off that a job's budget would mend it, but no job runs. */

@@ -1,0 +1,11 @@
+package io.quorate.client;
+
+import java.util.Optional;
+
+/**
+ * What came of refilling one dataset at one site.
+ *
+ * @param wereFilesSent some of the site's files were missing or damaged, and were sent to it
+ * @param lack why the site still lacks the dataset; empty once it has read all files, and signed for them
+ */
+public record Refilled(boolean wereFilesSent, Optional<String> lack) {}

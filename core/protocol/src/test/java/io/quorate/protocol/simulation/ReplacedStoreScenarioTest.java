@@ -1,0 +1,61 @@
+package io.quorate.protocol.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.protocol.wire.StoreEvent;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** P21 and P26: site a gets another store while it runs, and its output is too large to copy. */
+class ReplacedStoreScenarioTest {
+    private static final long FIVE_MINUTES = 300_000;
+
+    private final Scenario scenario = new Scenario();
+    private final Node a = scenario.site("a");
+
+    @BeforeEach
+    void commitAJobAndPassItsFirstHourlyScrub() {
+        scenario.run(scenario.job("night").writing(1_000_000, 1_000_000_000));
+        scenario.pass(scenario.world.timing().scrubMillis() + 60_000);
+    }
+
+    @Test
+    void theSiteIsNotReadyUntilItHasMadeUpForWhatTheNewStoreLacks() {
+        a.store().decisions.wipe();
+        replaceStore();
+        assertThat(a.isReady()).isFalse();
+
+        scenario.pass(FIVE_MINUTES);
+
+        assertThat(a.isReady()).isTrue();
+        assertThat(scenario.fewestCopies()).isGreaterThan(1);
+        assertThat(a.store().decisions.list(Set.of()).getStoredNames().getDecidedList())
+                .contains("outcome/night");
+    }
+
+    @Test
+    void theSiteLooksForItsInputInTheNewStore() {
+        a.store().input().wipe();
+
+        replaceStore();
+
+        assertThat(a.core().view().getCustody().getDatasets(0).getHoldersList()).doesNotContain("a");
+    }
+
+    @Test
+    void itsPeersDoNotWaitForASiteWhoseRecomputedPartsNeverReachItsStore() {
+        a.store().misplacesParts = true;
+        replaceStore();
+
+        scenario.pass(FIVE_MINUTES);
+
+        assertThat(scenario.fewestCopies()).isGreaterThan(1);
+    }
+
+    private void replaceStore() {
+        a.store().loseParts();
+        a.fromStore(StoreEvent.newBuilder().setReplaced(true).build());
+        scenario.pass(200);
+    }
+}

@@ -1,0 +1,79 @@
+package io.quorate.coordinator.store;
+
+import io.quorate.protocol.wire.StoreCommand;
+import io.quorate.protocol.wire.StoreEvent;
+import io.quorate.store.Store;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Notices that the store was mounted, swapped or restored under the running site. There are two signs: a local store's path
+ * leads to another folder, or the latest decision that was seen in the store is gone. The second works for every kind of
+ * store, since nothing deletes a decision, and a backup that lacks a result or a dataset lacks its decision too.
+ */
+public final class StoreWatch {
+    private static final Logger LOG = LoggerFactory.getLogger(StoreWatch.class);
+
+    /** A look costs one or two questions about a file's length. */
+    private static final long LOOK_MILLIS = 2_000;
+
+    private final Store store;
+    private final Consumer<StoreEvent> events;
+    private Optional<FolderIdentity> folder;
+    private volatile Optional<String> latestDecision;
+    private Optional<String> seenDecision = Optional.empty();
+
+    /** @param latestDecision the name that the site learned of last, before this start */
+    public StoreWatch(Store store, URI location, Optional<String> latestDecision, Consumer<StoreEvent> events) {
+        this.store = store;
+        this.events = events;
+        this.latestDecision = latestDecision;
+        folder = Optional.of(location)
+                .filter(uri -> uri.getScheme().equals("file"))
+                .map(uri -> FolderIdentity.afterCreating(Path.of(uri.getPath())));
+    }
+
+    /** Looks from now on, on a thread of its own, since a store may hang. */
+    public void start(ThreadFactory threads) {
+        var unused = Executors.newSingleThreadScheduledExecutor(threads)
+                .scheduleWithFixedDelay(this::look, 0, LOOK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** Takes each command that the store is given, from any thread. */
+    public void note(StoreCommand command) {
+        command.getSaveDecisions().getByNameMap().keySet().forEach(name -> latestDecision = Optional.of(name));
+    }
+
+    void look() {
+        if (folder.filter(FolderIdentity::hasChanged).isPresent()) {
+            folder = folder.map(former -> FolderIdentity.of(former.path()));
+            report("its path leads to another folder");
+        }
+        try {
+            if (seenDecision.isPresent() && !store.decisions().has(seenDecision.get())) {
+                report("it has lost the decision on " + seenDecision.get());
+            }
+            Optional<String> latest = latestDecision;
+            if (!latest.equals(seenDecision) && store.decisions().has(latest.orElseThrow())) {
+                seenDecision = latest;
+            }
+        } catch (IOException | RuntimeException failure) {
+            // A store that fails is not a new one, and the site's own commands report its failure.
+            LOG.debug("could not look at the store: {}", failure.toString());
+        }
+    }
+
+    private void report(String sign) {
+        LOG.warn("the store was mounted, swapped or restored: {}. The site checks all that it holds", sign);
+        seenDecision = Optional.empty();
+        events.accept(StoreEvent.newBuilder().setReplaced(true).build());
+    }
+}
