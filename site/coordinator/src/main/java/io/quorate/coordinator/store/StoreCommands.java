@@ -1,7 +1,6 @@
 package io.quorate.coordinator.store;
 
 import com.google.protobuf.ByteString;
-import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.Purge;
 import io.quorate.protocol.wire.StoreCommand;
 import io.quorate.protocol.wire.StoreEvent;
@@ -11,7 +10,6 @@ import io.quorate.store.WrongBytesException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -100,8 +98,9 @@ final class StoreCommands {
                 }
                 case KIND_NOT_SET -> throw new IllegalArgumentException("a store command has no kind");
             };
-        } catch (IOException | RuntimeException failure) {
-            // Hadoop's file systems report some faults unchecked, such as a host that cannot be resolved.
+        } catch (IOException | RuntimeException | StackOverflowError | LinkageError failure) {
+            // Hadoop's file systems report some faults unchecked, such as a host that cannot be resolved,
+            // or a class that an add-on lacks.
             LOG.warn("the store failed at {}: {}", command.getKindCase(), failure.toString());
             return event.setError(failure.toString());
         }
@@ -120,9 +119,9 @@ final class StoreCommands {
         }
         Set<ByteString> unused = new HashSet<>();
         try {
-            unused.addAll(fileDigests(digest));
+            forEachFileDigest(digest, unused::add);
             for (ByteString kept : purge.getKeptManifestsList()) {
-                fileDigests(kept).forEach(unused::remove);
+                forEachFileDigest(kept, unused::remove);
             }
         } catch (WrongBytesException unreadable) {
             // Any index or repair may belong to a dataset that stays. Those that do not will become leftovers.
@@ -139,13 +138,11 @@ final class StoreCommands {
     }
 
     /** None for a manifest that this site never had, or lost: at worst an index is rebuilt, or left behind. */
-    private List<ByteString> fileDigests(ByteString manifestDigest) throws IOException {
+    private void forEachFileDigest(ByteString manifestDigest, Consumer<ByteString> action) throws IOException {
         try {
-            return store.blobs().readManifest(manifestDigest).getFilesList().stream()
-                    .map(ManifestFile::getDigest)
-                    .toList();
+            store.blobs().forEachFileDigest(manifestDigest, action);
         } catch (FileNotFoundException lost) {
-            return List.of();
+            LOG.debug("a purge passes over a manifest: {}", lost.toString());
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.quorate.coordinator.store;
 
+import io.quorate.coordinator.core.Threads;
 import io.quorate.protocol.wire.StoreCommand;
 import io.quorate.protocol.wire.StoreEvent;
 import io.quorate.store.Store;
@@ -8,8 +9,6 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,9 +41,12 @@ public final class StoreWatch {
     }
 
     /** Looks from now on, on a thread of its own, since a store may hang. */
-    public void start(ThreadFactory threads) {
-        var unused = Executors.newSingleThreadScheduledExecutor(threads)
-                .scheduleWithFixedDelay(this::look, 0, LOOK_MILLIS, TimeUnit.MILLISECONDS);
+    public void start() {
+        Threads.repeat(
+                Executors.newSingleThreadScheduledExecutor(Threads.essential("store-watch")),
+                0,
+                LOOK_MILLIS,
+                this::look);
     }
 
     /** Takes each command that the store is given, from any thread. */
