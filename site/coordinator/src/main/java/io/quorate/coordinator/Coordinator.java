@@ -209,7 +209,7 @@ final class Coordinator implements CoreShell {
 
     /** An ordinary catch-up is over before the first look. */
     private void logRegister() {
-        var unused = loop.call(SiteCore::registerTrouble)
+        var unused = loop.read(SiteCore::registerTrouble)
                 .thenAcceptAsync(
                         trouble -> {
                             if (!trouble.orElse("").equals(loggedTrouble)) {

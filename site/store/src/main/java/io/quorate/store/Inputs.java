@@ -19,23 +19,19 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.Future;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 
 /** Datasets' files: taking them in, hashing them, and reading them checked. A root is a folder of the store. */
 public final class Inputs {
     /** A lost disk takes thousands of files, and an object store answers each lookup slowly. */
     private static final int MOST_MISSES = 16;
-
-    private static final Pattern REPAIR = Pattern.compile("([0-9a-f]{64})/([0-9]{1,18})");
 
     private final Volume volume;
     private final StoreKey key;
@@ -314,17 +310,31 @@ public final class Inputs {
         ChunkIndex.write(volume, key, file.getDigest(), ChunkSums.ofDigests(chunkDigests));
     }
 
-    /** The length of each chunk's repair, by the file's digest and the chunk's number. A damaged one may be short. */
-    public Map<ByteString, SortedMap<Long, Long>> listRepairs() throws IOException {
-        Map<ByteString, SortedMap<Long, Long>> repairs = new HashMap<>();
-        for (StoredFile file : volume.list(StorePaths.REPAIRS)) {
-            Matcher name = REPAIR.matcher(file.path());
-            if (name.matches()) {
-                repairs.computeIfAbsent(ByteString.fromHex(name.group(1)), digest -> new TreeMap<>())
-                        .put(Long.parseLong(name.group(2)), file.lengthBytes());
+    /** The digests of those of the manifest's files that may have repairs. */
+    public Set<ByteString> repairedFiles(Manifest manifest) throws IOException {
+        Set<ByteString> digests =
+                manifest.getFilesList().stream().map(ManifestFile::getDigest).collect(Collectors.toSet());
+        Set<ByteString> repaired = new HashSet<>();
+        volume.forEachName(StorePaths.REPAIRS, name -> {
+            if (StorePaths.isDigest(name) && digests.contains(ByteString.fromHex(name))) {
+                repaired.add(ByteString.fromHex(name));
             }
-        }
-        return repairs;
+        });
+        return repaired;
+    }
+
+    /** How much of the file its repairs cover, from this chunk on. One that has been cut short does not count. */
+    public long repairedBytes(ManifestFile file, long firstChunk) throws IOException {
+        LongAdder bytes = new LongAdder();
+        String folder = StorePaths.repairs(file.getDigest());
+        volume.forEachName(folder, name -> {
+            Long chunk = Longs.tryParse(name);
+            if (chunk != null && chunk >= firstChunk && chunk < Manifests.countChunks(file.getLengthBytes())) {
+                long whole = Manifests.chunkBytes(file.getLengthBytes(), chunk);
+                bytes.add(volume.presentBytes(folder + "/" + name) == whole ? whole : 0);
+            }
+        });
+        return bytes.sum();
     }
 
     /** Takes one of a manifest's files, for {@link StorePaths#uploadRoot}. It replaces a damaged one. */

@@ -16,7 +16,6 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 
 /**
  * Finds what a store holds beyond what is needed. It knows nothing of output, nor of delivered files.
@@ -25,8 +24,6 @@ import java.util.regex.Pattern;
  * the paths whose ages were saved, so that they go on ageing, and then others at random, so that each has its turn.
  */
 public final class Leftovers {
-    private static final Pattern DIGEST = Pattern.compile("[0-9a-f]{64}");
-
     /** About 50,000 for each GiB of heap. With their ages, two samples then take a twentieth of it. */
     private static final int SAMPLE_PATHS =
             (int) (Math.max(1L << 30, Runtime.getRuntime().maxMemory()) / 20_000);
@@ -146,7 +143,7 @@ public final class Leftovers {
     private void forEachEntry(List<String> folders, Volume.NameAction action) throws IOException {
         for (String folder : folders) {
             volume.forEachName(folder, name -> {
-                if (DIGEST.matcher(name).matches()) {
+                if (StorePaths.isDigest(name)) {
                     action.accept(folder + "/" + name);
                 }
             });

@@ -9,6 +9,7 @@ import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.ManifestFile;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The store's layout, and the rule that keeps every path inside it. A bad path is an {@link IllegalArgumentException}. */
@@ -26,6 +27,8 @@ public final class StorePaths {
     static final String CHECKSUMS = HASHED + "/checksums";
     static final String OVERFLOW = "quorate-overflow";
     static final List<String> RESERVED = List.of(DRAFTS, HASHED, BLOBS, INDEXES, OUTPUTS, REPAIRS, REGISTER, OVERFLOW);
+
+    private static final Pattern DIGEST = Pattern.compile("[0-9a-f]{64}");
 
     private StorePaths() {}
 
@@ -105,6 +108,10 @@ public final class StorePaths {
     static boolean isNamedByContent(String path) {
         return Stream.of(BLOBS, UPLOADS, INDEXES, REPAIRS, CHECKSUMS)
                 .anyMatch(folder -> path.startsWith(folder + "/") || path.startsWith(overflowOf(folder) + "/"));
+    }
+
+    static boolean isDigest(String name) {
+        return DIGEST.matcher(name).matches();
     }
 
     private static String hex(ByteString digest) {

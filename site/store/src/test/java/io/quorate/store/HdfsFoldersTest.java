@@ -27,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class HdfsFoldersTest {
     private static final int MAX_ENTRIES = 12;
+    private static final Map<String, String> SETTINGS = Map.of("fs.small.impl", SmallFolders.class.getName());
 
     /** As in HDFS, a folder takes only so many entries, and a rename replaces nothing. */
     public static final class SmallFolders extends RawLocalFileSystem {
@@ -69,12 +70,28 @@ class HdfsFoldersTest {
 
     @BeforeEach
     void open() throws IOException {
-        store = Store.open("small://" + folder, Map.of("fs.small.impl", SmallFolders.class.getName()), Fixtures.KEY);
+        store = Store.open("small://" + folder, SETTINGS, Fixtures.KEY);
     }
 
     @AfterEach
     void close() throws IOException {
         store.close();
+    }
+
+    @Test
+    void theRepairsOfOneDatasetAreFoundAmongMoreThanAFolderTakes() throws IOException {
+        for (int seed = 0; seed <= MAX_ENTRIES; seed++) {
+            ManifestFile file = deliverAndIndex(seed);
+            try (Volume volume = new OverflowingVolume(URI.create("small://" + folder), SETTINGS)) {
+                Draft.write(volume, StorePaths.repair(file.getDigest(), 0), new byte[5]);
+                Draft.write(volume, StorePaths.repair(file.getDigest(), 1), new byte[1]);
+            }
+            assertThat(store.inputs().repairedFiles(Manifests.of(List.of(file))))
+                    .containsExactly(file.getDigest());
+            assertThat(store.inputs().repairedBytes(file, 0))
+                    .as("the first is cut short")
+                    .isEqualTo(1);
+        }
     }
 
     @Test

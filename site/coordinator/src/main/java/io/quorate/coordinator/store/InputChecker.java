@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -52,9 +53,9 @@ final class InputChecker {
     private InputChecked check(CheckInput command, long maxBytes) throws IOException {
         Manifest manifest = manifests.read(command.getManifestDigest(), maxBytes);
         InputChecked.Builder found = InputChecked.newBuilder();
-        Map<ByteString, SortedMap<Long, Long>> repairs = inputs.listRepairs();
+        Set<ByteString> repaired = inputs.repairedFiles(manifest);
         for (var files : NeededFiles.byRoot(manifest, command.getRoot()).entrySet()) {
-            findMissing(files.getKey(), files.getValue(), repairs, maxBytes, found);
+            findMissing(files.getKey(), files.getValue(), repaired, maxBytes, found);
         }
 
         SortedMap<Integer, SortedSet<Long>> suspects = new TreeMap<>();
@@ -76,11 +77,7 @@ final class InputChecker {
     }
 
     private void findMissing(
-            String root,
-            List<ManifestFile> files,
-            Map<ByteString, SortedMap<Long, Long>> repairs,
-            long maxBytes,
-            InputChecked.Builder found)
+            String root, List<ManifestFile> files, Set<ByteString> repaired, long maxBytes, InputChecked.Builder found)
             throws IOException {
         Map<String, Long> lengths = new HashMap<>();
         List<StoredFile> listing = inputs.listBound(root, files, maxBytes, manifests.hasMoreRoomThan(maxBytes));
@@ -91,7 +88,7 @@ final class InputChecker {
             boolean differs = present < file.getLengthBytes()
                     || !hashed.getOrDefault(file.getPath(), file).getDigest().equals(file.getDigest());
             if (differs
-                    && !repairs.containsKey(file.getDigest())
+                    && !repaired.contains(file.getDigest())
                     && found.getDifferingPathsCount() < MAX_DIFFERING_PATHS) {
                 found.addDifferingPaths(file.getPath());
                 if (present == file.getLengthBytes()) {
@@ -103,12 +100,8 @@ final class InputChecker {
             }
             long firstChunk = present / CHUNK_BYTES;
             long missing = file.getLengthBytes() - firstChunk * CHUNK_BYTES;
-            for (var repair : repairs.getOrDefault(file.getDigest(), new TreeMap<>())
-                    .tailMap(firstChunk)
-                    .entrySet()) {
-                if (repair.getValue() == Manifests.chunkBytes(file.getLengthBytes(), repair.getKey())) {
-                    missing -= repair.getValue();
-                }
+            if (repaired.contains(file.getDigest())) {
+                missing -= inputs.repairedBytes(file, firstChunk);
             }
             if (missing > 0) {
                 found.setMissingBytes(found.getMissingBytes() + missing).setMissingPath(file.getPath());
