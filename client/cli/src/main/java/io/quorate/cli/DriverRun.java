@@ -1,5 +1,6 @@
 package io.quorate.cli;
 
+import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.quorate.client.QuorateException;
@@ -11,7 +12,11 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -32,12 +37,18 @@ abstract class DriverRun implements Backend {
 
     final WithheldReceipts receipts = new WithheldReceipts();
 
+    private final Path trash;
     private final AtomicBoolean finished = new AtomicBoolean();
     private volatile Optional<QuorateException> problem = Optional.empty();
     private Path scratch;
 
-    DriverRun(Terminal terminal) {
+    DriverRun(Terminal terminal, Path home) {
         this.terminal = terminal;
+        String now = DateTimeFormatter.ofPattern("uuuuMMdd-HHmmss")
+                .format(Instant.now().atOffset(ZoneOffset.UTC));
+        trash = home.toAbsolutePath()
+                .resolve("trash")
+                .resolve(now + "-" + ProcessHandle.current().pid());
     }
 
     /** Throws {@link QuorateException} if the job has no outcome. */
@@ -61,7 +72,8 @@ abstract class DriverRun implements Backend {
         PrintStream before = System.out;
         System.setOut(terminal.json() ? terminal.err() : terminal.out());
         try {
-            Launcher.run(jar, words, splitBytes.map(OptionalLong::of).orElse(OptionalLong.empty()), scratch, this);
+            Launcher.run(
+                    jar, words, splitBytes.map(OptionalLong::of).orElse(OptionalLong.empty()), scratch, trash, this);
         } catch (IllegalArgumentException e) {
             note(QuorateException.refused(e.getMessage()));
         } catch (IOException e) {
@@ -140,6 +152,27 @@ abstract class DriverRun implements Backend {
         return problem.map(first -> first.kind().exitCode()).orElse(Subcommand.DONE);
     }
 
+    private void reportTrash() {
+        if (!Files.isDirectory(trash)) {
+            return;
+        }
+        if (Iterables.all(
+                MoreFiles.fileTraverser().breadthFirst(trash), MoreFiles.isDirectory(LinkOption.NOFOLLOW_LINKS))) {
+            delete(trash);
+        } else {
+            terminal.warn("the driver removed files that a cluster might have left on this disk. They are kept in "
+                    + trash + "; delete that folder if you do not need them");
+        }
+    }
+
+    private void delete(Path folder) {
+        try {
+            MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+        } catch (IOException e) {
+            terminal.warn("cannot delete " + folder + ": " + e);
+        }
+    }
+
     /** Whether this was the first call. */
     private boolean finish() {
         if (finished.getAndSet(true)) {
@@ -147,13 +180,10 @@ abstract class DriverRun implements Backend {
         }
         receipts.restoreAll(terminal::warn);
         close();
+        reportTrash();
+        delete(scratch);
         problem.ifPresent(first -> terminal.complain(first.getMessage()));
         terminal.result(Json.object("jobs", jobs, "error", problem.map(QuorateException::getMessage)), List.of());
-        try {
-            MoreFiles.deleteRecursively(scratch, RecursiveDeleteOption.ALLOW_INSECURE);
-        } catch (IOException e) {
-            terminal.warn("cannot delete " + scratch + ": " + e);
-        }
         return true;
     }
 }

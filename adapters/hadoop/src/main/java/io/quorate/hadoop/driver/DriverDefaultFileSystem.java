@@ -1,16 +1,21 @@
 package io.quorate.hadoop.driver;
 
+import io.quorate.hadoop.driver.SharedDisk.Side;
 import io.quorate.hadoop.task.QuorateFileSystem;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.DelegateToFileSystem;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.ParentNotDirectoryException;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.util.Progressable;
@@ -20,7 +25,7 @@ import org.apache.hadoop.util.Progressable;
  * It has the scheme of the tasks' default file system, so a path that the driver qualifies equals a split's.
  */
 public final class DriverDefaultFileSystem extends QuorateFileSystem {
-    private final FileSystem disk = new DriverFileSystem();
+    private final FileSystem disk = new DriverFileSystem(Side.DEFAULT);
     private final FileSystem datasets = new DatasetFileSystem();
 
     /** The same for {@code FileContext}. */
@@ -32,6 +37,15 @@ public final class DriverDefaultFileSystem extends QuorateFileSystem {
         @Override
         public boolean isValidName(String name) {
             return true;
+        }
+
+        /** Hadoop would delete the target first, and so the source. */
+        @Override
+        public void renameInternal(Path source, Path target, boolean overwrite) throws IOException {
+            if (source.toUri().getPath().equals(target.toUri().getPath())) {
+                throw new FileAlreadyExistsException("the source " + source + " and the destination are the same");
+            }
+            super.renameInternal(source, target, overwrite);
         }
     }
 
@@ -127,12 +141,65 @@ public final class DriverDefaultFileSystem extends QuorateFileSystem {
         return at(path, (files, folder) -> files.mkdirs(folder, permission));
     }
 
+    /** By the rules of HDFS: a folder takes the source in, nothing is replaced, and no parent is made. */
     @Override
     public boolean rename(Path source, Path target) throws IOException {
         if (Namespace.mayNameADataset(source) || Namespace.mayNameADataset(target) || isInDataset(target)) {
             return datasets.rename(source, target);
         }
-        return at(source, (files, from) -> files.rename(from, withScheme("file", makeQualified(target))));
+        Path from = withScheme("file", makeQualified(source));
+        Path named = withScheme("file", makeQualified(target));
+        Path to =
+                Files.isDirectory(onDisk(named)) ? new Path(named, new Path(null, null, "./" + from.getName())) : named;
+        for (Path above = to.getParent(); above != null; above = above.getParent()) {
+            if (Files.isRegularFile(onDisk(above))) {
+                throw new ParentNotDirectoryException(above.toUri().getPath() + " (is not a directory)");
+            }
+        }
+        if (!exists(source)) {
+            return false;
+        }
+        if (to.equals(from)) {
+            return true;
+        }
+        return !Files.exists(onDisk(to), LinkOption.NOFOLLOW_LINKS)
+                && Files.isDirectory(onDisk(to.getParent()))
+                && !onDisk(to).startsWith(onDisk(from))
+                && at(source, (files, path) -> files.rename(path, to));
+    }
+
+    @Override
+    public void copyFromLocalFile(boolean move, boolean overwrite, Path source, Path target) throws IOException {
+        if (isInDataset(target)
+                || !Session.current().disk.copiesOntoItself(Side.DEFAULT, local(source), onDisk(target), move)) {
+            super.copyFromLocalFile(move, overwrite, source, target);
+        }
+    }
+
+    @Override
+    public void copyFromLocalFile(boolean move, boolean overwrite, Path[] sources, Path target) throws IOException {
+        if (sources.length != 1 && !getFileStatus(target).isDirectory()) {
+            throw new IOException("cannot copy several files to " + target + ", which is not a directory");
+        }
+        for (Path source : sources) {
+            copyFromLocalFile(move, overwrite, source, target);
+        }
+    }
+
+    @Override
+    public void copyToLocalFile(boolean move, Path source, Path target, boolean raw) throws IOException {
+        if (isInDataset(source)
+                || !Session.current().disk.copiesOntoItself(Side.LOCAL, onDisk(source), local(target), move)) {
+            super.copyToLocalFile(move, source, target, raw);
+        }
+    }
+
+    private java.nio.file.Path onDisk(Path path) {
+        return java.nio.file.Path.of(makeQualified(path).toUri().getPath());
+    }
+
+    private java.nio.file.Path local(Path path) throws IOException {
+        return getLocal(getConf()).pathToFile(path).toPath();
     }
 
     /** A driver that clears the place of its output {@code quorate:/data} must not lose the folder {@code /data}. */

@@ -1,5 +1,6 @@
 package io.quorate.hadoop.driver;
 
+import io.quorate.hadoop.driver.SharedDisk.Side;
 import io.quorate.hadoop.launch.Backend;
 import io.quorate.hadoop.launch.Program;
 import io.quorate.hadoop.launch.Step;
@@ -18,6 +19,7 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.apache.hadoop.mapreduce.counters.Limits;
+import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
 import org.apache.hadoop.mapreduce.util.ConfigUtil;
 
 /** One run of a driver. Hadoop makes its plug-ins by reflection, so they find this in a static field. Thread-safe. */
@@ -26,6 +28,7 @@ public final class Session {
 
     final Program program;
     final Namespace namespace = new Namespace(name -> filesOf(name).isPresent());
+    final SharedDisk disk;
     private final Backend backend;
     private final Map<String, NavigableMap<String, Long>> datasets = new ConcurrentHashMap<>();
     private final Map<Path, Integer> stepsByOutput = new HashMap<>();
@@ -35,6 +38,7 @@ public final class Session {
     private Session(Program program, Backend backend) {
         this.program = program;
         this.backend = backend;
+        disk = new SharedDisk(new Trash(program.trash()), reason -> refuseInput(new IOException(reason)));
     }
 
     /** The launcher calls this, once for each class loader. */
@@ -92,6 +96,10 @@ public final class Session {
             Backend.Result result = backend.run(step);
             if (step.output().orElse(null) instanceof Step.Folder folder) {
                 stepsByOutput.put(folder.path(), step.number());
+                if (result.failure().isEmpty()) {
+                    boolean isLocal = job.get(FileOutputFormat.OUTDIR).startsWith("file:");
+                    disk.jobWrote(isLocal ? Side.LOCAL : Side.DEFAULT, folder.path());
+                }
             } else if (step.output().orElse(null) instanceof Step.Dataset dataset && job.getNumReduceTasks() == 0) {
                 datasetsOfMaps.add(dataset.name());
                 datasets.remove(dataset.name());

@@ -34,7 +34,8 @@ public final class Launcher {
      * @throws IllegalArgumentException if there is no such driver
      * @throws InvocationTargetException with what the driver threw
      */
-    public static void run(Path jar, List<String> words, OptionalLong splitBytes, Path scratch, Backend backend)
+    public static void run(
+            Path jar, List<String> words, OptionalLong splitBytes, Path scratch, Path trash, Backend backend)
             throws IOException, InvocationTargetException {
         List<String> arguments = new ArrayList<>(words);
         List<Path> userJars = new ArrayList<>(List.of(jar.toAbsolutePath()));
@@ -44,7 +45,7 @@ public final class Launcher {
             userJars.addAll(InnerClassPath.unpack(open, scratch));
         }
         Path adapter = adapterJar();
-        Program program = new Program(adapter, libraries(), userJars, arguments, splitBytes, scratch);
+        Program program = new Program(adapter, libraries(), userJars, arguments, splitBytes, scratch, trash);
         ClassLoader hadoop = new URLClassLoader(
                 UserClassLoader.urls(Stream.concat(Stream.of(adapter), program.libraries().stream())
                         .toList()),
@@ -69,7 +70,13 @@ public final class Launcher {
 
     /** Loads the classes that a driver needs to submit a job, which goes nowhere. */
     public static void runSampleDriver(Path scratch) throws IOException, InvocationTargetException {
-        run(adapterJar(), List.of(SAMPLE_DRIVER, scratch.toString()), OptionalLong.empty(), scratch, new Nowhere());
+        run(
+                adapterJar(),
+                List.of(SAMPLE_DRIVER, scratch.toString()),
+                OptionalLong.empty(),
+                scratch,
+                scratch.resolve("trash"),
+                new Nowhere());
     }
 
     /** A main method may leave its jobs to other threads, and those may start more. */

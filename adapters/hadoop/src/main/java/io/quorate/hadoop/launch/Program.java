@@ -12,6 +12,7 @@ import java.util.OptionalLong;
  * @param userJars the driver's jar, then those in its {@code lib} folder
  * @param splitBytes empty to leave it to each job's configuration and input
  * @param scratch a folder that lasts as long as the driver
+ * @param trash where files go that the driver removes and a cluster might have kept. It need not exist
  */
 public record Program(
         Path adapter,
@@ -19,4 +20,5 @@ public record Program(
         List<Path> userJars,
         List<String> arguments,
         OptionalLong splitBytes,
-        Path scratch) {}
+        Path scratch,
+        Path trash) {}

@@ -33,6 +33,7 @@ public final class ReferenceCases {
         return Stream.of(
                         optionalParts(),
                         paths(),
+                        DriverFileCases.all(),
                         ordinaryJobs(),
                         services(),
                         unshippedFiles(),

@@ -1,0 +1,205 @@
+package io.quorate.hadoop.driver;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Keeps a driver's two file systems from destroying each other's files. On a cluster, the local disk and HDFS are apart,
+ * and one path can name a file in each. Here both are the submitter's disk.
+ *
+ * <p>A file belongs to the file systems through which the driver has read or written it. One of them may destroy a file
+ * that belongs to it alone, and is refused one that belongs to the other. A file that belongs to neither goes to the
+ * {@link Trash}, and comes back if the other file system looks for it. Thread-safe.
+ */
+final class SharedDisk {
+    /** The file system through which the driver makes a call. */
+    enum Side {
+        LOCAL("the local file system"),
+        DEFAULT("the default file system");
+
+        private final String description;
+
+        Side(String description) {
+            this.description = description;
+        }
+
+        Side other() {
+            return this == LOCAL ? DEFAULT : LOCAL;
+        }
+    }
+
+    private final Trash trash;
+    private final Function<String, IOException> refusal;
+    private final Map<Path, Set<Side>> owners = new HashMap<>();
+    private final Map<Path, Side> madeFolders = new HashMap<>();
+
+    SharedDisk(Trash trash, Function<String, IOException> refusal) {
+        this.trash = trash;
+        this.refusal = refusal;
+    }
+
+    synchronized void reads(Side side, Path file) throws IOException {
+        owners.computeIfAbsent(canonical(file), unused -> EnumSet.noneOf(Side.class))
+                .add(side);
+    }
+
+    synchronized void creates(Side side, Path file) throws IOException {
+        owners.put(canonical(file), EnumSet.of(side));
+    }
+
+    synchronized void makesFolder(Side side, Path folder) throws IOException {
+        if (!Files.exists(folder)) {
+            madeFolders.put(canonical(folder), side);
+        }
+    }
+
+    /** What the driver had deleted at the place of a job's output was an earlier output, which a cluster deletes too. */
+    synchronized void jobWrote(Side side, Path folder) throws IOException {
+        trash.empty(side, canonical(folder));
+        for (Path file : filesUnder(canonical(folder))) {
+            creates(side, file);
+        }
+    }
+
+    synchronized boolean ownsAlone(Side side, Path file) throws IOException {
+        return ownersOf(canonical(file)).equals(Set.of(side));
+    }
+
+    /** Refuses to show a gap that the other side has made, and closes it. */
+    synchronized void looksAt(Side side, Path path) throws IOException {
+        if (trash.holds(side.other()) && !Files.isDirectory(path)) {
+            refuseIfRemoved(side, canonical(path));
+        }
+    }
+
+    /** Also refuses Hadoop's copy of a folder onto itself, which has just made a namesake inside it and would never end. */
+    synchronized void lists(Side side, Path path) throws IOException {
+        Path folder = canonical(path);
+        refuseIfRemoved(side, folder);
+        Path namesake = folder.resolve(folder.toFile().getName());
+        if (madeFolders.remove(namesake, side.other()) && namesake.toFile().delete()) {
+            throw conflict("copying into", side.other(), folder);
+        }
+    }
+
+    private void refuseIfRemoved(Side side, Path path) throws IOException {
+        if (trash.restore(side.other(), path)) {
+            throw conflict("deleting or overwriting", side.other(), path);
+        }
+    }
+
+    /** Whether a copy from the other side has nothing to do, since its source is its target. */
+    synchronized boolean copiesOntoItself(Side to, Path source, Path target, boolean moves) throws IOException {
+        Path from = canonical(source);
+        boolean isIntoItsFolder = Files.isDirectory(target)
+                && canonical(target).equals(entry(source).getParent());
+        if (!from.equals(canonical(target)) && !isIntoItsFolder) {
+            return false;
+        }
+        // A driver often clears the target first.
+        if (!trash.restore(to, from) && !Files.exists(from)) {
+            return false;
+        }
+        for (Path file : filesUnder(from)) {
+            owners.put(file, moves ? EnumSet.of(to) : EnumSet.allOf(Side.class));
+        }
+        return true;
+    }
+
+    /** Call before a file or a whole folder is deleted or replaced. */
+    synchronized void removes(Side side, Path path) throws IOException {
+        for (Path file : ownFiles("deleting or overwriting", side, entry(path))) {
+            if (owners.remove(file) == null) {
+                trash.put(side, file);
+            }
+        }
+    }
+
+    /** Call before a file is appended to or truncated. */
+    synchronized void changes(Side side, Path file) throws IOException {
+        requireNotOfOther("changing", side, canonical(file));
+    }
+
+    interface Rename {
+        boolean run() throws IOException;
+    }
+
+    /** @param target the path that the source will have. A file that has it now is replaced */
+    synchronized boolean renames(Side side, Path source, Path target, Rename rename) throws IOException {
+        Path from = entry(source);
+        Path to = entry(target);
+        List<Path> files = ownFiles("renaming", side, from);
+        if (!from.equals(to) && Files.isRegularFile(from) && Files.isRegularFile(to)) {
+            removes(side, to);
+        }
+        if (!rename.run()) {
+            return false;
+        }
+        for (Path file : files) {
+            Set<Side> sides = owners.remove(file);
+            owners.compute(to.resolve(from.relativize(file)), (unused, earlier) -> sides);
+        }
+        return true;
+    }
+
+    private List<Path> ownFiles(String action, Side side, Path path) throws IOException {
+        List<Path> files = filesUnder(path);
+        for (Path file : files) {
+            requireNotOfOther(action, side, file);
+        }
+        return files;
+    }
+
+    private void requireNotOfOther(String action, Side side, Path file) throws IOException {
+        if (ownersOf(file).contains(side.other())) {
+            throw conflict(action, side, file);
+        }
+    }
+
+    private Set<Side> ownersOf(Path file) {
+        return owners.getOrDefault(file, Set.of());
+    }
+
+    private IOException conflict(String action, Side side, Path path) {
+        return refusal.apply(action + " " + path + " through " + side.description + " is refused, since the driver"
+                + " also uses it through " + side.other().description + ". Both are this machine's disk, so give"
+                + " the two different paths");
+    }
+
+    /** Hadoop's checksum files follow their files, and belong to nobody. */
+    private static List<Path> filesUnder(Path path) throws IOException {
+        if (!Files.exists(path, LinkOption.NOFOLLOW_LINKS)) {
+            return List.of();
+        }
+        try (Stream<Path> files = Files.find(
+                path, Integer.MAX_VALUE, (file, attributes) -> !attributes.isDirectory() && !isChecksum(file))) {
+            return files.toList();
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
+        }
+    }
+
+    static boolean isChecksum(Path file) {
+        return org.apache.hadoop.fs.ChecksumFileSystem.isChecksumFile(new org.apache.hadoop.fs.Path(file.toUri()));
+    }
+
+    /** With all links followed, whether or not the file exists. */
+    private static Path canonical(Path path) throws IOException {
+        return path.toFile().getCanonicalFile().toPath();
+    }
+
+    /** The same, but a link at the end stands for itself, as it does when it is deleted or renamed. */
+    private static Path entry(Path path) throws IOException {
+        return Files.isSymbolicLink(path) ? canonical(path.getParent()).resolve(path.getFileName()) : canonical(path);
+    }
+}

@@ -1,0 +1,78 @@
+package io.quorate.hadoop.driver;
+
+import io.quorate.hadoop.driver.SharedDisk.Side;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** Keeps the files that a driver has removed and that a cluster might have kept, each under its whole path. Not thread-safe. */
+final class Trash {
+    private final Path folder;
+
+    /** For the side that removed them: where the files lie now, by their former paths. */
+    private final Map<Side, NavigableMap<String, Path>> kept =
+            Map.of(Side.LOCAL, new TreeMap<>(), Side.DEFAULT, new TreeMap<>());
+
+    /** @param folder is made when it is first needed */
+    Trash(Path folder) {
+        this.folder = folder;
+    }
+
+    void put(Side side, Path file) throws IOException {
+        kept.get(side).putIfAbsent(file.toString(), moveIn(file));
+    }
+
+    boolean holds(Side side) {
+        return !kept.get(side).isEmpty();
+    }
+
+    /** Puts back what this side has removed at or under the path, and says whether there was anything. */
+    boolean restore(Side side, Path path) throws IOException {
+        List<String> names = keptUnder(side, path);
+        for (String name : names) {
+            Path file = Path.of(name);
+            if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
+                Path unused = moveIn(file);
+            }
+            Files.createDirectories(file.getParent());
+            Files.move(kept.get(side).remove(name), file);
+        }
+        return !names.isEmpty();
+    }
+
+    /** Deletes for good what this side has removed at or under the path. */
+    void empty(Side side, Path path) throws IOException {
+        for (String name : keptUnder(side, path)) {
+            Files.delete(kept.get(side).remove(name));
+        }
+    }
+
+    private List<String> keptUnder(Side side, Path path) {
+        // The character 0 follows the slash.
+        List<String> names =
+                new ArrayList<>(kept.get(side).subMap(path + "/", path + "0").keySet());
+        if (kept.get(side).containsKey(path.toString())) {
+            names.add(path.toString());
+        }
+        return names;
+    }
+
+    private Path moveIn(Path file) throws IOException {
+        // The file's own folder may have kept other users from it.
+        Files.createDirectories(
+                folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        Path place = folder.resolve(file.getRoot().relativize(file));
+        while (Files.exists(place, LinkOption.NOFOLLOW_LINKS)) {
+            place = place.resolveSibling(file.getFileName() + "." + System.nanoTime());
+        }
+        Files.createDirectories(place.getParent());
+        return Files.move(file, place);
+    }
+}
