@@ -10,12 +10,14 @@ import io.quorate.protocol.evidence.Receipts;
 import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Expiries;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.model.Signer;
 import io.quorate.protocol.wire.BindDataset;
 import io.quorate.protocol.wire.DatasetBinding;
+import io.quorate.protocol.wire.ExpiryCondition;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.Part;
@@ -31,6 +33,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -133,7 +136,7 @@ final class Datasets {
         if (bound.isPresent()) {
             requireSame(bound.get(), local.manifestDigest(), local.root());
             if (!bound.get().root().equals(local.root())) {
-                return adopt(name, bound.get().root(), Optional.empty(), deadline);
+                return adopt(name, bound.get().root(), Optional.empty(), TemporaryFiles.Adoption.BIND, deadline);
             }
         }
         return upload(BindDataset.newBuilder().setName(name), local, jobId, bound.isPresent(), deadline);
@@ -163,6 +166,9 @@ final class Datasets {
 
     private Holding upload(
             BindDataset.Builder request, LocalDataset local, Optional<String> jobId, boolean bound, Deadline deadline) {
+        if (!bound) {
+            TemporaryFiles.refuseToUpload(request.getName(), local);
+        }
         request.setRoot(local.root())
                 .addAllBaseRoots(Manifests.baseRoots(local.manifest()))
                 .setFromJob(jobId.orElse(""));
@@ -206,7 +212,12 @@ final class Datasets {
     }
 
     /** A name that is bound already is adopted again to refill a site, which must then read all that it holds. */
-    Holding adopt(String name, String path, Optional<ExpectedFiles> expected, Deadline deadline) {
+    Holding adopt(
+            String name,
+            String path,
+            Optional<ExpectedFiles> expected,
+            TemporaryFiles.Adoption temporary,
+            Deadline deadline) {
         String root = rootAt(path);
         Optional<BindDataset> bound = earlier(name, deadline).map(value -> Requests.datasetOf(value.getDataset()));
         if (bound.isPresent() && expected.isPresent()) {
@@ -220,6 +231,9 @@ final class Datasets {
         boolean repeat = bound.filter(dataset -> dataset.getRoot().equals(root)).isPresent();
         DatasetWitnesses.Agreement agreement = surveys.collectDelivered("dataset " + name, repeat, deadline);
         BindDataset.Builder request = BindDataset.newBuilder().setName(name).setRoot(root);
+        if (bound.isEmpty() && temporary == TemporaryFiles.Adoption.REFUSE) {
+            TemporaryFiles.refuseToAdopt(name, root, manifestOf(withFiles(request, agreement), deadline));
+        }
         if (bound.isEmpty() && expected.isPresent()) {
             require(
                     expected.get(),
@@ -290,6 +304,36 @@ final class Datasets {
                         Optional.empty(),
                         "the removal of dataset " + name)
                 .send(sites, register, signer, deadline);
+    }
+
+    /** Removes the dataset if the jobs that read it still have this checksum, and returns whether it did. */
+    boolean expire(String name, ByteString readersChecksum) {
+        RemoveDataset removal = RemoveDataset.newBuilder()
+                .setName(name)
+                .setCondition(ExpiryCondition.newBuilder()
+                        .setReadersChecksum(readersChecksum)
+                        .setNonce(UUID.randomUUID().toString()))
+                .build();
+        String subject = "the removal of dataset " + name;
+        Proposal verdict = new DestructiveRequest(
+                        Expiries.nameOf(removal),
+                        Request.newBuilder().setRemoveDataset(removal).build(),
+                        Proposal.Builder::setExpired,
+                        Optional.empty(),
+                        subject)
+                .send(sites, register, signer, Patience.after(sites.patience().answer()))
+                .value();
+        if (verdict.hasExpired()) {
+            var unused = register.offer(
+                    Proposal.newBuilder()
+                            .setName(Names.REMOVAL + name)
+                            .setRemoval(verdict.getExpired())
+                            .build(),
+                    sites.federation().sites(),
+                    subject,
+                    Patience.after(sites.patience().decision()));
+        }
+        return verdict.hasExpired();
     }
 
     /** The binding, which outlives the dataset's removal. */
