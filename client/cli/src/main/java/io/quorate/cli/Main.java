@@ -12,6 +12,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -93,6 +94,7 @@ public final class Main {
 
     private final PrintStream out;
     private final PrintStream err;
+    private final List<String> warnings = new CopyOnWriteArrayList<>();
 
     private final WarmUp warmUp = new WarmUp();
 
@@ -159,7 +161,7 @@ public final class Main {
     }
 
     Terminal terminal() {
-        return new Terminal(out, err, json);
+        return new Terminal(out, err, json, warnings);
     }
 
     private int badUsage(ParameterException problem, String... arguments) {

@@ -1,18 +1,36 @@
 package io.quorate.cli;
 
+import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
+import com.google.gson.JsonPrimitive;
 import java.io.PrintStream;
 import java.util.List;
 
-/** Results go to {@code out}, as text or as one JSON document. Progress and errors go to {@code err}. */
-record Terminal(PrintStream out, PrintStream err, boolean json) {
+/**
+ * Results go to {@code out}, as text or as one JSON document. Progress and errors go to {@code err}.
+ *
+ * @param warnings all so far, which the document takes in
+ */
+record Terminal(PrintStream out, PrintStream err, boolean json, List<String> warnings) {
 
     void result(JsonElement document, List<String> lines) {
         if (json) {
-            out.println(document);
+            out.println(withWarnings(document.getAsJsonObject()));
         } else {
             lines.forEach(out::println);
         }
+    }
+
+    private JsonObject withWarnings(JsonObject document) {
+        JsonArray all = document.has("warnings") ? document.getAsJsonArray("warnings") : new JsonArray();
+        for (String warning : warnings) {
+            if (!all.contains(new JsonPrimitive(warning))) {
+                all.add(warning);
+            }
+            document.add("warnings", all);
+        }
+        return document;
     }
 
     void note(String line) {
@@ -22,6 +40,7 @@ record Terminal(PrintStream out, PrintStream err, boolean json) {
     }
 
     void warn(String warning) {
+        warnings.add(warning);
         note("warning: " + warning);
     }
 

@@ -6,11 +6,13 @@ import static io.quorate.client.ResultFolder.TEMPORARY;
 import static io.quorate.transport.DurableFiles.sync;
 import static io.quorate.transport.DurableFiles.syncWithParents;
 
+import com.google.common.collect.Maps;
 import io.quorate.protocol.evidence.Receipts;
 import io.quorate.protocol.model.SignatureVerifier;
 import io.quorate.protocol.wire.Receipt;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.LinkedHashMap;
@@ -19,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 
 /**
  * Where a {@link ResultFolder} is written. Others may be reading it, so no part is ever renamed, and a folder that is
@@ -27,6 +30,9 @@ import java.util.function.Supplier;
  * @param withheld takes the receipt in the folder's place
  */
 record Destination(Path folder, Naming naming, Optional<WithheldReceipts> withheld) {
+    /** What a download that was broken off leaves behind. */
+    private static final Pattern LEFTOVER = Pattern.compile(TEMPORARY + "(.+-part-[rm]-\\d+|" + RECEIPT + ")");
+
     /** Whether parts are called {@code part-r-} or {@code part-m-}. */
     enum Naming {
         OF_REDUCES,
@@ -43,7 +49,7 @@ record Destination(Path folder, Naming naming, Optional<WithheldReceipts> withhe
         this(folder, naming, Optional.empty());
     }
 
-    /** Refuses to overwrite anything but this job's output. */
+    /** Replaces a file only beside this job's proven receipt. Without a receipt, each part that is there must be this job's. */
     void fill(SignatureVerifier verifier, Outcome outcome, Fetch fetch, Supplier<Receipt> receipt) {
         // Also before the lock, whose file the driver would see.
         requireNoOtherDriver();
@@ -53,7 +59,7 @@ record Destination(Path folder, Naming naming, Optional<WithheldReceipts> withhe
             // Without either mark, parts of maps may be Hadoop's own.
             boolean marked = names.contains(RECEIPT) || names.contains(SUCCESS);
             boolean ofMaps = naming == Naming.AS_FOUND
-                    ? marked && names.stream().anyMatch(name -> name.startsWith("part-m-"))
+                    ? marked && ResultFolder.hasPartsOfMaps(names, outcome)
                     : naming == Naming.OF_MAPS;
             Map<ResultFile, Path> files = new LinkedHashMap<>();
             for (ResultFile file : outcome.files()) {
@@ -67,17 +73,18 @@ record Destination(Path folder, Naming naming, Optional<WithheldReceipts> withhe
             FileTree tree = new FileTree(folder, files.values());
             List<Path> strangers = tree.strangers();
             requireNoOtherFiles(strangers);
-            if (names.contains(RECEIPT)
-                    && ResultFolder.findingIn(verifier, folder) instanceof Receipts.Proven proven
-                    && !outcome.isProvenBy(proven)) {
-                throw occupied(RECEIPT);
+            if (names.contains(RECEIPT)) {
+                requireOwnReceipt(verifier, outcome);
+            } else if (!names.contains(SUCCESS)
+                    && !holdsAll(Maps.filterValues(files, part -> Files.exists(part, LinkOption.NOFOLLOW_LINKS)))) {
+                throw occupied("parts that are not this job's");
             }
             boolean complete = names.contains(SUCCESS) && holdsAll(files);
             if (names.contains(SUCCESS) && !names.contains(RECEIPT) && !complete) {
                 throw occupied(SUCCESS);
             }
             for (Path stranger : strangers) {
-                if (stranger.getFileName().toString().startsWith(TEMPORARY)) {
+                if (LEFTOVER.matcher(stranger.getFileName().toString()).matches()) {
                     Files.deleteIfExists(stranger);
                 }
             }
@@ -104,6 +111,16 @@ record Destination(Path folder, Naming naming, Optional<WithheldReceipts> withhe
         }
     }
 
+    private void requireOwnReceipt(SignatureVerifier verifier, Outcome outcome) throws IOException {
+        Receipts.Finding finding = ResultFolder.findingIn(verifier, folder);
+        if (finding instanceof Receipts.Rejected rejected) {
+            throw occupied("a " + RECEIPT + " that this federation's file rejects (" + rejected.reason() + ")");
+        }
+        if (!outcome.isProvenBy((Receipts.Proven) finding)) {
+            throw occupied(RECEIPT);
+        }
+    }
+
     /** A driver may take every file of its output for data, so only another driver may fill that folder meanwhile. */
     private void requireNoOtherDriver() {
         try {
@@ -122,7 +139,7 @@ record Destination(Path folder, Naming naming, Optional<WithheldReceipts> withhe
             String path = folder.relativize(stranger).toString();
             if (!path.equals(RECEIPT)
                     && !path.equals(SUCCESS)
-                    && !name.startsWith(TEMPORARY)
+                    && !LEFTOVER.matcher(name).matches()
                     && !name.startsWith(".")) {
                 throw occupied(path);
             }

@@ -109,9 +109,7 @@ public final class Outcome {
                                     new ResultFile(file.getFolder(), part, file.getSha256(), file.getLengthBytes())))
                     .toList();
         }
-        boolean omitsEmpty = job().getSpecification().getParametersList().stream()
-                .anyMatch(parameter -> parameter.getName().equals(ResultFolder.OMIT_EMPTY_PARTS)
-                        && parameter.getValue().equals("true"));
+        boolean omitsEmpty = isSet(ResultFolder.OMIT_EMPTY_PARTS);
         List<Part> parts = parts();
         return IntStream.range(0, parts.size())
                 .filter(index -> !omitsEmpty || parts.get(index).getLengthBytes() > 0)
@@ -121,6 +119,12 @@ public final class Outcome {
                         parts.get(index).getSha256(),
                         parts.get(index).getLengthBytes()))
                 .toList();
+    }
+
+    boolean isSet(String name) {
+        return job().getSpecification().getParametersList().stream()
+                .anyMatch(parameter ->
+                        parameter.getName().equals(name) && parameter.getValue().equals("true"));
     }
 
     /** The folder to which the receipt, and so {@link #files}, is confined, if it is. */

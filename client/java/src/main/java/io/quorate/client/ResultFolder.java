@@ -36,6 +36,9 @@ public final class ResultFolder {
     /** A job with this parameter set to {@code true} has no file for an empty part, as with Hadoop's {@code LazyOutputFormat}. */
     public static final String OMIT_EMPTY_PARTS = "quorate.omit.empty.parts";
 
+    /** Hadoop's adapter sets this parameter to {@code true} for a job without reducers. */
+    private static final String MAP_ONLY = "map-only";
+
     /** Readers of such folders skip names that start with an underscore. */
     static final String TEMPORARY = "_temporary-";
 
@@ -50,6 +53,13 @@ public final class ResultFolder {
 
     static String nameOfMapsPart(int index) {
         return partName(index).replace("-r-", "-m-");
+    }
+
+    /** Whether all parts in a folder with these names must have Hadoop's names for those of a job without reducers. */
+    static boolean hasPartsOfMaps(Set<String> names, Outcome outcome) {
+        return outcome.isSet(MAP_ONLY)
+                && !outcome.hasFolders()
+                && names.stream().anyMatch(name -> name.startsWith("part-m-"));
     }
 
     /** Gives a trial's parts the names that Hadoop gives those of a job without reducers. */
@@ -103,9 +113,9 @@ public final class ResultFolder {
         try {
             Outcome outcome = readReceipt(verifier, folder, only);
             Map<String, Content> expected = new LinkedHashMap<>();
+            boolean ofMaps = hasPartsOfMaps(names(folder), outcome);
             for (ResultFile file : outcome.files()) {
-                String ofMap = nameOfMapsPart(file.part());
-                String path = !outcome.hasFolders() && Files.exists(folder.resolve(ofMap)) ? ofMap : file.path();
+                String path = ofMaps ? nameOfMapsPart(file.part()) : file.path();
                 if (!Files.isRegularFile(folder.resolve(path))) {
                     throw unverified(folder, path + " is missing");
                 }

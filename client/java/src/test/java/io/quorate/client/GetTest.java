@@ -18,6 +18,7 @@ import java.nio.file.StandardWatchEventKinds;
 import java.nio.file.WatchKey;
 import java.nio.file.WatchService;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
@@ -153,6 +154,67 @@ class GetTest extends WithFakeSites {
                 .isEqualTo("job");
     }
 
+    @ParameterizedTest
+    @CsvSource({"cut, true", "cut, false", "empty, true", "missing, true", "missing, false"})
+    void norAResultWhoseReceiptProvesNothing(String receipt, boolean hasSuccess) throws IOException {
+        assertGetsTheResult();
+        Path file = result.resolve("_RECEIPT");
+        if (receipt.equals("missing")) {
+            Files.delete(file);
+        } else {
+            Files.write(file, Arrays.copyOf(Files.readAllBytes(file), receipt.equals("cut") ? 100 : 0));
+        }
+        if (!hasSuccess) {
+            Files.delete(result.resolve("_SUCCESS"));
+        }
+        String[] before = result.toFile().list();
+        federation.client().submit(request("second"), AMPLE);
+        federation.commit("second", "first", "y");
+
+        assertFails(
+                REFUSED, "name a new or empty folder", () -> federation.client().get("second", result));
+
+        assertThat(result.toFile().list()).containsExactlyInAnyOrder(before);
+        assertThat(result.resolve("part-r-00001")).hasContent("other");
+    }
+
+    @Test
+    void aDownloadThatWasBrokenOffIsCompleted() throws IOException {
+        Files.writeString(Files.createDirectory(result).resolve("part-r-00000"), "first");
+        Files.writeString(result.resolve("_temporary-a-part-r-00001"), "ot");
+        assertGetsTheResult();
+    }
+
+    @Test
+    void aFileThatOnlyResemblesADownloadIsKept() throws IOException {
+        Path notes = Files.writeString(Files.createDirectory(result).resolve("_temporary-notes"), "mine");
+        assertFails(REFUSED, "_temporary-notes", () -> federation.client().get("job", result));
+        assertThat(notes).hasContent("mine");
+    }
+
+    @Test
+    void verifyAcceptsPartsOfMapsOnlyAllTogetherAndOfAJobWithoutReducers() throws IOException {
+        assertGetsTheResult();
+        ResultFolder.nameAsPartsOfMaps(result);
+        assertFails(UNVERIFIED, "part-r-00000 is missing", () -> ResultFolder.verify(federation.verifier, result));
+
+        MoreFiles.deleteRecursively(result);
+        getPartsOfMaps();
+        Files.move(result.resolve("part-m-00000"), result.resolve("part-r-00000"));
+        assertFails(UNVERIFIED, "part-m-00000 is missing", () -> ResultFolder.verify(federation.verifier, result));
+    }
+
+    private void commitMaps() {
+        federation.client().submit(request("maps").parameter("map-only", "true"), AMPLE);
+        federation.commit("maps", "first", "other");
+    }
+
+    private void getPartsOfMaps() {
+        commitMaps();
+        federation.client().get("maps", result);
+        ResultFolder.nameAsPartsOfMaps(result);
+    }
+
     @Test
     void aWithheldReceiptFollowsItsFolderAndMakesNoneAgain() throws IOException {
         WithheldReceipts receipts = new WithheldReceipts();
@@ -176,25 +238,23 @@ class GetTest extends WithFakeSites {
 
     @Test
     void aFolderThatLacksOnlyItsReceiptIsCompletedByItsOwnJobAlone() throws IOException {
-        assertGetsTheResult();
-        ResultFolder.nameAsPartsOfMaps(result);
+        getPartsOfMaps();
         Files.delete(result.resolve("_RECEIPT"));
         federation.client().submit(request("second"), AMPLE);
         federation.commit("second", "first", "y");
         assertFails(REFUSED, "holds other files", () -> federation.client().get("second", result));
-        federation.client().get("job", result);
+        federation.client().get("maps", result);
         assertThat(ResultFolder.verify(federation.verifier, result).job().getId())
-                .isEqualTo("job");
+                .isEqualTo("maps");
     }
 
     @Test
     void aRepeatLeavesThePartsAndTheMarkOfACompleteFolderAlone() throws Exception {
-        assertGetsTheResult();
-        ResultFolder.nameAsPartsOfMaps(result);
+        getPartsOfMaps();
         List<String> changed = new ArrayList<>();
         try (WatchService watcher = result.getFileSystem().newWatchService()) {
             result.register(watcher, StandardWatchEventKinds.ENTRY_CREATE, StandardWatchEventKinds.ENTRY_DELETE);
-            federation.client().get("job", result);
+            federation.client().get("maps", result);
             Files.createFile(result.resolve(".end"));
             while (!changed.contains(".end")) {
                 WatchKey key = watcher.take();
@@ -207,31 +267,33 @@ class GetTest extends WithFakeSites {
 
     @Test
     void ofTwoDriversInOneFolderTheLastToEndAddsTheReceipt() {
+        commitMaps();
         WithheldReceipts first = new WithheldReceipts();
         WithheldReceipts second = new WithheldReceipts();
         List<String> warnings = new ArrayList<>();
-        federation.client().getForDriver("job", result, true, first, AMPLE);
-        federation.client().getForDriver("job", result, true, second, AMPLE);
+        federation.client().getForDriver("maps", result, true, first, AMPLE);
+        federation.client().getForDriver("maps", result, true, second, AMPLE);
         second.restoreAll(warnings::add);
         assertThat(result.toFile().list()).containsExactlyInAnyOrder("part-m-00000", "part-m-00001", "_SUCCESS");
         first.restoreAll(warnings::add);
         assertThat(warnings).isEmpty();
         assertThat(ResultFolder.verify(federation.verifier, result).job().getId())
-                .isEqualTo("job");
+                .isEqualTo("maps");
     }
 
     @Test
     void aGetPutsNoReceiptAmongTheDataOfARunningDriver() throws IOException {
+        commitMaps();
         WithheldReceipts receipts = new WithheldReceipts();
-        federation.client().getForDriver("job", result, true, receipts, AMPLE);
+        federation.client().getForDriver("maps", result, true, receipts, AMPLE);
         // That drops the driver's lock on the file.
         assertThat(Files.readAllBytes(result.resolve("_SUCCESS"))).isEmpty();
-        assertFails(REFUSED, "driver is using", () -> federation.client().get("job", result));
+        assertFails(REFUSED, "driver is using", () -> federation.client().get("maps", result));
         assertThat(result.toFile().list()).containsExactlyInAnyOrder("part-m-00000", "part-m-00001", "_SUCCESS");
         receipts.restoreAll(warning -> {});
-        federation.client().get("job", result);
+        federation.client().get("maps", result);
         assertThat(ResultFolder.verify(federation.verifier, result).job().getId())
-                .isEqualTo("job");
+                .isEqualTo("maps");
     }
 
     @Test
