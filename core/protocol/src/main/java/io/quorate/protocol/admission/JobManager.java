@@ -18,7 +18,6 @@ import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.recovery.EngineCommands;
 import io.quorate.protocol.running.RunningJob;
 import io.quorate.protocol.status.JobViews;
-import io.quorate.protocol.takeover.ProgressReporter;
 import io.quorate.protocol.voting.VoteLog;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.BindDataset;
@@ -311,7 +310,7 @@ public final class JobManager {
                 engineAttached, isQueueBlocked || !site.host().recomputingJobs().isEmpty(), nowMillis);
         stalled = Set.copyOf(
                 Maps.filterValues(open, RunningJob::isStalledAtEverySite).keySet());
-        open.forEach((id, job) -> job.claims().get(0).engineWorks(working.contains(id)));
+        open.forEach((id, job) -> job.engineWorks(working.contains(id)));
         open.values().forEach(job -> job.advance(nowMillis, engineAttached));
     }
 
@@ -356,7 +355,7 @@ public final class JobManager {
     }
 
     public boolean hasUrgentProgress() {
-        return open.values().stream().flatMap(job -> job.claims().stream()).anyMatch(ProgressReporter::areUrgent);
+        return open.values().stream().anyMatch(RunningJob::hasUrgentProgress);
     }
 
     public boolean needQuickHeartbeats() {
@@ -369,8 +368,7 @@ public final class JobManager {
 
     public List<JobProgress> progress() {
         return open.values().stream()
-                .flatMap(job -> job.claims().stream())
-                .map(ProgressReporter::announce)
+                .flatMap(job -> job.announceProgress().stream())
                 .toList();
     }
 

@@ -94,17 +94,16 @@ final class MemoryAllocation {
         }
         List<QueuedJob> due = new ArrayList<>();
         List<QueuedJob> placed = new ArrayList<>();
-        List<QueuedJob> stalled = new ArrayList<>();
         for (QueuedJob job : admitted) {
-            if (job.open.isPresent()) {
-                (job.is(keepsPlace) ? placed : stalled).add(job);
-            } else if (claimants.get(job.id()).size() >= witnesses || chargeAClaimant(job)) {
+            if (job.is(keepsPlace)) {
+                placed.add(job);
+            } else if (job.open.isEmpty() && (claimants.get(job.id()).size() >= witnesses || chargeAClaimant(job))) {
                 due.add(job);
                 placed.add(job);
             }
         }
         for (QueuedJob job : waiting) {
-            if (!due.contains(job) && hasPlace(job, placed, stalled)) {
+            if (!due.contains(job) && hasPlace(job, placed)) {
                 due.add(job);
                 placed.add(job);
             }
@@ -113,14 +112,13 @@ final class MemoryAllocation {
         return due;
     }
 
-    /** Jobs of a lower priority do not count. Stalled ones keep their memory, so they may only take as much again as the others. */
-    private boolean hasPlace(QueuedJob job, List<QueuedJob> placed, List<QueuedJob> stalled) {
+    /** Jobs of a lower priority do not count. Nor do stalled ones, which may stay so for ever: {@link #admit} bounds their memory. */
+    private boolean hasPlace(QueuedJob job, List<QueuedJob> placed) {
         if (job.bound().deadlineMillis() == 0
                 && placed.stream().filter(other -> !job.outranks(other)).count() >= limits.running()) {
             return false;
         }
-        long tasks = tasksOf(job) + tasksBeside(job, placed);
-        return tasks <= limits.tasks() && tasks + tasksBeside(job, stalled) <= 2 * limits.tasks();
+        return tasksOf(job) + tasksBeside(job, placed) <= limits.tasks();
     }
 
     private long tasksBeside(QueuedJob job, List<QueuedJob> others) {

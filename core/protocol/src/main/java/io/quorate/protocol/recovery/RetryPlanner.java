@@ -64,6 +64,9 @@ public final class RetryPlanner {
     /** The tasks that {@link #hasHungTwice} held for when they were last retried. */
     private final BitSet hung = new BitSet();
 
+    /** The stuck tasks that were no reason to step aside, and have not changed since. Every step asks for such a reason. */
+    private final BitSet harmless = new BitSet();
+
     private boolean isPutOff;
 
     public RetryPlanner(
@@ -141,10 +144,12 @@ public final class RetryPlanner {
 
     public void review(int task) {
         toReview.set(task);
+        harmless.clear(task);
     }
 
     public void reviewRound(int round) {
         toReview.set(layout.first(round), layout.end(round));
+        harmless.clear(layout.first(round), layout.end(round));
     }
 
     /** The engine repeats its reports, and computes only the tasks whose outputs it has lost. */
@@ -240,6 +245,7 @@ public final class RetryPlanner {
         engine.connectionLost();
         results.forgetOutputs();
         failing.onEngineReplaced();
+        harmless.clear();
         toReview.or(wanted);
     }
 
@@ -345,6 +351,7 @@ public final class RetryPlanner {
             runAgain(task);
         } else {
             stuck.add(task);
+            harmless.clear(task);
         }
     }
 
@@ -379,7 +386,9 @@ public final class RetryPlanner {
         if (engine.suspension().isPresent() && needsEngine() && !clock.isPaused()) {
             return engine.suspension().map(WithdrawalReason.CannotServe::new);
         }
-        for (int task = stuck.next(0); task >= 0; task = stuck.next(task + 1)) {
+        BitSet changed = stuck.all();
+        changed.andNot(harmless);
+        for (int task = changed.nextSetBit(0); task >= 0; task = changed.nextSetBit(task + 1)) {
             Optional<Attempt> trouble = results.state(task).trouble();
             if (trouble.isPresent() && !trouble.get().getTrouble().hasDamagedInput() && !hasOpenOutput(task)) {
                 return Optional.of(new WithdrawalReason.CannotRun(
@@ -388,6 +397,7 @@ public final class RetryPlanner {
             if (trouble.isEmpty() && tally.agreed(task).isPresent()) {
                 return Optional.of(new WithdrawalReason.KeepsLosing(job.idOf(task)));
             }
+            harmless.set(task);
         }
         return hung.stream()
                 .filter(this::hasHungTwice)

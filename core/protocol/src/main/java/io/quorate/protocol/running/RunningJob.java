@@ -19,6 +19,7 @@ import io.quorate.protocol.recovery.RetryPlanner;
 import io.quorate.protocol.recovery.RetryPledgeLimiter;
 import io.quorate.protocol.status.JobViews;
 import io.quorate.protocol.status.Standstill;
+import io.quorate.protocol.takeover.JobClaims;
 import io.quorate.protocol.takeover.ProgressReporter;
 import io.quorate.protocol.takeover.Standby;
 import io.quorate.protocol.takeover.Takeovers;
@@ -463,8 +464,19 @@ public final class RunningJob {
         return open.isEmpty() ? stripes : open;
     }
 
-    public List<ProgressReporter> claims() {
-        return claims;
+    public void engineWorks(boolean works) {
+        claims.get(0).engineWorks(works);
+    }
+
+    /** This site's claim on each stripe, for a heartbeat. */
+    public List<JobProgress> announceProgress() {
+        JobClaims whole = new JobClaims(claims);
+        return claims.stream().map(each -> each.announce(whole)).toList();
+    }
+
+    public boolean hasUrgentProgress() {
+        JobClaims whole = new JobClaims(claims);
+        return claims.stream().anyMatch(each -> each.areUrgent(whole));
     }
 
     public boolean needsQuickHeartbeats() {
@@ -518,7 +530,8 @@ public final class RunningJob {
     }
 
     public List<JobView> stripeViews() {
-        return stripes.stream().map(Stripe::view).toList();
+        JobClaims whole = new JobClaims(claims);
+        return stripes.stream().map(stripe -> stripe.view(whole)).toList();
     }
 
     public JobView view() {

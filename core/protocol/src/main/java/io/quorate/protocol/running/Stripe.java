@@ -17,6 +17,7 @@ import io.quorate.protocol.recovery.TaskState;
 import io.quorate.protocol.status.Chart;
 import io.quorate.protocol.status.Diagnosis;
 import io.quorate.protocol.status.JobViews;
+import io.quorate.protocol.takeover.JobClaims;
 import io.quorate.protocol.takeover.Milestones;
 import io.quorate.protocol.takeover.ProgressReporter;
 import io.quorate.protocol.takeover.ReplicaStatuses;
@@ -590,8 +591,8 @@ final class Stripe {
         return chart.draw();
     }
 
-    JobView view() {
-        claims.current();
+    JobView view(JobClaims whole) {
+        claims.current(whole);
         JobView.Builder view =
                 JobViews.running(job, tally, replicas, isCertified()).setDisputes(incidents.disputes());
         standby.forecast().warning().ifPresent(view::addWarnings);

@@ -75,9 +75,8 @@ public final class ProgressReporter {
         engineWorks = works;
     }
 
-    /** Trying a stuck task again does not count. */
-    private boolean isWorking() {
-        return engineWorks && allStripes.stream().anyMatch(each -> each.retries.awaitsEngine());
+    RetryPlanner retries() {
+        return retries;
     }
 
     public void roundAnswered() {
@@ -85,11 +84,11 @@ public final class ProgressReporter {
     }
 
     /** This site also holds them against itself when it explains a stall. */
-    public JobProgress current() {
+    public JobProgress current(JobClaims whole) {
         JobProgress.Builder base = job.stripe() == 0
                 ? announcer.announced().toBuilder()
                 : JobProgress.newBuilder().setJobId(job.id()).setStripe(job.stripe());
-        Optional<WithdrawalReason> withdrawal = reasonToStepAside();
+        Optional<WithdrawalReason> withdrawal = reasonToStepAside(whole);
         JobProgress progress = base.setAttempts(attempts)
                 .setReusedMaps(reusedMaps)
                 .setRunning(standby.isRunning())
@@ -100,19 +99,19 @@ public final class ProgressReporter {
                         .isPresent())
                 .setRedoing(retries.isRedoing())
                 .addAllInsistsOn(retries.insistsOn())
-                .setHasRun(standby.isRunning() && hasRun())
-                .setWorking(isWorking())
+                .setHasRun(standby.isRunning() && hasRun(whole))
+                .setWorking(engineWorks && whole.awaitsEngine.get())
                 .build();
         standby.replicas().claimed(self, progress, clock.millis());
         return progress;
     }
 
     /** The same, for a heartbeat. That a stuck task is tried again, or failed in other words, is told ever more rarely. */
-    public JobProgress announce() {
-        JobProgress current = current();
+    public JobProgress announce(JobClaims whole) {
+        JobProgress current = current(whole);
         JobProgress gist = current.toBuilder()
                 .setAttempts(attempts - probes)
-                .setWorking(current.getWorking() && allStripes.stream().noneMatch(each -> each.retries.hasStuckTask()))
+                .setWorking(current.getWorking() && !whole.hasStuckTask.get())
                 .setSteppedAside(current.getSteppedAside().isEmpty() ? "" : "for some reason")
                 .clearTaskHangs()
                 .build();
@@ -124,12 +123,13 @@ public final class ProgressReporter {
     }
 
     /** Whether the standbys should hear now, not at the next heartbeat: this site has begun or finished, or may need help. */
-    public boolean areUrgent() {
+    public boolean areUrgent(JobClaims whole) {
         return (standby.hasTakenOver() && !announced.getRunning())
-                || (hasRunLastRound && !announced.getHasRun() && standby.isRunning() && hasRun())
+                || (hasRunLastRound && !announced.getHasRun() && standby.isRunning() && hasRun(whole))
                 || announced.getRedoing() != retries.isRedoing()
                 || (announced.getInsistsOnCount() == 0 && !retries.insistsOn().isEmpty())
-                || (announced.getSteppedAside().isEmpty() && reasonToStepAside().isPresent());
+                || (announced.getSteppedAside().isEmpty()
+                        && reasonToStepAside(whole).isPresent());
     }
 
     public JobRecord.Builder record() {
@@ -140,20 +140,23 @@ public final class ProgressReporter {
     }
 
     /** Sites run their stripes in different orders, so only the ends of their whole shares can be compared. */
-    private boolean hasRun() {
-        return allStripes.stream().anyMatch(each -> each.retries.isBlocked())
-                || allStripes.stream()
-                        .filter(each -> each == this || each.job.active().contains(self))
-                        .allMatch(each -> each.hasRunLastRound
-                                || each.retries.isHeldUpByRedos()
-                                || each.standby.progress().hasEnded());
+    private boolean hasRun(JobClaims whole) {
+        return whole.isBlocked.get() || (hasRunStripe() && whole.hasRunOwnStripes.get());
     }
 
-    Optional<WithdrawalReason> reasonToStepAside() {
+    boolean isOwnStripe() {
+        return job.active().contains(self);
+    }
+
+    boolean hasRunStripe() {
+        return hasRunLastRound
+                || retries.isHeldUpByRedos()
+                || standby.progress().hasEnded();
+    }
+
+    private Optional<WithdrawalReason> reasonToStepAside(JobClaims whole) {
         return host.cannotServe(job.id())
                 .<WithdrawalReason>map(WithdrawalReason.CannotServe::new)
-                .or(() -> allStripes.stream()
-                        .flatMap(each -> each.retries.reasonToStepAside().stream())
-                        .findFirst());
+                .or(whole.reasonToStepAside);
     }
 }

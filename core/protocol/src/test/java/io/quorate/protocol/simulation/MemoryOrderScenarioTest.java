@@ -122,6 +122,18 @@ class MemoryOrderScenarioTest {
         scenario.await(() -> !scenario.view("a", stalled).getStallReason().isEmpty());
     }
 
+    /** Each is small enough for all to stay in memory, and together they weigh more than a site starts of its own accord. */
+    @Test
+    void stalledJobsThatAllFitTheMemoryLetTheNextBegin() {
+        for (int number = 1; number <= 6; number++) {
+            bind(scenario.stripedJob("stalled-" + number, 2, List.of(2))
+                    .submittedAt(number)
+                    .nondeterministicAt(0));
+        }
+
+        scenario.run(scenario.stripedJob("sound", 2, List.of(2)).submittedAt(7));
+    }
+
     @Test
     void aJobThatWasDeferredFallsQuiet() {
         FakeJob stalled = bind(job("stalled", 1).nondeterministicAt(0));
