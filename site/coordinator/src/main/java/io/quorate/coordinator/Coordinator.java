@@ -233,6 +233,7 @@ final class Coordinator implements CoreShell {
                     + " (The sites of a new federation are prepared with `quorate site init`.)");
         }
         List<Effects.JournalChange> changes = new ArrayList<>(StateCheck.changesForStart(site, journal, recovered));
+        changes.addAll(UPGRADE.formerJobsIn(journal.reader()));
         if (journal.hasLostCommits()) {
             LOG.warn("the journal lacks commits that it had synced, so this site catches up as one that lost its disk");
             changes.add(Register.lostJournal(site.federation().federation(), site.name(), recovered));

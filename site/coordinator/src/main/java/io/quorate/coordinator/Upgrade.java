@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Keeps a job from being computed under two versions of the protocol. Their tasks may mean different things, and all sites
@@ -34,14 +35,25 @@ record Upgrade(int protocol) {
     /** Why a site must not start on this journal. */
     Optional<String> objectionTo(JournalReader journal) {
         Set<String> ended = new HashSet<>(journal.keysUnder(JournalKeys.DECISIONS + Names.OUTCOME));
-        return journal.keysUnder(JOBS).stream()
-                .filter(id -> !ended.contains(id))
-                .filter(id -> !journal.get(JournalKeys.PROTOCOLS + id).equals(Optional.of(version())))
+        return jobsOfOtherVersions(journal, ended)
                 .findFirst()
                 .map(id -> "job " + id + " began under another version of the protocol than this release's " + protocol
                         + ", and has not ended as far as this site knows. Start the former release beside this site's"
                         + " peers, let the job end or cancel it, and then upgrade. If the peers were upgraded after the"
                         + " job had ended there, start this site as one that has lost its journal");
+    }
+
+    /** The entries that tell the core which results this release must not be counted on to compute again. */
+    List<Effects.Put> formerJobsIn(JournalReader journal) {
+        return jobsOfOtherVersions(journal, new HashSet<>(journal.keysUnder(JournalKeys.FORMER_PROTOCOL)))
+                .map(id -> new Effects.Put(JournalKeys.FORMER_PROTOCOL + id, ByteString.EMPTY))
+                .toList();
+    }
+
+    private Stream<String> jobsOfOtherVersions(JournalReader journal, Set<String> leftOut) {
+        return journal.keysUnder(JOBS).stream()
+                .filter(id -> !leftOut.contains(id))
+                .filter(id -> !journal.get(JournalKeys.PROTOCOLS + id).equals(Optional.of(version())));
     }
 
     private ByteString version() {

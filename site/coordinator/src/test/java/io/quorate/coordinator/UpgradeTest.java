@@ -59,6 +59,18 @@ class UpgradeTest {
         assertThat(objection().orElseThrow()).contains("job second");
     }
 
+    @Test
+    void anUpgradeNotesOnceWhichJobsAreOfAFormerProtocol() {
+        decide("job/own", CURRENT::withVersions);
+        decide("job/older", new Upgrade(6)::withVersions);
+        decide("job/oldest", UnaryOperator.identity());
+        CURRENT.formerJobsIn(new Recovered(journal)).forEach(put -> journal.put(put.key(), put.value()));
+
+        assertThat(new Recovered(journal).keysUnder(JournalKeys.FORMER_PROTOCOL))
+                .containsExactly("older", "oldest");
+        assertThat(CURRENT.formerJobsIn(new Recovered(journal))).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void aCoordinatorNotesTheVersionOfItsJobsAndRefusesAJournalWithAnOlderOne(int format, @TempDir Path folder)

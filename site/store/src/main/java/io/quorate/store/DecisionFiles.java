@@ -86,9 +86,13 @@ public final class DecisionFiles {
             return latest;
         }
         RegisterHead head = latest.get();
+        // A predecessor that is missing shows nothing: the site may have died while Hadoop was replacing it.
+        boolean isCopy = stampOfPredecessor(head)
+                .filter(stamp -> !stamp.equals(head.getPredecessorStamp()))
+                .isPresent();
         return Optional.of(head.toBuilder()
                 .setOfEarlierRelease(earlier.isPresent())
-                .setCopied(!stampOfPredecessor(head).equals(Optional.of(head.getPredecessorStamp())))
+                .setCopied(isCopy)
                 .build());
     }
 

@@ -16,13 +16,17 @@ public final class JournalKeys {
     /** Followed by a job's ID. The shell writes the protocol's version under which this site learned of the job. */
     public static final String PROTOCOLS = "shell/protocol/";
 
+    /** Followed by the ID of a job that ended under a former version of the protocol. The value is empty. */
+    public static final String FORMER_PROTOCOL = "custody/former-protocol/";
+
     /** All that people are told of a job that has ended. */
     public static final String HISTORY = "history/";
 
     /** Followed by a job's ID. The value is a Ledger. */
     public static final String LEDGERS = "custody/ledger/";
 
-    private static final List<String> ARCHIVED = List.of(DECISIONS, DATES, PROTOCOLS, HISTORY, LEDGERS);
+    private static final List<String> ARCHIVED =
+            List.of(DECISIONS, DATES, PROTOCOLS, FORMER_PROTOCOL, HISTORY, LEDGERS);
 
     private JournalKeys() {}
 

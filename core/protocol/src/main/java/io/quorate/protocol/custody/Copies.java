@@ -26,6 +26,7 @@ import java.util.function.Predicate;
 final class Copies {
     private final CustodyContext site;
     private final BoundJob job;
+    private final FormerProtocol formerProtocol;
     private final int parts;
     private final Predicate<String> isGone;
     private final Map<String, BitSet> signed = new HashMap<>();
@@ -42,6 +43,7 @@ final class Copies {
     Copies(CustodyContext site, BoundJob job, JobOutput output, Predicate<String> isGone) {
         this.site = site;
         this.job = job;
+        this.formerProtocol = new FormerProtocol(site, job.id());
         this.parts = output.parts().size();
         this.isGone = isGone;
         site.federation().sites().forEach(each -> signed.put(each, new BitSet()));
@@ -63,6 +65,7 @@ final class Copies {
             RestingOutput.Holder.Builder holder = resting.addHoldersBuilder()
                     .setRestoring(restoring.contains(each))
                     .setCannotRecompute(unable.contains(each))
+                    .setFormerProtocol(formerProtocol.isClaimedBy(each))
                     .addAllAccused(accusations.getOrDefault(each, Set.of()));
             if (!stored.get(each).equals(signed.get(each))) {
                 holder.setStoredParts(ByteString.copyFrom(stored.get(each).toByteArray()));
@@ -79,8 +82,18 @@ final class Copies {
                     holder.hasStoredParts() ? partsIn(holder.getStoredParts()) : signed.get(each),
                     holder.getRestoring());
             setUnable(each, holder.getCannotRecompute());
+            formerProtocol.hear(each, holder.getFormerProtocol());
             setAccused(each, holder.getAccusedList());
         }
+    }
+
+    FormerProtocol formerProtocol() {
+        return formerProtocol;
+    }
+
+    /** Whether no site can be counted on to recompute a part of this job, so that a lost one is copied whatever that costs. */
+    boolean mustBeCopied() {
+        return job.hasRemovedInput() || formerProtocol.isKnown();
     }
 
     static String describe(BitSet parts) {
@@ -242,7 +255,7 @@ final class Copies {
     }
 
     private boolean couldRecompute(String each, int part) {
-        return hasInputFor(each, part) && !isUnable(each);
+        return hasInputFor(each, part) && !isUnable(each) && !mustBeCopied();
     }
 
     private boolean hasInputFor(String each, int part) {

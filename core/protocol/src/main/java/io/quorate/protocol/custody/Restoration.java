@@ -110,7 +110,7 @@ final class Restoration {
     /** Whether other sites may wait for this one. */
     boolean isPromising() {
         return needed
-                && ((canRecompute() && !job.hasRemovedInput()) || (failedPasses == 0 && !holdingBack) || isFlowing());
+                && ((canRecompute() && !copies.mustBeCopied()) || (failedPasses == 0 && !holdingBack) || isFlowing());
     }
 
     /** Runs that failed long before a loss say nothing of it. Recent ones stay, or a liar could have them made again and again. */
@@ -261,7 +261,7 @@ final class Restoration {
         }
     }
 
-    /** A removed dataset's files, if the site still has them, serve only for a part that has no copy, or that nobody sends. */
+    /** A job whose input was removed, or of a former protocol, is run only for a part that has no copy, or that nobody sends. */
     private boolean canRecompute() {
         boolean rested = failedRuns < FAILED_RUNS_TO_REST
                 || site.nowMillis() - failedRunMillis >= site.timing().scrubMillis();
@@ -270,7 +270,7 @@ final class Restoration {
                 && site.nowMillis() - neededSinceMillis >= site.timing().scrubMillis();
         return rested
                 && !recomputer.isEngineGone()
-                && (isLastResort || hasAskedInVain || !job.hasRemovedInput())
+                && (isLastResort || hasAskedInVain || !copies.mustBeCopied())
                 && job.hasAllInputsAt(site.self());
     }
 

@@ -186,7 +186,7 @@ final class StoredOutput implements Scrubber.Subject, Audit.Subject, Restoration
      */
     @Override
     public boolean needsRescue(int part) {
-        if (copies.isBeyondRecomputing(part) && (copies.isShort(part) || job.hasRemovedInput())) {
+        if (copies.isBeyondRecomputing(part) && (copies.isShort(part) || copies.mustBeCopied())) {
             return copies.isDoubtful(part);
         }
         return copies.isDoubtful(part)
@@ -218,6 +218,7 @@ final class StoredOutput implements Scrubber.Subject, Audit.Subject, Restoration
                 copies.set(peer, copies.partsIn(announcement.getStoredParts()), announcement.getRestoring());
         boolean accusationsChanged = copies.setAccused(peer, announcement.getAccusedList());
         boolean abilityChanged = copies.setUnable(peer, announcement.getCannotRecompute());
+        abilityChanged |= copies.formerProtocol().hear(peer, announcement.getFormerProtocol());
         if (loss.heardFrom(peer) || holdingsChanged || accusationsChanged || abilityChanged) {
             reconsider(peer);
         }
@@ -314,7 +315,9 @@ final class StoredOutput implements Scrubber.Subject, Audit.Subject, Restoration
             restoration.forgetOldFailures();
         }
         BitSet needed = neededNow();
-        copies.setUnable(site.self(), doubtfulSinceMillis.isPresent() && restoration.isUnableToRecompute());
+        boolean isUnable =
+                restoration.isUnableToRecompute() || copies.formerProtocol().isKnown();
+        copies.setUnable(site.self(), doubtfulSinceMillis.isPresent() && isUnable);
         // A store that cannot be read would waste its peers' budget on copies that it cannot keep.
         boolean able = failedScrubs == 0;
         restoration.pursue(able ? needed : new BitSet(), able && needed.isEmpty() ? slack() : new BitSet());
@@ -386,6 +389,7 @@ final class StoredOutput implements Scrubber.Subject, Audit.Subject, Restoration
                             .setStoredParts(ByteString.copyFrom(copies.own().toByteArray()))
                             .setRestoring(restoring)
                             .setCannotRecompute(copies.isUnable(site.self()))
+                            .setFormerProtocol(copies.formerProtocol().isKnown())
                             .setAsking(loss.isAsking())
                             .addAllAccused(audit.accused()));
             // What a site says at its start belongs to catching up.

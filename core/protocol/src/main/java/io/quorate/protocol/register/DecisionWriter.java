@@ -54,6 +54,12 @@ final class DecisionWriter {
     void foundHead(Optional<RegisterHead> found, long lastGeneration) {
         head = found;
         generation = lastGeneration;
+        if (found.isEmpty()) {
+            // This store gets a head only once it has been listed and filled, whatever was known of another before it.
+            wasWhole = false;
+            isListed = false;
+            listingBegins();
+        }
     }
 
     void listingBegins() {

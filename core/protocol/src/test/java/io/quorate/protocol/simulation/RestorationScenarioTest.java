@@ -2,15 +2,22 @@ package io.quorate.protocol.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.core.JournalKeys;
 import io.quorate.protocol.simulation.Machine.Defect;
 import io.quorate.protocol.wire.PeerMessage;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Site a loses output that is too large to copy. Every site has the input, but not all can recompute from it. */
 class RestorationScenarioTest {
     private static final long TEN_MINUTES = 600_000;
+    private static final String FORMER_PROTOCOL = JournalKeys.FORMER_PROTOCOL + "night";
 
     private final Scenario scenario = new Scenario();
 
@@ -87,6 +94,44 @@ class RestorationScenarioTest {
 
         assertRestored();
         assertThat(rescueBytesSent()).isZero();
+    }
+
+    /** With {@code bcd}, site a has lost its note of the upgrade. With {@code a}, only it has one. */
+    @ParameterizedTest
+    @CsvSource({"abcd,true", "bcd,true", "a,false"})
+    void aPartOfAFormerProtocolIsCopiedWithoutARunIfEnoughSitesSaySo(String knowing, boolean isRescued) {
+        scenario.world.oracle().traffic().someInputIsMissing = isRescued;
+        upgrade(knowing);
+        loseOutputAtA();
+
+        assertRestored();
+        assertThat(rescueBytesSent() > 0).isEqualTo(isRescued);
+    }
+
+    @Test
+    void sitesThatLoseTheirJournalsOneAfterAnotherStillKnowTheJobsProtocol() {
+        scenario.world.oracle().traffic().someInputIsMissing = true;
+        upgrade("abcd");
+        for (Node node : scenario.world.nodes()) {
+            node.crash();
+            node.replaceJournal(new TreeMap<>());
+            node.start();
+            scenario.await(node::isReady);
+        }
+
+        assertThat(scenario.world.nodes()).allMatch(node -> node.copyOfJournal().containsKey(FORMER_PROTOCOL));
+    }
+
+    private void upgrade(String sites) {
+        for (Node node :
+                sites.chars().mapToObj(Character::toString).map(scenario::site).toList()) {
+            node.crash();
+            SortedMap<String, ByteString> journal = node.copyOfJournal();
+            journal.put(FORMER_PROTOCOL, ByteString.EMPTY);
+            node.replaceJournal(journal);
+            node.start();
+            scenario.await(node::isReady);
+        }
     }
 
     private void loseOutputAtA() {

@@ -1,0 +1,47 @@
+package io.quorate.protocol.custody;
+
+import com.google.protobuf.Empty;
+import io.quorate.protocol.core.JournalKeys;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * Whether a job was computed under a former version of the protocol. Its tasks may give other bytes today, or fail, so a lost
+ * part of it is copied and not recomputed.
+ *
+ * <p>An upgrade notes such jobs in the journal. A site that has lost that note takes it from f+1 peers, so that no liar can have
+ * the output of a current job sent beyond its budget.
+ */
+final class FormerProtocol {
+    private final CustodyContext site;
+    private final String key;
+    private final Set<String> claimants = new HashSet<>();
+    private boolean isKnown;
+
+    FormerProtocol(CustodyContext site, String jobId) {
+        this.site = site;
+        key = JournalKeys.FORMER_PROTOCOL + jobId;
+        isKnown = site.archive().contains(key);
+    }
+
+    boolean isKnown() {
+        return isKnown;
+    }
+
+    boolean isClaimedBy(String peer) {
+        return claimants.contains(peer);
+    }
+
+    /** Takes what a peer says of the job. Returns whether that has made it known. */
+    boolean hear(String peer, boolean claims) {
+        if (isKnown || !claims) {
+            return false;
+        }
+        claimants.add(peer);
+        isKnown = claimants.size() >= site.federation().witnesses();
+        if (isKnown) {
+            site.archive().save(key, Empty.getDefaultInstance());
+        }
+        return isKnown;
+    }
+}
