@@ -15,11 +15,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -52,6 +54,25 @@ class StoreTest {
     @AfterEach
     void close() throws IOException {
         store.close();
+    }
+
+    @Test
+    void theDeepestFoldersAreListedAndDeletedWithoutADeepStack() throws Exception {
+        String deep = "d/".repeat(throughHadoop ? 900 : 1_900) + "file";
+        Files.createDirectories(folder.resolve("inbox/" + deep).getParent());
+        Files.createFile(folder.resolve("inbox/" + deep));
+        // Loading classes takes a deep stack too, so that is done here.
+        assertThat(store.inputs().list("inbox/" + deep.replace("/file", ""))).hasSize(1);
+
+        FutureTask<List<StoredFile>> work = new FutureTask<>(() -> {
+            List<StoredFile> found = store.inputs().list("inbox");
+            new LocalVolume(folder).delete("inbox");
+            return found;
+        });
+        new Thread(null, work, "small stack", 160 << 10).start();
+
+        assertThat(work.get()).extracting(StoredFile::path).containsExactly(deep);
+        assertThat(folder.resolve("inbox")).doesNotExist();
     }
 
     @Test
@@ -101,7 +122,8 @@ class StoreTest {
         Path keys = Files.write(Files.createDirectories(folder.resolve("keys")).resolve("identity"), BYTES);
         Files.createSymbolicLink(base.resolve("drafts"), keys.getParent());
         try (Store local = Store.open(base.toString(), Map.of(), Fixtures.KEY)) {
-            local.deleteAbandonedDrafts(Instant.now().plus(Duration.ofDays(2)));
+            Files.setLastModifiedTime(keys, FileTime.from(Instant.now().minus(Duration.ofDays(2))));
+            local.deleteAbandonedDrafts();
         }
         assertThat(keys).exists();
     }
@@ -282,9 +304,11 @@ class StoreTest {
     @Test
     void onlyOldDraftsAreSweptAway() throws IOException {
         Files.write(Files.createDirectories(folder.resolve("drafts")).resolve("left"), BYTES);
-        store.deleteAbandonedDrafts(Instant.now());
+        store.deleteAbandonedDrafts();
         assertThat(filesUnder(folder)).hasSize(1);
-        store.deleteAbandonedDrafts(Instant.now().plus(Duration.ofDays(2)));
+        Files.setLastModifiedTime(
+                folder.resolve("drafts/left"), FileTime.from(Instant.now().minus(Duration.ofDays(2))));
+        store.deleteAbandonedDrafts();
         assertThat(filesUnder(folder)).isEmpty();
     }
 
