@@ -215,6 +215,9 @@ final class CatchUp {
         if (site.disk().isOld()) {
             return "its journal is empty or older than its last vote";
         }
+        if (mayBeFromABackup()) {
+            return "its store is a copy, and its journal may be one too";
+        }
         return site.host().isStoreChecked()
                 ? "it has just started"
                 : "it has just started, and its store has not answered";
@@ -257,21 +260,14 @@ final class CatchUp {
         return answered().stream().filter(peer -> counts(answers.get(peer))).toList();
     }
 
-    /**
-     * A name whose client was revoked is doubted only if f+1 peers report it. Beside a liar, that may take every other
-     * peer's report, so all are then needed. With four sites they are anyway.
-     */
     private int needed() {
         if (site.disk().isRebuilding()) {
             int sites = restsOnCopies() ? site.federation().size() : site.allButFaulty();
             return sites - (memory() == Memory.UNPROVEN ? 0 : 1);
         }
-        int peers = 2 * site.federation().faults();
-        if (site.disk().isOld()) {
-            peers = reports().stream().anyMatch(OpenNames::hasUnauthorisedValue)
-                    ? answers.size()
-                    : site.peersAfterLoss();
-        }
+        int peers = (site.disk().isOld() || mayBeFromABackup())
+                ? site.peersAfterLoss()
+                : 2 * site.federation().faults();
         return isJournalUnsuspected() ? peers : Math.max(1, peers);
     }
 
@@ -286,6 +282,11 @@ final class CatchUp {
                 .toList();
         int tolerated = site.federation().faults() + Math.max(0, memories.size() - site.allButFaulty());
         return !site.disk().acceptsOldStores() && Collections.frequency(memories, Memory.READ_FROM_COPY) > tolerated;
+    }
+
+    /** The journal may have been restored with the store, and any one peer may have the only mark that shows it. */
+    private boolean mayBeFromABackup() {
+        return site.host().isStoreACopy() && !site.disk().acceptsOldStores();
     }
 
     private List<OpenNames> reports() {

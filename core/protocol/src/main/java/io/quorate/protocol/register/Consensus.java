@@ -281,9 +281,13 @@ final class Consensus {
     /**
      * Whether the polka's signers will tell this site of the round, should it lose its disk. A site
      * that lost its own is led back to any later round that it voted in, but not always to the first.
+     *
+     * <p>Where this site may have missed a signer's new era, it must have the votes of q sites from those sites themselves.
+     * One of them has heard of that era, and has sent it along.
      */
     private boolean isRemembered(Polka polka) {
-        return polka.round() > 0 || polka.prevotes().stream().noneMatch(site.disk()::isVoid);
+        boolean knowsEveryEra = !site.mayMissEras() || hasQuorumPassed(Vote.Step.PREVOTE);
+        return polka.round() > 0 || (knowsEveryEra && polka.prevotes().stream().noneMatch(site.disk()::isVoid));
     }
 
     /**

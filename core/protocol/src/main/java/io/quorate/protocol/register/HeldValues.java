@@ -1,6 +1,7 @@
 package io.quorate.protocol.register;
 
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.evidence.Authority;
 import io.quorate.protocol.evidence.Validity;
 import io.quorate.protocol.model.Federation;
 import java.util.Optional;
@@ -35,6 +36,10 @@ final class HeldValues {
     private Optional<Value> candidate = Optional.empty();
     private Optional<Value> prevoted = Optional.empty();
     private Optional<Value> withdrawn = Optional.empty();
+
+    /** The last displaced candidate that rests on no client's request, such as a job's result. No revocation makes it invalid. */
+    private Optional<Value> fallback = Optional.empty();
+
     private boolean mustJudgeAnew;
     private Federation judgedUnder;
 
@@ -49,6 +54,9 @@ final class HeldValues {
     }
 
     void offer(Value value) {
+        fallback = candidate
+                .filter(held -> Authority.requestIn(held.proposal()).isEmpty())
+                .or(() -> fallback);
         candidate = Optional.of(value);
     }
 
@@ -122,7 +130,7 @@ final class HeldValues {
         judgedUnder = site.verifier().federation();
         Optional<Value> last = lastCandidate();
         withdrawn = last.filter(value -> site.host().judge(value.proposal()) instanceof Validity.Invalid);
-        candidate = withdrawn.isPresent() ? Optional.empty() : last;
+        candidate = withdrawn.isPresent() ? fallback : last;
         received.replaceAll((peer, held) -> new Received(held.value, nowMillis));
     }
 

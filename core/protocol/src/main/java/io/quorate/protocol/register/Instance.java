@@ -116,6 +116,9 @@ final class Instance {
     }
 
     void onStanding(String peer, Standing standing, long nowMillis) {
+        if (site.mayMissEras()) {
+            site.disk().noteEras(standing.getErasList());
+        }
         if (standing.hasPrevote()) {
             takeVote(peer, Vote.Step.PREVOTE, standing.getPrevote());
         }
@@ -341,6 +344,9 @@ final class Instance {
 
     private Standing.Builder standing() {
         Standing.Builder standing = Standing.newBuilder().setName(name);
+        if (site.mayMissEras()) {
+            standing.addAllEras(site.disk().eras());
+        }
         Optional<Vote> prevote = consensus.votes.latest(Vote.Step.PREVOTE, site.self());
         consensus.ownVote(Vote.Step.PREVOTE).ifPresent(standing::setPrevote);
         consensus.ownVote(Vote.Step.PRECOMMIT).ifPresent(standing::setPrecommit);

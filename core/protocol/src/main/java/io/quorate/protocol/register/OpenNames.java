@@ -21,7 +21,6 @@ final class OpenNames {
     private final NavigableMap<String, ProvenRound> rounds = new TreeMap<>();
     private final Set<String> proven = new HashSet<>();
     private final Set<String> missingDecisions = new HashSet<>();
-    private boolean hasUnauthorisedValue;
 
     OpenNames(RegisterContext site) {
         this.site = site;
@@ -29,7 +28,7 @@ final class OpenNames {
 
     /**
      * Calls {@code doubt} for each report of a name that the site may have voted on. One proof suffices. So do f+1
-     * reports without one, since the client that signed the only value may have been revoked since.
+     * reports without one, since one of them is a correct peer's.
      */
     static void forEachCredible(Collection<OpenNames> reports, BiConsumer<String, ProvenRound> doubt) {
         for (OpenNames report : reports) {
@@ -56,17 +55,11 @@ final class OpenNames {
             Validity verdict = site.host().judge(value.proposal());
             if (verdict instanceof Validity.Needs needs) {
                 missingDecisions.add(needs.name());
-            } else if (verdict instanceof Validity.Invalid invalid) {
-                hasUnauthorisedValue |= invalid.lacksOnlyAuthority();
-            } else {
+            } else if (!(verdict instanceof Validity.Invalid invalid) || invalid.lacksOnlyAuthority()) {
+                // A client that has no right to the value now may have had one when the site voted.
                 proven.add(name);
             }
         });
-    }
-
-    /** Whether a name's only proof was a value whose client has no right to it now, but may have had one. */
-    boolean hasUnauthorisedValue() {
-        return hasUnauthorisedValue;
     }
 
     int size() {

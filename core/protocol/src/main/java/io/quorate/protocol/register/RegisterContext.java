@@ -23,6 +23,11 @@ record RegisterContext(Context context, Register.Host host, Links links, Rollbac
         return !site.equals(self()) && host.isSilent(site);
     }
 
+    /** Whether a site with a lost disk can catch up without some peer, which then does not hear of its new era. */
+    boolean mayMissEras() {
+        return peersAfterLoss() < federation().size() - 1;
+    }
+
     int allButFaulty() {
         return federation().size() - federation().faults();
     }

@@ -214,6 +214,25 @@ final class RollbackDetector {
         return marks.values().stream().map(Vote::signed).toList();
     }
 
+    /** The marks of the peers that are known to have lost a disk. */
+    List<Signed> eras() {
+        return marks.values().stream()
+                .filter(mark -> eraOf(mark.serial()) > 0)
+                .map(Vote::signed)
+                .toList();
+    }
+
+    /** Takes from another site's {@link #eras} those that this site has not heard of. */
+    void noteEras(List<Signed> shown) {
+        shown.stream()
+                .limit(context.federation().size())
+                .filter(signed -> !signed.getSigner().equals(context.self()))
+                .flatMap(signed -> Vote.openEither(context.verifier(), signed).stream())
+                .filter(vote -> !marks.containsKey(vote.site())
+                        || eraOf(vote.serial()) > eraOf(marks.get(vote.site()).serial()))
+                .forEach(this::note);
+    }
+
     void trustAgain() {
         if (state.getOld() || state.getRebuild()) {
             state.setOld(false).setRebuild(false).setAcceptOldStores(false);

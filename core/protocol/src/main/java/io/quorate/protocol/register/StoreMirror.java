@@ -144,6 +144,10 @@ public final class StoreMirror {
         return isReconciled;
     }
 
+    public boolean isCopy() {
+        return head.filter(it -> it.getCopied() && !it.getOfEarlierRelease()).isPresent();
+    }
+
     public StoreVerdict verdict() {
         if (!isReconciled || !unread.isEmpty()) {
             return StoreVerdict.UNREAD;

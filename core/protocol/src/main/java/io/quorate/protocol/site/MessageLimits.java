@@ -121,6 +121,7 @@ public final class MessageLimits {
             // For the journal only.
             .put("VotingMessage.own_pledges", 0)
             .put("Standing.polka", Federation.MAX_SITES)
+            .put("Standing.eras", Federation.MAX_SITES)
             .put("Listing.names", 1_024)
             .put("Fetch.names", 128)
             .put("Fetched.decisions", 128)

@@ -168,6 +168,11 @@ final class Node implements Register.Host {
     }
 
     @Override
+    public boolean isStoreACopy() {
+        return false;
+    }
+
+    @Override
     public StoreVerdict storeVerdict() {
         return StoreVerdict.UNREAD;
     }

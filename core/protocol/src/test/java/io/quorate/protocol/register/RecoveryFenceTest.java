@@ -129,7 +129,7 @@ class RecoveryFenceTest {
      * liar g. The client is revoked before b, c or d has seen f+1 votes, so none of them has a proof, and d is slow.
      */
     @Test
-    void aRevokedClientsNameIsNotDismissedUntilEveryPeerHasAnswered() {
+    void aRevokedClientsNameIsDoubtedThoughAPeerThatHasItOpenIsSlow() {
         Network seven = Network.caughtUp(7, 2);
         Node loser = seven.node("a");
         String name = seven.nameProposedBy("a");
@@ -153,12 +153,31 @@ class RecoveryFenceTest {
         seven.hold(late.or(packet -> packet.from().site.equals("d")));
         loser.wipe();
         seven.run(5_000);
-        assertThat(loser.register().doubtedNames()).isEmpty();
+        assertThat(loser.register().doubtedNames()).containsExactly(name);
         assertThat(loser.isCaughtUp()).isFalse();
 
         seven.hold(late);
         seven.run(5_000);
         assertThat(loser.register().doubtedNames()).containsExactly(name);
+    }
+
+    /** Site a precommits on the prevotes of a, b and the liar d. Site b has seen no vote but its own, and d denies the name. */
+    @Test
+    void aRevokedClientsValueAtOneCorrectPeerIsReasonForADoubt() {
+        String name = network.nameProposedBy("b");
+        network.referee.forgetful.addAll(List.of("a", "d"));
+        network.hold(packet -> !packet.to().equals(a)
+                && !(packet.from().equals(b) && packet.to().equals(d)));
+        b.offer(name, "v");
+        network.run(200);
+        assertThat(network.takeHeld())
+                .anyMatch(packet -> packet.from().equals(a)
+                        && packet.message().getStanding().getPolkaCount() > 0);
+        network.nodes.forEach(node -> node.judge = value -> new Validity.Invalid("revoked", true));
+        network.delays = packet -> packet.message().hasStanding() ? List.of() : List.of(Network.ONE_WAY_MILLIS);
+        wipeAWhileDReports(List.of());
+
+        assertThat(a.register().doubtedNames()).containsExactly(name);
     }
 
     /** Site d has seen a's vote beside its own, and nobody else has seen either. Then the client is revoked. */

@@ -7,6 +7,8 @@ import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.evidence.Validity;
 import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.wire.Committed;
+import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.RegisterInstance;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -74,6 +76,25 @@ class RevocationTest {
 
         assertThat(network.nodes)
                 .allMatch(node -> node.register().undecidedValues().isEmpty());
+    }
+
+    /** A job offers its result only once, and a cancellation then takes that offer's place at every site. */
+    @Test
+    void aResultThatTheRequestDisplacedIsProposedAgain() {
+        Proposal result = Proposal.newBuilder()
+                .setName(name)
+                .setCommitted(Committed.getDefaultInstance())
+                .build();
+        network.hold(packet -> true);
+        network.nodes.forEach(node -> node.step(register -> register.offer(result, network.nowMillis)));
+        network.nodes.forEach(node -> node.offer(name, REVOKED));
+        revoke(false);
+        network.takeHeld();
+        network.node("a").crash();
+        network.hold(packet -> false);
+
+        network.millisToDecide(name);
+        assertThat(network.node("b").register().value(name)).contains(result);
     }
 
     private void leaveOpenAt(int sites) {

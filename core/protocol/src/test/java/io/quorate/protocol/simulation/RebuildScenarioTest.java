@@ -24,6 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** More than f journals are lost. The oracle sees to it that no name gets a second value and no output is deleted. */
 class RebuildScenarioTest {
@@ -517,6 +518,50 @@ class RebuildScenarioTest {
         sites(ALL).forEach(node -> node.store().failing = false);
         scenario.pass(MINUTE);
         assertThat(sites(ALL)).allMatch(node -> !node.core().view().getRefusal().isEmpty());
+    }
+
+    @Test
+    void aSiteWhoseStoreIsACopyHearsEveryPeerBeforeItTrustsItsJournal() {
+        Node site = restoreWithAVoteThatOnlyDHas(true);
+        assertThat(site.isCaughtUp()).isFalse();
+        assertThat(site.core().registerTrouble().orElseThrow()).contains("its store is a copy", "waits for d");
+
+        scenario.site("d").start();
+        scenario.await(site::isReady);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a snapshot of a whole site cannot be told from a restart",
+            withExceptions = AssertionError.class)
+    void soDoesASiteThatWasRolledBackToASnapshot() {
+        assertThat(restoreWithAVoteThatOnlyDHas(false).isCaughtUp()).isFalse();
+    }
+
+    private Node restoreWithAVoteThatOnlyDHas(boolean isCopy) {
+        Node site = scenario.site("a");
+        backUp();
+        sites("bc").forEach(Node::crash);
+        scenario.submit(scenario.job("open"));
+        scenario.pass(MINUTE);
+        sites("ad").forEach(Node::crash);
+        site.replaceJournal(journalBackups.get(site));
+        site.store().decisions.changeHead(head -> head.setCopied(isCopy));
+        sites("abc").forEach(Node::start);
+        scenario.pass(MINUTE);
+        return site;
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "once the output is gone, nothing shows that the journals are old",
+            withExceptions = AssertionError.class)
+    void oldJournalsOfAnEarlierReleaseStayRefusedWhenTheirJobsOutputIsMovedAway() {
+        outputThatNoJournalMentionsShowsTheJournalsOfAnEarlierReleaseToBeOld();
+        sites(ALL).forEach(node -> node.store().loseParts());
+        scenario.pass(MINUTE);
+
+        assertThat(sites(ALL)).noneMatch(Node::isCaughtUp);
     }
 
     @Test
