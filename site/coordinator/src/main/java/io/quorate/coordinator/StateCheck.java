@@ -7,6 +7,7 @@ import io.quorate.protocol.core.Archive;
 import io.quorate.protocol.core.Effects;
 import io.quorate.protocol.core.Outbox;
 import io.quorate.protocol.core.Recovered;
+import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.SignatureVerifier;
 import io.quorate.protocol.register.KeyChange;
 import io.quorate.transport.ConfigurationException;
@@ -51,13 +52,22 @@ final class StateCheck {
         if (!Files.exists(formerFile)) {
             return;
         }
-        Optional<String> objection = Succession.objectionTo(
-                site.federation().federation(), FederationFile.read(formerFile).federation());
-        if (objection.isPresent()) {
-            throw new ConfigurationException("the federation's file cannot follow from " + formerFile
-                    + ", which this site last ran with: " + objection.get()
-                    + ". Take that for an attack and tell the other operators; see docs/operating/security.md");
+        Federation next = site.federation().federation();
+        Federation former = FederationFile.read(formerFile).federation();
+        Optional<String> objection = Succession.objectionTo(next, former);
+        boolean mayHaveMissedFiles =
+                Succession.objectionAfterAbsence(next, former).isEmpty();
+        // By moving the journal away, the operator says that the site was down meanwhile.
+        if (objection.isEmpty() || (mayHaveMissedFiles && Files.notExists(StateFolder.journalIn(site.state())))) {
+            return;
         }
+        String advice = mayHaveMissedFiles
+                ? "If this site was down while that site's keys were replaced more than once, confirm the fingerprint with the other"
+                        + " operators, and move journal.db* away. Otherwise take"
+                : "Take";
+        throw new ConfigurationException("the federation's file cannot follow from " + formerFile
+                + ", which this site last ran with: " + objection.get() + ". " + advice
+                + " that for an attack and tell the other operators; see docs/operating/security.md");
     }
 
     /** What carries the journal over to the present keys. Throws if the site must not start on it. */

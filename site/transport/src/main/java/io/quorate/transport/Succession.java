@@ -1,9 +1,12 @@
 package io.quorate.transport;
 
+import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.ClientRole;
 import io.quorate.protocol.model.Federation;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -16,12 +19,32 @@ public final class Succession {
 
     /** Empty if the commands of {@code quorate federation} can make this change, or if it takes one back. */
     public static Optional<String> objectionTo(Federation next, Federation former) {
+        return objectionTo(next, former, Set.of());
+    }
+
+    private static Optional<String> objectionTo(Federation next, Federation former, Set<String> mayHaveHadOtherKeys) {
         if (next.faults() != former.faults() || !next.sites().equals(former.sites())) {
             return Optional.of("it changes f or the sites");
         }
-        return Stream.of(inventedKey(next, former), inventedHistory(next, former), swappedClient(next, former))
+        return Stream.of(
+                        inventedKey(next, former, mayHaveHadOtherKeys),
+                        inventedHistory(next, former),
+                        swappedClient(next, former))
                 .flatMap(Optional::stream)
                 .findFirst();
+    }
+
+    /**
+     * For a site that may have missed files in between. Up to f sites whose present keys are new to it may have had others
+     * meanwhile. Even if those are invented, they and f liars' keys are too few to sign a decision.
+     */
+    public static Optional<String> objectionAfterAbsence(Federation next, Federation former) {
+        Set<String> renewed = next.retired().bySite().entries().stream()
+                .filter(retired -> !isKnown(retired.getKey(), retired.getValue(), former))
+                .map(Map.Entry::getKey)
+                .filter(site -> !isKnown(site, next.siteKeys().get(site), former))
+                .collect(Collectors.toSet());
+        return objectionTo(next, former, renewed.size() <= former.faults() ? renewed : Set.of());
     }
 
     /** Whether it only admits clients or changes their rights, and takes no revocation back. A running site follows no more. */
@@ -38,10 +61,15 @@ public final class Succession {
                                 || after.roleOf(client) == ClientRole.REVOKED);
     }
 
-    private static Optional<String> inventedKey(Federation next, Federation former) {
+    private static boolean isKnown(String site, ByteString key, Federation federation) {
+        return key.equals(federation.siteKeys().get(site))
+                || federation.retired().bySite().containsEntry(site, key);
+    }
+
+    private static Optional<String> inventedKey(Federation next, Federation former, Set<String> excused) {
         return next.retired().bySite().entries().stream()
-                .filter(retired -> !retired.getValue().equals(former.siteKeys().get(retired.getKey()))
-                        && !former.retired().bySite().containsEntry(retired.getKey(), retired.getValue()))
+                .filter(retired ->
+                        !excused.contains(retired.getKey()) && !isKnown(retired.getKey(), retired.getValue(), former))
                 .findFirst()
                 .map(retired -> "it lists a retired key that site " + retired.getKey() + " never had");
     }

@@ -9,6 +9,7 @@ import io.quorate.protocol.model.ClientRole;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -63,6 +64,27 @@ class HostileAssemblerTest {
         FederationFile forged = first.withNewKeys(site("a"), Set.of()).withNewKeys(genuine, Set.of(DECIDED));
 
         assertThat(objection(forged, first)).contains("it lists a retired key that site a never had");
+    }
+
+    @Test
+    void aSiteThatWasAwayTakesKeysThatItMissedFromAtMostFSitesWithNewKeys() {
+        List<SiteEntry> sites = new ArrayList<>();
+        for (String name : List.of("a", "b", "c", "d")) {
+            sites.add(ownAddress(name));
+        }
+        FederationFile four = FederationFile.create(1, sites, List.of());
+        FederationFile once = four.withNewKeys(ownAddress("a"), Set.of());
+        FederationFile twice = once.withNewKeys(ownAddress("a"), Set.of(DECIDED));
+        FederationFile atTwoSites = twice.withNewKeys(ownAddress("b"), Set.of()).withNewKeys(ownAddress("b"), Set.of());
+
+        assertThat(Succession.objectionAfterAbsence(twice.federation(), four.federation()))
+                .isEmpty();
+        assertThat(Succession.objectionAfterAbsence(atTwoSites.federation(), four.federation()))
+                .isPresent();
+    }
+
+    private SiteEntry ownAddress(String name) {
+        return new SiteEntry(member(name), HostAndPort.fromParts(name + ".example.net", 7400));
     }
 
     @Test
