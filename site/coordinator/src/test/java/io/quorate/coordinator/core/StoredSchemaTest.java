@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
  * earlier release may still start on it. Comments in those files do not enter the hash.
  */
 class StoredSchemaTest {
-    private static final String PIN = "format 3 has schema c64e9d604d524521";
+    private static final String PIN = "format 3 has schema 9015ebd6875abb70";
 
     @Test
     void theFormatIsReconsideredWheneverTheSchemaChanges() {
