@@ -4,6 +4,7 @@ import static io.quorate.engine.Night.lines;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.quorate.engine.scripted.Neighbours;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.EngineEvent;
 import io.quorate.protocol.wire.KeptOutputs;
@@ -332,5 +333,30 @@ class KeptMapsEngineTest {
         rig.send(EngineCommand.newBuilder().setQuarantine(Machines.getDefaultInstance()));
 
         assertThat(night.run().reused()).isEmpty();
+    }
+
+    @Test
+    void noWordsOfAnotherJobMakeItsDiskCountAsFull() throws Exception {
+        Night night = new Night(rig, "beside-words").deliver("b", lines("b", 25_000));
+        night.prepare();
+
+        for (Class<?> code : List.of(Neighbours.ParsesNumbers.class, Neighbours.ClaimsAFullDisk.class)) {
+            List<String> files = List.of("write failed: No space left on device\n", "Disk quota exceeded\n");
+            TestJob other = new TestJob(
+                    rig,
+                    code.getSimpleName(),
+                    1,
+                    files,
+                    Specification.newBuilder().setClassName(code.getName()));
+            other.run(other.round(0));
+            other.close();
+
+            assertThat(other.latest.get(0).toString()).contains("No space left on device");
+            assertThat(rig.events)
+                    .noneMatch(event ->
+                            event.hasMended() || event.getAttempt().getTrouble().getScratchFull());
+        }
+
+        assertThat(night.run().end(false).reused()).hasSize(8);
     }
 }

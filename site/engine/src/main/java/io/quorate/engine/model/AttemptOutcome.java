@@ -1,7 +1,6 @@
 package io.quorate.engine.model;
 
 import io.quorate.protocol.wire.Attempt;
-import io.quorate.protocol.wire.FailureKind;
 import java.io.Serializable;
 import java.util.List;
 
@@ -10,17 +9,25 @@ public sealed interface AttemptOutcome extends Serializable {
     /** The task has an output, and an attempt for each of its stripes. */
     record Computed(List<Attempt> attempts, SegmentTable segments, MapBasis basis) implements AttemptOutcome {}
 
-    /** A failure or trouble: an answer for the coordinator, but no output. */
-    record Failed(Attempt attempt) implements AttemptOutcome {
+    /**
+     * A failure or trouble: an answer for the coordinator, but no output.
+     *
+     * @param diskErrors the error of a disk that caused the trouble, if one did
+     * @param isChildsWord whether only a child JVM says so, in which a job's code can say anything
+     */
+    record Failed(Attempt attempt, List<DiskError> diskErrors, boolean isChildsWord) implements AttemptOutcome {
         /** Bubblewrap's own words are left out: for a namespace that it may not make, they can be those of a full disk. */
         public static final String NO_SANDBOX = "the machine makes no sandbox for this job's code; install bubblewrap"
                 + " 0.11 or newer, iproute2 and perl there, and allow namespaces (its log says what failed), or see engine.task_sandbox";
 
-        /** What the task threw. What it says of invalid input quotes that input, and tells nothing about the machine. */
-        public String thrown() {
-            return attempt.getResult().getFailure() == FailureKind.FAILURE_KIND_INVALID_INPUT
-                    ? ""
-                    : attempt.getDetail();
+        public Failed(Attempt attempt) {
+            this(attempt, List.of(), false);
+        }
+
+        public Failed withScratchFull() {
+            Attempt.Builder marked = attempt.toBuilder();
+            marked.getTroubleBuilder().setScratchFull(true);
+            return new Failed(marked.build(), diskErrors, isChildsWord);
         }
 
         public boolean lacksSandbox() {

@@ -2,7 +2,6 @@ package io.quorate.engine.plan;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.quorate.api.DiskErrors;
 import io.quorate.engine.model.JobHandle;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.EngineEvent;
@@ -40,20 +39,16 @@ record AttemptReporter(JobHandle job, PlannerEffects effects) {
     }
 
     void send(Attempt attempt) {
-        EngineEvent.Builder event = EngineEvent.newBuilder().setAttempt(attempt);
-        if (DiskErrors.in(attempt.getTrouble().getDescription()).isPresent()) {
-            event.getAttemptBuilder().getTroubleBuilder().setScratchFull(true);
-        }
-        effects.events().add(event.build());
+        effects.events().add(EngineEvent.newBuilder().setAttempt(attempt).build());
     }
 
     /** The run's current task has met an error of its machine's disk. */
-    void diskFailed(BatchAttempt run, String description) {
+    void diskFailed(BatchAttempt run, String description, boolean isFull) {
         Mended.Builder notice = Mended.newBuilder()
                 .setJobId(job.id())
                 .setTask(job.jobTask(run.tasks.element(), run.stage.stripes().get(0)))
                 .setDescription(description)
-                .setScratchFull(DiskErrors.in(description).isPresent())
+                .setScratchFull(isFull)
                 .setMachineWithDiskError(run.machine.name());
         effects.events().add(EngineEvent.newBuilder().setMended(notice).build());
     }

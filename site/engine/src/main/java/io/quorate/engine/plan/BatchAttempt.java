@@ -29,6 +29,7 @@ final class BatchAttempt {
     int taskTicks;
 
     boolean stopped;
+    boolean metFullDisk;
 
     SetAsideOrders orders = SetAsideOrders.NONE;
     /** An executor that held part of its input is gone, or suspected. It may have fetched that part before. */

@@ -79,6 +79,7 @@ public final class JobStages {
     private boolean makingWay;
     private boolean endedTask;
     private boolean outranked;
+    private boolean lastFailureWasFullDisk;
 
     JobStages(
             Reuse reuse,
@@ -610,12 +611,23 @@ public final class JobStages {
      * @param isHopeless whether another try is known to be of no use
      */
     private void runFailed(BatchAttempt run, String cause, IntPredicate isHopeless) {
+        lastFailureWasFullDisk = run.metFullDisk;
         Integer task = run.tasks.peek();
         if (task != null
                 && stages.roundOf(run.stage).isAssigned(task, run.stage)
                 && (isHopeless.test(task) || failedRuns.isTooOften(task))) {
-            failed(run.stage, trouble(job.id(), task, run.machine.name(), "it fails again and again: " + cause));
+            giveUp(
+                    run.stage,
+                    task,
+                    run.machine.name(),
+                    "it fails again and again: " + (run.metFullDisk ? "the scratch disk is full" : cause));
         }
+    }
+
+    private void giveUp(TaskSet stage, int task, String machine, String description) {
+        Attempt.Builder attempt = trouble(job.id(), task, machine, description).toBuilder();
+        attempt.getTroubleBuilder().setScratchFull(lastFailureWasFullDisk);
+        failed(stage, attempt.build());
     }
 
     /** The executor is silent, or still is. {@link Speculation} sees to the tasks that it is running. */
@@ -726,12 +738,17 @@ public final class JobStages {
     }
 
     /** A disk may have room for a probe and not for this job's tasks. So the job avoids the machine, and returns it. */
-    Optional<MachineInfo> diskFailed(long runId, String description) {
+    Optional<MachineInfo> diskFailed(long runId, String description, boolean isFull) {
         BatchAttempt run = runs.get(runId);
-        if (run != null && !run.tasks.isEmpty() && placement.avoid(run.machine.name())) {
-            reporter.diskFailed(run, description);
+        if (run == null) {
+            return Optional.empty();
         }
-        return Optional.ofNullable(run).map(failed -> failed.machine);
+        run.metFullDisk = isFull;
+        lastFailureWasFullDisk = isFull;
+        if (!run.tasks.isEmpty() && placement.avoid(run.machine.name())) {
+            reporter.diskFailed(run, description, isFull);
+        }
+        return Optional.of(run.machine);
     }
 
     /** As a failed run, but it does not count against its machine, since the fault usually lies with the input's holder. */
@@ -759,7 +776,7 @@ public final class JobStages {
         for (int batch = 0; batch < stage.batches().size(); batch++) {
             for (int task : stages.assignedTasks(stage, batch)) {
                 if (troubled) {
-                    failed(stage, trouble(job.id(), task, "", "Spark gave its stage up: " + error.orElseThrow()));
+                    giveUp(stage, task, "", "Spark gave its stage up: " + error.orElseThrow());
                 } else {
                     stages.roundOf(stage).putBack(task);
                 }

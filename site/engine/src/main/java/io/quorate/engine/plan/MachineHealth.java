@@ -86,7 +86,7 @@ public final class MachineHealth {
                             + UNANSWERED_SECONDS + " s");
         }
         // A new executor could not start without its scratch folder, and the cause would no longer be reported.
-        boolean restartMayHelp = state.finding != Finding.SCRATCH_UNWRITABLE;
+        boolean restartMayHelp = state.finding != Finding.SCRATCH_UNWRITABLE && state.finding != Finding.SCRATCH_FULL;
         if (state.stalledHeartbeats >= RESTART_HEARTBEATS
                 && restartMayHelp
                 && ticksUntilRestart == 0

@@ -1,10 +1,10 @@
 package io.quorate.engine.plan;
 
 import com.google.common.collect.Sets;
-import io.quorate.api.DiskErrors;
 import io.quorate.engine.model.DriverStatus;
 import io.quorate.engine.model.JobHandle;
 import io.quorate.engine.model.MachineInfo;
+import io.quorate.engine.model.ProbeResult;
 import io.quorate.engine.model.ShuffleId;
 import io.quorate.engine.model.TaskBatch;
 import io.quorate.protocol.model.Priority;
@@ -197,17 +197,16 @@ public final class Planner {
     }
 
     /** A disk has failed a run. If it is full, kept outputs make way. */
-    public void diskFailed(int job, long run, String description) {
+    public void diskFailed(int job, long run, String description, boolean isFull) {
         find(job)
-                .flatMap(stages -> stages.diskFailed(run, description))
-                .ifPresent(machine -> makeWay(machine, description));
+                .flatMap(stages -> stages.diskFailed(run, description, isFull))
+                .filter(machine -> isFull)
+                .ifPresent(this::freeDiskOf);
     }
 
-    private void makeWay(MachineInfo machine, String error) {
-        if (DiskErrors.in(error).isPresent()) {
-            kept.freeDisk(machine.name());
-            announceKept(false);
-        }
+    private void freeDiskOf(MachineInfo machine) {
+        kept.freeDisk(machine.name());
+        announceKept(false);
     }
 
     public Optional<JobStages> find(String id) {
@@ -251,7 +250,9 @@ public final class Planner {
         health.heardFrom(machine);
         scheduler.heardFrom(machine.executor(), beat.occupied());
         beat.probes().forEach(result -> health.probed(machine.executor(), result));
-        beat.probes().forEach(result -> makeWay(machine, result.description()));
+        if (beat.probes().stream().anyMatch(result -> result.finding() == ProbeResult.Finding.SCRATCH_FULL)) {
+            freeDiskOf(machine);
+        }
         if (beat.failed()) {
             health.doubt(machine.executor());
         }

@@ -1,11 +1,11 @@
 package io.quorate.engine.spark;
 
-import com.google.common.base.Throwables;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import io.quorate.engine.model.Assignment;
 import io.quorate.engine.model.AttemptOutcome;
+import io.quorate.engine.model.DiskError;
 import io.quorate.engine.model.DriverStatus;
 import io.quorate.engine.model.HeldOutput;
 import io.quorate.engine.model.OutputSnapshot;
@@ -18,7 +18,6 @@ import io.quorate.engine.task.TaskStreams;
 import io.quorate.kernel.Frame;
 import io.quorate.kernel.SampleExchange;
 import io.quorate.protocol.model.StageGraph;
-import io.quorate.protocol.wire.Attempt;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -123,8 +122,8 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
         BatchRun self = new BatchRun(job, stage, run, partitioner);
         WAITING.runStarts(self.stage);
         context.addTaskCompletionListener((TaskCompletionListener) self::end);
-        context.addTaskFailureListener(
-                (TaskFailureListener) (failed, error) -> self.reportDiskError(Throwables.getStackTraceAsString(error)));
+        context.addTaskFailureListener((TaskFailureListener)
+                (failed, error) -> DiskError.causing(error).ifPresent(self::reportDiskError));
         String executor = self.services.machine().executor();
         Object answer = self.services.ask(new Messages.RunStarted(job, stage, batch, self.run, executor));
         if (answer instanceof Messages.WriteNothing) {
@@ -391,11 +390,13 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
     }
 
     @Override
-    public boolean failed(AttemptOutcome outcome) throws IOException {
+    public boolean failed(AttemptOutcome reported) throws IOException {
         services.taskFailed().set(true);
-        if (outcome instanceof AttemptOutcome.Failed failure) {
-            Attempt attempt = failure.attempt();
-            reportDiskError(attempt.getTrouble().getDescription() + failure.thrown());
+        AttemptOutcome outcome = reported;
+        if (reported instanceof AttemptOutcome.Failed failure) {
+            Optional<DiskError> error = services.taskRunner().diskErrorOf(failure);
+            error.ifPresent(this::reportDiskError);
+            outcome = error.filter(DiskError::isFullDisk).isPresent() ? failure.withScratchFull() : failure;
         }
         if (pieces.isStreaming()) {
             stopWith(new TaskReport.NoOutput(outcome));
@@ -405,14 +406,16 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
     }
 
     /** The driver must hear of it before the task is tried again. A failed fetch is another machine's error. */
-    private void reportDiskError(String error) {
-        Optional<String> description =
-                fetchFailed ? Optional.empty() : services.scratch().explain(error);
+    private void reportDiskError(DiskError error) {
+        if (fetchFailed) {
+            return;
+        }
+        String description = services.scratch().advise(error.text());
+        if (error.isFullDisk()) {
+            services.taskRunner().diskIsFull(description);
+        }
         try {
-            if (description.isPresent()) {
-                services.taskRunner().diskFailed(description.get());
-                services.ask(new Messages.DiskFailed(job, run, description.get()));
-            }
+            services.ask(new Messages.DiskFailed(job, run, description, error.isFullDisk()));
         } catch (IOException e) {
             LOG.debug("The driver has not heard that a disk failed", e);
         }

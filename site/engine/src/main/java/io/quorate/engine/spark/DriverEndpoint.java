@@ -173,7 +173,7 @@ final class DriverEndpoint extends SparkListener implements DriverPlugin {
                     .orElse(false);
         }
         if (message instanceof Messages.DiskFailed failure) {
-            planner.diskFailed(failure.job(), failure.run(), failure.description());
+            planner.diskFailed(failure.job(), failure.run(), failure.description(), failure.isFull());
             return true;
         }
         if (message instanceof Messages.IsExecutorAwaited) {

@@ -63,7 +63,7 @@ final class Messages {
     record SampleTaken(int job, String sample, String machine, List<ByteString> bounds) implements Serializable {}
 
     /** The run's task, or Spark's writing of its output, has met an error of a disk. */
-    record DiskFailed(int job, long run, String description) implements Serializable {}
+    record DiskFailed(int job, long run, String description, boolean isFull) implements Serializable {}
 
     /** An executor was suspected or lost while this run was fetching. Answered with whether the run is stopped. */
     record StillFetching(int job, long run) implements Serializable {}

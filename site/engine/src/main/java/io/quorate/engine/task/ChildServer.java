@@ -2,6 +2,7 @@ package io.quorate.engine.task;
 
 import com.google.protobuf.ByteString;
 import io.quorate.engine.model.AttemptOutcome;
+import io.quorate.engine.model.DiskError;
 import io.quorate.engine.model.MapBasis;
 import io.quorate.engine.task.ChildPipe.Signal;
 import io.quorate.engine.task.LocalJobs.LocalJob;
@@ -73,11 +74,17 @@ final class ChildServer {
                 require(attempts.size() < spec.stripes().size());
                 attempts.add(own(attempt));
             }
-            require(attempts.size() == spec.stripes().size());
+            require(attempts.size() == spec.stripes().size()
+                    && attempts.stream().noneMatch(Attempt::hasTrouble));
             return new AttemptOutcome.Computed(attempts, computed.segments(), checked(computed.basis()));
         }
         if (outcome instanceof AttemptOutcome.Failed failed) {
-            return new AttemptOutcome.Failed(ownFailure(failed.attempt()));
+            Attempt attempt = ownFailure(failed.attempt());
+            return new AttemptOutcome.Failed(
+                    attempt,
+                    DiskError.mentionedIn(attempt.getTrouble().getDescription()).stream()
+                            .toList(),
+                    true);
         }
         if (outcome instanceof AttemptOutcome.Killed killed) {
             return new AttemptOutcome.Killed(ownFailure(killed.attempt()));
@@ -105,6 +112,7 @@ final class ChildServer {
     private Attempt ownFailure(Attempt reported) throws IOException {
         Attempt attempt = own(reported);
         require(attempt.hasTrouble() || attempt.getResult().getFailureValue() != 0);
+        require(!attempt.getTrouble().getScratchFull());
         return attempt;
     }
 

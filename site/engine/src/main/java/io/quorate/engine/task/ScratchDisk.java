@@ -1,23 +1,18 @@
 package io.quorate.engine.task;
 
+import io.quorate.engine.model.DiskError;
 import io.quorate.engine.model.ProbeResult;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
 /** Tells whether the disk under one of a machine's scratch folders works, and what its operator should do if not. */
 public record ScratchDisk(Path folder) {
     /** A task that fills a disk deletes its files as it fails, so a full disk is seldom found with nothing free. */
     static final long LEAST_FREE_BYTES = 32L << 20;
-
-    /** Java gives no error number, only the text of the C library. Executors and their children run in its C locale. */
-    private static final Pattern ERRORS = Pattern.compile("No space left on device|Disk quota exceeded|File too large"
-            + "|Input/output error|Read-only file system|Structure needs cleaning");
 
     /** What Spark appends to the folder that the operator has named. */
     private static final Pattern SPARKS_FOLDERS =
@@ -32,7 +27,7 @@ public record ScratchDisk(Path folder) {
             Files.delete(file);
         }
         if (isFull()) {
-            throw new IOException("No space left on device");
+            throw new IOException(DiskError.NO_SPACE.text());
         }
     }
 
@@ -47,20 +42,14 @@ public record ScratchDisk(Path folder) {
                 ? Objects.requireNonNullElse(
                         failed.getReason(), failed.getClass().getSimpleName())
                 : cause.getMessage();
+        boolean isFull = DiskError.causing(cause).filter(DiskError::isFullDisk).isPresent();
         return new ProbeResult(
-                ProbeResult.Finding.SCRATCH_UNWRITABLE, "its scratch folder cannot be written: " + advise(reason));
+                isFull ? ProbeResult.Finding.SCRATCH_FULL : ProbeResult.Finding.SCRATCH_UNWRITABLE,
+                "its scratch folder cannot be written: " + advise(reason));
     }
 
-    /** What happened and what to do, if a task's error reads like that of a disk. */
-    public Optional<String> explain(String error) {
-        return ERRORS.matcher(error)
-                .results()
-                .findFirst()
-                .map(MatchResult::group)
-                .map(this::advise);
-    }
-
-    private String advise(String reason) {
+    /** What happened, and what to do. */
+    public String advise(String reason) {
         return "%s. Free space on the disk of %s (%,d MiB are free) or mend it; the machine returns by itself"
                 .formatted(
                         reason,

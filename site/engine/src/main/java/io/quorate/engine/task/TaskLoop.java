@@ -81,7 +81,7 @@ record TaskLoop(
         try {
             return taskExecutor.compute(spec, this::read, this::write, progress);
         } catch (IOException e) {
-            return new AttemptOutcome.Failed(spec.trouble(e.toString()));
+            return spec.troubleFrom(e);
         } catch (RuntimeException | LinkageError e) {
             progress.tick();
             LOG.warn(
@@ -89,7 +89,7 @@ record TaskLoop(
                     task,
                     spec.job().id(),
                     e);
-            return new AttemptOutcome.Failed(spec.trouble(e.toString()));
+            return spec.troubleFrom(e);
         }
     }
 

@@ -3,6 +3,7 @@ package io.quorate.engine.task;
 import io.quorate.engine.TaskHooks;
 import io.quorate.engine.model.Assignment;
 import io.quorate.engine.model.AttemptOutcome;
+import io.quorate.engine.model.DiskError;
 import io.quorate.engine.model.DriverStatus;
 import io.quorate.engine.model.HashingResult;
 import io.quorate.engine.model.HashingStep;
@@ -133,8 +134,18 @@ public final class TaskRunner {
         return MachineSettings.waitingOutputBytes(ChildPool.LARGEST_HEAP_BYTES, machine.cores());
     }
 
-    /** A disk has failed a task, so the set-aside records make way. */
-    public void diskFailed(String description) {
+    /**
+     * The error of a disk that has failed this task, if one has. A full disk costs other jobs their data, so a child JVM's word for it counts
+     * only if this executor has itself seen the disk nearly full.
+     */
+    public Optional<DiskError> diskErrorOf(AttemptOutcome.Failed failure) {
+        return failure.diskErrors().stream()
+                .filter(error -> !error.isFullDisk() || !failure.isChildsWord() || setAside.hasLatelyLackedRoom())
+                .findFirst();
+    }
+
+    /** A disk is full, so the set-aside records make way. */
+    public void diskIsFull(String description) {
         setAside.evictAll(description);
     }
 
@@ -323,7 +334,7 @@ public final class TaskRunner {
                 return new AttemptOutcome.Unconfirmed();
             }
             LOG.warn("A batch of job {} broke down", taskBatch.job().id(), cause);
-            return new AttemptOutcome.Failed(tasks.specFor(progress.task()).trouble(cause.toString()));
+            return tasks.specFor(progress.task()).troubleFrom(cause);
         }
     }
 }

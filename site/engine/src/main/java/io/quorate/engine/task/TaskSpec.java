@@ -1,6 +1,8 @@
 package io.quorate.engine.task;
 
 import com.google.protobuf.ByteString;
+import io.quorate.engine.model.AttemptOutcome;
+import io.quorate.engine.model.DiskError;
 import io.quorate.engine.model.JobHandle;
 import io.quorate.kernel.Slicing;
 import io.quorate.protocol.evidence.Limits;
@@ -102,6 +104,12 @@ record TaskSpec(
 
     Attempt trouble(String description) {
         return trouble(Trouble.newBuilder().setDescription(description));
+    }
+
+    /** For an exception that the site's own code has thrown in the executor. */
+    AttemptOutcome troubleFrom(Throwable thrown) {
+        return new AttemptOutcome.Failed(
+                trouble(thrown.toString()), DiskError.causing(thrown).stream().toList(), false);
     }
 
     Attempt failure(FailureKind kind, ByteString digest, String input, String detail) {

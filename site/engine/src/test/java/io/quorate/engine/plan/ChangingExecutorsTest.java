@@ -136,8 +136,8 @@ class ChangingExecutorsTest {
         JobStages job = planner.find(1).orElseThrow();
         job.start(0, 0, 1, "a1");
 
-        job.diskFailed(1, "No space left on device");
-        job.diskFailed(1, "No space left on device");
+        job.diskFailed(1, "No space left on device", true);
+        job.diskFailed(1, "No space left on device", true);
         tick(0);
 
         assertThat(events)

@@ -140,7 +140,7 @@ class MapOutputCacheTest {
         Planner planner = planner(false);
         keep(planner, 1, A1, A2);
         keep(planner, 2, A2);
-        probe(planner, A1, Finding.SCRATCH_UNWRITABLE, "its scratch folder cannot be written: No space left on device");
+        probe(planner, A1, Finding.SCRATCH_FULL, "its scratch folder cannot be written: No space left on device");
 
         assertThat(shuffles(planner)).containsExactly(2);
     }

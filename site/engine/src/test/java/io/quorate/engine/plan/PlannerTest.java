@@ -25,6 +25,8 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The orders of events that a real Spark gives too rarely to test. Each test plays Spark's part. */
 class PlannerTest {
@@ -255,6 +257,20 @@ class PlannerTest {
         job.stageEnded(0, Optional.of("no space left"));
 
         assertThat(attempts()).hasSize(MAPS).filteredOn(Attempt::hasTrouble).hasSize(MAPS - 4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theyLackScratchIfAnExecutorMetAFullDiskWhateverSparkSays(boolean isFull) {
+        start(stages.get(0), 0, "a1");
+        planner.executorRemoved("a2");
+        planner.diskFailed(1, lastRun, "a disk has failed", isFull);
+        job.runEnded(lastRun, false);
+        job.stageEnded(0, Optional.of(isFull ? "a task failed" : "No space left on device"));
+
+        assertThat(attempts())
+                .hasSize(MAPS)
+                .allMatch(attempt -> attempt.getTrouble().getScratchFull() == isFull);
     }
 
     @Test

@@ -7,6 +7,7 @@ import io.quorate.api.Parameters;
 import io.quorate.api.Plan;
 import io.quorate.api.Reducer;
 import io.quorate.api.Round;
+import io.quorate.api.SplitMapper;
 import io.quorate.api.Values;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -45,6 +46,28 @@ public final class Neighbours {
             return Plan.map(() -> (line, context) -> context.emit(Bytes.of(answer(line.toString())), Bytes.of("1")))
                     .reduce(Round.of(() -> distinct))
                     .reduce(Round.of(() -> distinct).inPartitions(1));
+        }
+    }
+
+    /** Its exception quotes a line that is no number. */
+    public static class ParsesNumbers extends Answering {
+        @Override
+        String answer(String line) {
+            return Long.toString(Long.parseLong(line));
+        }
+    }
+
+    /** Reports a full disk as its machine's trouble, as an adapter would. */
+    public static class ClaimsAFullDisk implements Job {
+        @Override
+        public Plan plan(Parameters parameters) {
+            Reducer nothing = (key, values, context) -> {};
+            SplitMapper claim = (split, context) -> {
+                throw context.machineTrouble(new IOException("No space left on device"));
+            };
+            return Plan.map(() -> claim)
+                    .reduce(Round.of(() -> nothing))
+                    .reduce(Round.of(() -> nothing).inPartitions(1));
         }
     }
 
