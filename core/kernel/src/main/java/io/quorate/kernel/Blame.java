@@ -11,7 +11,7 @@ import java.io.IOException;
  * noted trouble ends the task, whatever the job made of it.
  */
 final class Blame implements ReadingTask {
-    /** Often enough for slow jobs to show life, and seldom enough to cost fast ones nothing. */
+    /** Seldom enough to cost fast jobs nothing. Slow ones show life through {@link Watcher#watchSteps}. */
     private static final int STEPS_PER_REPORT = 64;
     /** Causes can form a cycle. */
     private static final int MAX_CAUSES = 16;
@@ -40,10 +40,14 @@ final class Blame implements ReadingTask {
     /** Null unless the job has broken a rule. */
     private RuntimeException brokenRule;
 
+    /** Not volatile, since that would slow every record, and its watcher can wait for minutes. */
     private int steps;
 
     Blame(Runnable progress) {
         this.progress = progress;
+        if (progress instanceof Watcher watcher) {
+            watcher.watchSteps(() -> steps);
+        }
     }
 
     /** For kernel code that the job has called: throw what this returns. */

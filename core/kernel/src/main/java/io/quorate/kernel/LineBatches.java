@@ -52,6 +52,7 @@ final class LineBatches {
                 } catch (Throwable thrown) {
                     throw context.task.blame().onJob(thrown, lines.describePlace());
                 }
+                context.task.blame().step();
                 if (tally.rejected() > rejected) {
                     lines.onRejected();
                 }

@@ -1,8 +1,11 @@
 package io.quorate.engine.task;
 
 import io.quorate.kernel.Watcher;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /** Shared by the thread that runs a batch, which writes it, and the thread that watches. */
@@ -14,7 +17,13 @@ final class Progress implements Watcher {
     private volatile boolean cancelled;
     private volatile Optional<Supplier<String>> explanation = Optional.empty();
 
+    private final List<IntSupplier> stepCounts = new CopyOnWriteArrayList<>();
+
+    /** Their sum when the watching thread last asked. */
+    private int seenSteps;
+
     void start(int nextTask) {
+        stepCounts.clear();
         task = nextTask;
         spilledBytes = 0;
         explanation = Optional.empty();
@@ -30,6 +39,11 @@ final class Progress implements Watcher {
     @Override
     public void explainHangWith(Supplier<String> newExplanation) {
         explanation = Optional.of(newExplanation);
+    }
+
+    @Override
+    public void watchSteps(IntSupplier steps) {
+        stepCounts.add(steps);
     }
 
     @Override
@@ -78,7 +92,9 @@ final class Progress implements Watcher {
     }
 
     boolean hasMovedSinceLastAsked() {
-        boolean answer = moved;
+        int steps = stepCounts.stream().mapToInt(IntSupplier::getAsInt).sum();
+        boolean answer = moved || steps != seenSteps;
+        seenSteps = steps;
         if (answer) {
             moved = false;
         }
