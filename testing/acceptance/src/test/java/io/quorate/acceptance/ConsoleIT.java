@@ -238,7 +238,7 @@ class ConsoleIT {
                     .contains(said);
         }
         assertThat(Lab.joinParts(lab.file("first").resolve("2027-01-04-c1")))
-                .isEqualTo("2027-01-05,EUR,BK07DEFF,BK21GB2L,1,125,0,125,0,0\n");
+                .isEqualTo("2027-01-05,EUR,BK07DEFF,BK21GB2L,1,125,0,125,0,0\nREJECTED,1\n");
     }
 
     private String settleNight(String results) throws IOException, InterruptedException {

@@ -523,16 +523,16 @@ class HadoopIT {
         Path input = lab.write(format, Map.of("a", "plain\n"));
         Files.write(input.resolve("b"), Zstd.compress(lines.getBytes(StandardCharsets.UTF_8)));
         String command =
-                "hadoop --timeout 4m %s %s %s -Dmapreduce.job.inputformat.class=org.apache.hadoop.mapreduce.lib.input.%s"
-                        + " -Dmapreduce.input.fileinputformat.split.maxsize=150 %s %s";
+                "hadoop --timeout 4m %s %s %s %s" + " -Dmapreduce.input.fileinputformat.split.maxsize=150 %s %s";
+        String setting = "-Dmapreduce.job.inputformat.class=org.apache.hadoop.mapreduce.lib.input." + format;
         String driver = PrintRecords.class.getName();
-        assertThat(lab.run(command, format, JAR, driver, format, input, lab.file(format + "-out"))
+        assertThat(lab.run(command, format, JAR, driver, setting, input, lab.file(format + "-out"))
                         .expect(0)
                         .out())
                 .isEqualTo(lines + "plain\n");
 
         Files.writeString(input.resolve("wide"), "one\ntwo\n", StandardCharsets.UTF_16);
-        assertThat(lab.run(command, format + "-wide", JAR, driver, format, input, lab.file(format + "-wide-out"))
+        assertThat(lab.run(command, format + "-wide", JAR, driver, setting, input, lab.file(format + "-wide-out"))
                         .expect(1)
                         .err())
                 .contains("wide is in the format UTF-16");
