@@ -57,6 +57,7 @@ final class HeldInput {
     private String gap = "";
     private long damagedBytes;
     private boolean mustAnnounce;
+    private boolean wasJournalLost;
     private boolean checked;
     private boolean checking;
     private boolean checkAgain;
@@ -154,6 +155,12 @@ final class HeldInput {
         release();
     }
 
+    /** The journal that would tell whether the site held the dataset, or has purged it, is lost. */
+    void journalLost() {
+        wasJournalLost = true;
+        owed.mayHaveBeenHeld();
+    }
+
     /** The copy counts as unchecked until the new store has been listed. */
     void storeReplaced() {
         generation++;
@@ -218,6 +225,10 @@ final class HeldInput {
             return;
         }
         checking = true;
+        if (!isManifestWorthSeeking()) {
+            askStore();
+            return;
+        }
         // A client needs the base's manifest to refill a derived dataset, and nothing else restores that of a removed
         // base.
         services.blobs()
@@ -225,30 +236,42 @@ final class HeldInput {
                         .limit(1)
                         .map(Ancestor::getManifestDigest)
                         .toList());
-        services.blobs().whenPresent(dataset.manifestDigest(), () -> {
-            checkAgain = false;
-            CheckInput command = CheckInput.newBuilder()
-                    .setRoot(dataset.root())
-                    .setManifestDigest(dataset.manifestDigest())
-                    .addAllSuspects(suspects)
-                    .build();
-            int generationBefore = generation;
-            site.call(StoreCommand.newBuilder().setCheckInput(command), event -> {
-                checking = false;
-                rechecking.after(site.timing().scrubMillis());
-                if (generation != generationBefore) {
-                    check();
-                } else if (event.hasInputChecked()) {
-                    onChecked(command.getSuspectsList(), event.getInputChecked());
-                } else {
-                    onCheckFailed(event.getError());
-                }
-            });
+        services.blobs().whenPresent(dataset.manifestDigest(), this::askStore);
+    }
+
+    /**
+     * A site that has lost its journal cannot tell which removed datasets it had purged, and its peers have deleted the
+     * manifests of nearly all of them. So it goes by what its own store has.
+     */
+    private boolean isManifestWorthSeeking() {
+        return dataset.isNeeded() || !wasJournalLost;
+    }
+
+    private void askStore() {
+        checkAgain = false;
+        CheckInput command = CheckInput.newBuilder()
+                .setRoot(dataset.root())
+                .setManifestDigest(dataset.manifestDigest())
+                .addAllSuspects(suspects)
+                .build();
+        int generationBefore = generation;
+        site.call(StoreCommand.newBuilder().setCheckInput(command), event -> {
+            checking = false;
+            rechecking.after(site.timing().scrubMillis());
+            if (generation != generationBefore) {
+                check();
+            } else if (event.hasInputChecked()) {
+                onChecked(command.getSuspectsList(), event.getInputChecked());
+            } else {
+                onCheckFailed(event.getError());
+            }
         });
     }
 
     private void onCheckFailed(String error) {
-        services.blobs().suspect(dataset.manifestDigest());
+        if (isManifestWorthSeeking()) {
+            services.blobs().suspect(dataset.manifestDigest());
+        }
         rechecking.after(retries.nextMillis());
         if (++failedChecks >= FAILED_CHECKS_TO_GIVE_UP && loss.isEmpty()) {
             lose("its store fails (" + error + ")");

@@ -156,7 +156,7 @@ final class InputKeeper {
         site.withdrawDeletions();
         unpurged.put(dataset.name(), input);
         if (atStart && isJournalLost) {
-            owed.mayHaveBeenHeld();
+            input.journalLost();
         }
     }
 

@@ -100,6 +100,10 @@ final class FakeStore {
         return !full && !failing && blobs.add(digest);
     }
 
+    void loseBlob(ByteString digest) {
+        blobs.remove(digest);
+    }
+
     boolean hasBlobsOf(FakeJob job) {
         return blobs.contains(job.specification().getCodeDigest())
                 && blobs.containsAll(JobInputs.manifests(job.specification()));

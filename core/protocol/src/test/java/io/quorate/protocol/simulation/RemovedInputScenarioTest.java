@@ -2,6 +2,7 @@ package io.quorate.protocol.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.site.Event;
 import io.quorate.protocol.wire.Decision;
@@ -11,7 +12,10 @@ import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.RegisterMessage;
 import io.quorate.protocol.wire.Request;
 import io.quorate.protocol.wire.Signed;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,6 +53,31 @@ class RemovedInputScenarioTest {
         scenario.world.network().reconnect(scenario.site("a"));
 
         assertThat(scenario.outcome(job).hasFailed()).isTrue();
+    }
+
+    /** A site that keeps asking for what its peers have deleted uses up its ration there, and then waits for what it needs. */
+    @Test
+    void aWipedSiteDoesNotSeekTheManifestOfARemovedDataset() {
+        scenario.run(scenario.job("old"));
+        scenario.world.client().remove(scenario.dataset);
+        scenario.await(() -> scenario.world.nodes().stream().allMatch(node -> node.store().purges == 1));
+        scenario.world.nodes().forEach(node -> node.store().loseBlob(scenario.dataset.manifestDigest()));
+        Set<ByteString> sought = new HashSet<>();
+        scenario.world.network().drops = (from, message) -> {
+            sought.add(message.getCustody().getFetch().getBlob());
+            return false;
+        };
+        Node wiped = scenario.site("d");
+        wiped.crash();
+        wiped.replaceJournal(new TreeMap<>());
+        wiped.store().wipe();
+        wiped.engine().forgetEverything();
+
+        wiped.start();
+        scenario.pass(300_000);
+
+        assertThat(wiped.isReady()).isTrue();
+        assertThat(sought).doesNotContain(scenario.dataset.manifestDigest());
     }
 
     @Test
