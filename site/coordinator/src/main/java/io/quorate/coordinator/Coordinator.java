@@ -16,6 +16,7 @@ import io.quorate.coordinator.core.Journal;
 import io.quorate.coordinator.core.Threads;
 import io.quorate.coordinator.engine.EngineSupervisor;
 import io.quorate.coordinator.peers.Peers;
+import io.quorate.coordinator.store.FileIdentity;
 import io.quorate.coordinator.store.SiteFiles;
 import io.quorate.coordinator.store.StoreWatch;
 import io.quorate.coordinator.store.StoreWorker;
@@ -37,6 +38,8 @@ import io.quorate.transport.Members;
 import io.quorate.transport.Servers;
 import io.quorate.transport.Versions;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -150,6 +153,8 @@ final class Coordinator implements CoreShell {
         engine.start();
         peers.start();
         storeWatch.start();
+        haltOnLossOf(StateFolder.lockIn(site.state()));
+        haltOnLossOf(StateFolder.journalIn(site.state()));
         Threads.repeat(watch, 3_000, 3_000, this::logRegister);
         FederationWatch clients = new FederationWatch(site.federationPath(), site.federation(), this::adopt);
         Threads.repeat(watch, 1_000, 1_000, clients::look);
@@ -205,6 +210,18 @@ final class Coordinator implements CoreShell {
                     return next;
                 })
                 .join();
+    }
+
+    /** A deleted file can still be written and locked, but what the site promised in it would be gone at the next start. */
+    private void haltOnLossOf(Path file) {
+        FileIdentity opened = FileIdentity.of(file);
+        Threads.repeat(watch, 1_000, 1_000, () -> {
+            if (opened.hasChanged()) {
+                Main.halt(
+                        "its state was deleted or replaced; start the site again",
+                        new NoSuchFileException(file.toString()));
+            }
+        });
     }
 
     /** An ordinary catch-up is over before the first look. */

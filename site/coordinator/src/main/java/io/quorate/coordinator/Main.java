@@ -218,7 +218,7 @@ public final class Main {
     }
 
     /** Skips the shutdown hook, which would stop the engine. */
-    private static void halt(String reason, Throwable cause) {
+    static void halt(String reason, Throwable cause) {
         try {
             LoggerFactory.getLogger(Main.class).error("stopping at once: {}", reason, cause);
         } finally {

@@ -9,13 +9,16 @@ import io.quorate.coordinator.engine.EngineSupervisor;
 import io.quorate.transport.ConfigurationException;
 import io.quorate.transport.DurableFiles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 
 /** A site's state folder, locked: two coordinators on one journal would sign contradicting votes. */
 final class StateFolder implements AutoCloseable {
     static final String SQLITE_FOLDER = "org.sqlite.tmpdir";
+    private static final long POLL_MILLIS = 20;
 
     private final Path folder;
     private final FileChannel lock;
@@ -28,7 +31,7 @@ final class StateFolder implements AutoCloseable {
     /** The operating system drops the lock with the process, however that ends. */
     static StateFolder lock(Path folder) throws IOException {
         DurableFiles.syncWithParents(Files.createDirectories(folder));
-        FileChannel lock = FileChannel.open(folder.resolve("coordinator.lock"), CREATE, WRITE);
+        FileChannel lock = FileChannel.open(lockIn(folder), CREATE, WRITE);
         if (lock.tryLock() == null) {
             lock.close();
             throw new ConfigurationException(
@@ -39,10 +42,40 @@ final class StateFolder implements AutoCloseable {
 
     /** Sends SIGTERM to the folder's coordinator, if it has one, and returns once that and its engine are gone. */
     static void stopOwner(Path folder) throws IOException, InterruptedException {
-        if (!Files.exists(folder.resolve("coordinator.pid"))) {
-            return;
+        if (Files.exists(folder.resolve("coordinator.pid")) && Files.exists(lockIn(folder))) {
+            stopLockHolder(folder);
         }
-        try (FileChannel lock = FileChannel.open(folder.resolve("coordinator.lock"), WRITE)) {
+        // A coordinator whose files were deleted has left no process ID, but still has its lock open.
+        String deletedLock = lockIn(folder).toFile().getCanonicalPath() + " (deleted)";
+        for (ProcessHandle process : ProcessHandle.allProcesses()
+                .filter(each -> hasOpen(each, deletedLock))
+                .toList()) {
+            process.destroy();
+            while (hasOpen(process, deletedLock)) {
+                Thread.sleep(POLL_MILLIS);
+            }
+        }
+        EngineSupervisor.stopOrphanIn(engineIn(folder));
+    }
+
+    private static boolean hasOpen(ProcessHandle process, String file) {
+        try (Stream<Path> descriptors = Files.list(Path.of("/proc", Long.toString(process.pid()), "fd"))) {
+            return descriptors.anyMatch(descriptor -> leadsTo(descriptor, file));
+        } catch (IOException | UncheckedIOException goneOrAnotherUsers) {
+            return false;
+        }
+    }
+
+    private static boolean leadsTo(Path descriptor, String file) {
+        try {
+            return Files.readSymbolicLink(descriptor).toString().equals(file);
+        } catch (IOException closedMeanwhile) {
+            return false;
+        }
+    }
+
+    private static void stopLockHolder(Path folder) throws IOException {
+        try (FileChannel lock = FileChannel.open(lockIn(folder), WRITE)) {
             // Only while the lock is held is the process ID known not to have been reused.
             if (lock.tryLock() == null) {
                 long pid = Long.parseLong(
@@ -52,7 +85,6 @@ final class StateFolder implements AutoCloseable {
                 }
                 lock.lock();
             }
-            EngineSupervisor.stopOrphanIn(engineIn(folder));
         }
     }
 
@@ -64,6 +96,10 @@ final class StateFolder implements AutoCloseable {
     /** What the console was told to follow. Nothing else depends on it. */
     static Path deliveriesIn(Path folder) {
         return folder.resolve("deliveries");
+    }
+
+    static Path lockIn(Path folder) {
+        return folder.resolve("coordinator.lock");
     }
 
     static Path engineIn(Path folder) {

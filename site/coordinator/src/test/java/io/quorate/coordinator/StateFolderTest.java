@@ -9,6 +9,22 @@ import org.junit.jupiter.api.io.TempDir;
 
 class StateFolderTest {
     @Test
+    void stoppingASiteEndsACoordinatorWhoseStateWasDeleted(@TempDir Path state) throws Exception {
+        Path lock = StateFolder.lockIn(state);
+        Process coordinator =
+                new ProcessBuilder("cat").redirectOutput(lock.toFile()).start();
+        try {
+            Files.delete(lock);
+
+            StateFolder.stopOwner(state);
+
+            assertThat(coordinator.toHandle().info().commandLine()).isEmpty();
+        } finally {
+            coordinator.destroyForcibly();
+        }
+    }
+
+    @Test
     void stoppingASiteEndsTheEngineThatAKilledCoordinatorLeft(@TempDir Path state) throws Exception {
         Files.createFile(state.resolve("coordinator.pid"));
         Files.createFile(state.resolve("coordinator.lock"));

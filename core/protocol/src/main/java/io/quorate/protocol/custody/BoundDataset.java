@@ -73,6 +73,15 @@ final class BoundDataset {
         return root().equals(RequestRules.uploadRoot(manifestDigest()));
     }
 
+    /** The digests of the manifests under whose upload roots the files lie that it has inherited. */
+    Stream<ByteString> baseUploads() {
+        return binding.getBaseRootsList().stream()
+                .filter(RequestRules::isUploadRoot)
+                .map(root -> root.substring(root.indexOf('/') + 1))
+                .filter(digest -> digest.matches("[0-9a-f]{64}"))
+                .map(ByteString::fromHex);
+    }
+
     InputChunk chunk(int file, long chunk) {
         return InputChunk.newBuilder()
                 .setRoot(root())

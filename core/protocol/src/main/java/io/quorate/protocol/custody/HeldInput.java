@@ -253,6 +253,7 @@ final class HeldInput {
                 .setRoot(dataset.root())
                 .setManifestDigest(dataset.manifestDigest())
                 .addAllSuspects(suspects)
+                .setProve(!owed.isChecked() || problem().isPresent())
                 .build();
         int generationBefore = generation;
         site.call(StoreCommand.newBuilder().setCheckInput(command), event -> {
@@ -295,7 +296,7 @@ final class HeldInput {
         } else if (sound && suspects.isEmpty()) {
             loss = "";
             // Which chunks differ is found out when a job reads them, and they may then be few enough to repair.
-            gap = found.getChangedPath().isEmpty() ? "" : "its copy has other bytes in " + found.getChangedPath();
+            gap = describeDoubt(found);
         } else if (!sound && loss.isEmpty()) {
             respondTo(found);
         }
@@ -305,6 +306,16 @@ final class HeldInput {
         } else if (loss.isEmpty() && repair.isEmpty()) {
             release();
         }
+    }
+
+    /** Empty if nothing speaks against a copy that has all its files. */
+    private static String describeDoubt(InputChecked found) {
+        if (!found.getChangedPath().isEmpty()) {
+            return "its copy has other bytes in " + found.getChangedPath();
+        }
+        return found.getUnprovenPath().isEmpty()
+                ? ""
+                : "its copy of " + found.getUnprovenPath() + " has not been seen to have the bound bytes";
     }
 
     private void respondTo(InputChecked found) {

@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
 import io.quorate.protocol.core.Backoff;
 import io.quorate.protocol.core.Recovered;
+import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.JobInputs;
 import io.quorate.protocol.model.Names;
@@ -164,7 +165,7 @@ final class InputKeeper {
         find(name).ifPresent(input -> {
             if (atStart && unpurged.containsKey(name)) {
                 // The site does not remember whether it had promised the files again before it stopped.
-                promise(input.dataset());
+                promise(input.dataset().root());
             }
             input.dataset().remove();
             maybePurge(input.dataset());
@@ -194,10 +195,11 @@ final class InputKeeper {
             }
         }
         // Also for a dataset whose purge is with the store, which will refuse it.
-        Stream.concat(unpurged.values().stream(), removals.values().stream().map(removal -> removal.input))
+        if (Stream.concat(unpurged.values().stream(), removals.values().stream().map(removal -> removal.input))
                 .map(HeldInput::dataset)
-                .filter(dataset -> dataset.root().equals(surveyed.getRoot()))
-                .forEach(this::promise);
+                .anyMatch(dataset -> dataset.hasFilesUnder(surveyed.getRoot()))) {
+            promise(surveyed.getRoot());
+        }
     }
 
     void storeReplaced() {
@@ -231,10 +233,9 @@ final class InputKeeper {
     }
 
     /** A site that hashes an upload again may be signing for a new or a derived name, which takes a while to be bound. */
-    private void promise(BoundDataset dataset) {
-        if (dataset.isUploaded()) {
-            promisedUntilMillis.put(
-                    dataset.root(), site.nowMillis() + site.timing().scrubMillis());
+    private void promise(String root) {
+        if (RequestRules.isUploadRoot(root)) {
+            promisedUntilMillis.put(root, site.nowMillis() + site.timing().scrubMillis());
         }
     }
 
@@ -267,17 +268,20 @@ final class InputKeeper {
             boolean informed = wasInTouch && site.isInTouch() && site.host().isCurrentAsOf(learnedMillis);
             wasInTouch = site.isInTouch();
             return !informed
-                    || site.nowMillis() < promisedUntilMillis.getOrDefault(dataset.root(), Long.MIN_VALUE)
-                    || site.host().undecidedValues().stream().anyMatch(value -> needs(value, dataset));
+                    || mayBeBoundAgain(dataset.root())
+                    || site.host().undecidedValues().stream()
+                            .filter(Proposal::hasJob)
+                            .anyMatch(job -> JobInputs.names(
+                                            Requests.submitOf(job.getJob()).getSpecification())
+                                    .contains(dataset.name()));
         }
 
-        private static boolean needs(Proposal value, BoundDataset dataset) {
-            return value.hasJob()
-                    ? JobInputs.names(Requests.submitOf(value.getJob()).getSpecification())
-                            .contains(dataset.name())
-                    : value.hasDataset()
-                            && Requests.rootsOf(Requests.datasetOf(value.getDataset()))
-                                    .contains(dataset.root());
+        private boolean mayBeBoundAgain(String root) {
+            return site.nowMillis() < promisedUntilMillis.getOrDefault(root, Long.MIN_VALUE)
+                    || site.host().undecidedValues().stream()
+                            .filter(Proposal::hasDataset)
+                            .anyMatch(value -> Requests.rootsOf(Requests.datasetOf(value.getDataset()))
+                                    .contains(root));
         }
 
         private void purge() {
@@ -296,6 +300,11 @@ final class InputKeeper {
                     .setManifestDigest(dataset.manifestDigest())
                     .setDeleteUpload(dataset.isUploaded()
                             && kept.stream().noneMatch(other -> other.hasFilesUnder(dataset.root())))
+                    .addAllBaseUploads(dataset.baseUploads()
+                            .filter(base -> kept.stream()
+                                    .noneMatch(other -> other.hasFilesUnder(RequestRules.uploadRoot(base))))
+                            .filter(base -> !mayBeBoundAgain(RequestRules.uploadRoot(base)))
+                            .toList())
                     .addAllKeptManifests(kept.stream()
                             .map(BoundDataset::manifestDigest)
                             .distinct()
@@ -316,8 +325,9 @@ final class InputKeeper {
                 }
                 // A name that was bound while the files were being deleted may have been checked too early.
                 List.copyOf(unpurged.values()).stream()
-                        .filter(other ->
-                                purge.getDeleteUpload() && other.dataset().hasFilesUnder(dataset.root()))
+                        .filter(other -> purge.getDeleteUpload()
+                                && Requests.rootsOf(dataset.binding()).stream()
+                                        .anyMatch(other.dataset()::hasFilesUnder))
                         .forEach(HeldInput::check);
             });
         }

@@ -1,6 +1,7 @@
 package io.quorate.protocol.simulation;
 
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.Expiries;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.wire.CancelJob;
@@ -13,7 +14,9 @@ import io.quorate.protocol.wire.RemoveOutput;
 import io.quorate.protocol.wire.Request;
 import io.quorate.protocol.wire.Signed;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -64,13 +67,32 @@ final class Client {
     void submit(FakeJob job, boolean viaOneSite) {
         world.define(job);
         awaited.add(Names.OUTCOME + job.id());
+        insist(binding(job), List.of(job.specification().getCodeDigest()), viaOneSite);
+    }
+
+    Proposal.Builder binding(FakeJob job) {
         Signed request = sign(Request.newBuilder()
                 .setSubmitJob(job.request())
                 .setAsOperator(job.request().getPriority() == Priority.HIGH.number()));
-        insist(
-                named(Names.JOB + job.id()).setJob(JobBinding.newBuilder().setRequest(request)),
-                List.of(job.specification().getCodeDigest()),
-                viaOneSite);
+        return named(Names.JOB + job.id()).setJob(JobBinding.newBuilder().setRequest(request));
+    }
+
+    /** What {@code prune} offers after a look that showed these jobs. */
+    Proposal expiry(FakeDataset dataset, String nonce, List<FakeJob> seen) {
+        Map<String, ByteString> readers = new HashMap<>();
+        seen.forEach(job -> Expiries.addReader(job.request(), readers));
+        RemoveDataset.Builder request = RemoveDataset.newBuilder().setName(dataset.name());
+        request.getConditionBuilder()
+                .setReadersChecksum(readers.getOrDefault(dataset.name(), Expiries.NO_READERS))
+                .setNonce(nonce);
+        return named(Expiries.nameOf(request.build()))
+                .setExpired(sign(Request.newBuilder().setAsOperator(true).setRemoveDataset(request)))
+                .build();
+    }
+
+    /** On the strength of a look that showed no job on the dataset. */
+    void prune(FakeDataset dataset, String nonce) {
+        insist(expiry(dataset, nonce, List.of()).toBuilder(), List.of(), false);
     }
 
     /** Cancels whichever specification wins the ID, once one has. */

@@ -4,19 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
-import com.google.protobuf.ByteString;
-import io.quorate.protocol.model.Expiries;
 import io.quorate.protocol.model.Names;
-import io.quorate.protocol.wire.JobBinding;
 import io.quorate.protocol.wire.PeerMessage;
 import io.quorate.protocol.wire.Proposal;
-import io.quorate.protocol.wire.RemoveDataset;
-import io.quorate.protocol.wire.Request;
-import io.quorate.protocol.wire.Signed;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -82,11 +74,7 @@ class ExpiryScenarioTest {
         FakeJob job = scenario.job("racer");
         scenario.world.define(job);
         scenario.world.nodes().forEach(node -> node.upload(job.specification().getCodeDigest()));
-        Proposal binding = Proposal.newBuilder()
-                .setName(Names.JOB + job.id())
-                .setJob(JobBinding.newBuilder()
-                        .setRequest(sign(Request.newBuilder().setSubmitJob(job.request()))))
-                .build();
+        Proposal binding = scenario.world.client().binding(job).build();
         Proposal expiry = expiry(jobFirst + " " + fault);
         scenario.world.network().lossByKind.put(PeerMessage.KindCase.REGISTER, 1.0);
         offerAt(jobFirst, binding);
@@ -114,20 +102,7 @@ class ExpiryScenarioTest {
     }
 
     private Proposal expiry(String nonce, FakeJob... seen) {
-        Map<String, ByteString> readers = new HashMap<>();
-        Stream.of(seen).forEach(job -> Expiries.addReader(job.request(), readers));
-        RemoveDataset.Builder request = RemoveDataset.newBuilder().setName(scenario.dataset.name());
-        request.getConditionBuilder()
-                .setReadersChecksum(readers.getOrDefault(request.getName(), Expiries.NO_READERS))
-                .setNonce(nonce);
-        return Proposal.newBuilder()
-                .setName(Expiries.nameOf(request.build()))
-                .setExpired(sign(Request.newBuilder().setAsOperator(true).setRemoveDataset(request)))
-                .build();
-    }
-
-    private Signed sign(Request.Builder request) {
-        return scenario.world.keys().sign(Keys.CLIENT, request.build());
+        return scenario.world.client().expiry(scenario.dataset, nonce, List.of(seen));
     }
 
     private void offerAt(Collection<String> sites, Proposal value) {

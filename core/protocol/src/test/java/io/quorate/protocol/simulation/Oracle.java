@@ -26,6 +26,7 @@ import io.quorate.protocol.wire.PeerMessage;
 import io.quorate.protocol.wire.Precommit;
 import io.quorate.protocol.wire.Prevote;
 import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.RemoveDataset;
 import io.quorate.protocol.wire.Request;
 import io.quorate.protocol.wire.ResultStatement;
 import io.quorate.protocol.wire.RunTasks;
@@ -295,6 +296,7 @@ final class Oracle {
             world.timeline().note(node.toString(), () -> "is the first to know " + world.describe(value));
             bindings.put(name, new Binding(value, decision, world.timeline().nowMillis()));
             checkValue(name, value);
+            checkExpiries();
         }
         // A site that is catching up can hear of an outcome before the binding, but some site knew them in order.
         if (name.startsWith(Names.OUTCOME)) {
@@ -303,6 +305,23 @@ final class Oracle {
             require(finding instanceof Receipts.Proven, NO_UNVOTED_RESULT, "%s's receipt: %s", node, finding);
         }
         return name;
+    }
+
+    /** The jobs on a dataset that has expired are for ever those that its client saw. */
+    private void checkExpiries() {
+        for (Binding expiry : bindings.values()) {
+            if (expiry.value().hasExpired()) {
+                RemoveDataset request = requestIn(expiry.value().getExpired()).getRemoveDataset();
+                Map<String, ByteString> readers = new HashMap<>();
+                audits.values().forEach(audit -> Expiries.addReader(audit.job().request(), readers));
+                require(
+                        readers.getOrDefault(request.getName(), Expiries.NO_READERS)
+                                .equals(request.getCondition().getReadersChecksum()),
+                        ONLY_WHAT_A_CLIENT_ASKED,
+                        "dataset %s has expired, though a new job reads it",
+                        request.getName());
+            }
+        }
     }
 
     private void checkValue(String name, Proposal value) {

@@ -74,7 +74,10 @@ class RemovedInputScenarioTest {
         wiped.engine().forgetEverything();
 
         wiped.start();
-        scenario.pass(300_000);
+        // The first scrubs begin before the removals are taken in, and ask for their jobs' blobs for a minute.
+        scenario.pass(120_000);
+        sought.clear();
+        scenario.pass(180_000);
 
         assertThat(wiped.isReady()).isTrue();
         assertThat(sought).doesNotContain(scenario.dataset.manifestDigest());

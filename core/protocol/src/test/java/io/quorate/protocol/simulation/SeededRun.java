@@ -36,6 +36,7 @@ final class SeededRun {
     private final Dice dice;
     private final World world;
     private boolean housekeeping;
+    private boolean pruning;
     private boolean amplifying;
     private boolean guessing;
     private boolean replacingDisks;
@@ -60,6 +61,12 @@ final class SeededRun {
     SeededRun withHousekeeping() {
         housekeeping = true;
         world.queueLimits = new QueueLimits(1, 2);
+        return this;
+    }
+
+    /** A dataset is pruned while a job asks for it. */
+    SeededRun withPruning() {
+        pruning = true;
         return this;
     }
 
@@ -163,6 +170,9 @@ final class SeededRun {
                 node.engine().scratchOutputs = outputs;
                 node.engine().sharesFairly = true;
             }
+        }
+        if (pruning) {
+            workload.raceAJobWithAnExpiry();
         }
         if (housekeeping) {
             world.timeline().after(dice.below(chaosMillis), () -> world.client().removeOutput("job-1"));

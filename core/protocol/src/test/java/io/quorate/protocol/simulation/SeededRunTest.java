@@ -72,6 +72,16 @@ class SeededRunTest {
     }
 
     @Test
+    void everyPromiseHoldsWhileADatasetIsPruned() {
+        LongStream.range(0, Long.getLong("quorate.pruningSeeds", 150))
+                .parallel()
+                .forEach(seed -> {
+                    SeededRun run = new SeededRun(seed).withPruning();
+                    assertThatCode(run::run).as("seed %d", seed).doesNotThrowAnyException();
+                });
+    }
+
+    @Test
     void everyPromiseHoldsForJobsOfSeveralInputs() {
         LongStream.range(0, Long.getLong("quorate.joiningSeeds", 200))
                 .parallel()

@@ -15,6 +15,9 @@ final class Workload {
     private static final FakeDataset SPARE = FakeDataset.of("spare", "one", 1);
     private static final FakeDataset RIVAL_SPARE = FakeDataset.of("spare", "other", 2);
 
+    /** A few one-way delays, so that the sites see two requests in different orders. */
+    private static final int RACE_MILLIS = 4 * Network.ONE_WAY_MILLIS;
+
     private final World world;
     private final Dice dice;
     private final int withinMillis;
@@ -73,6 +76,25 @@ final class Workload {
     /** With those that lose the race for their ID. */
     List<FakeJob> jobs() {
         return jobs;
+    }
+
+    /** One client prunes a dataset while another offers each site a job on it, once, and does not wait for the answer. */
+    void raceAJobWithAnExpiry() {
+        FakeDataset old = FakeDataset.of("old", "old", 1);
+        FakeJob racer = new FakeJob("racer", "racer", old, List.of(1));
+        world.client().adopt(old, world.federation().sites());
+        world.define(racer);
+        int atMillis = dice.below(withinMillis);
+        world.timeline()
+                .after(atMillis + dice.below(RACE_MILLIS), () -> world.client().prune(old, "at " + atMillis));
+        for (Node node : world.nodes()) {
+            world.timeline().after(atMillis + dice.below(RACE_MILLIS), () -> {
+                if (node.isReachable()) {
+                    node.upload(racer.specification().getCodeDigest());
+                    node.offer(world.client().binding(racer).build());
+                }
+            });
+        }
     }
 
     private void raceForADatasetName() {

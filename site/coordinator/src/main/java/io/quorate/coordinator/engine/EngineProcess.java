@@ -1,7 +1,7 @@
 package io.quorate.coordinator.engine;
 
 import com.google.common.hash.Hashing;
-import io.quorate.coordinator.store.FolderIdentity;
+import io.quorate.coordinator.store.FileIdentity;
 import java.io.File;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -28,9 +28,9 @@ final class EngineProcess {
     private final ProcessHandle handle;
     private final Optional<Process> child;
     private final Path folder;
-    private final List<FolderIdentity> mounted;
+    private final List<FileIdentity> mounted;
 
-    private EngineProcess(ProcessHandle handle, Optional<Process> child, Path folder, List<FolderIdentity> mounted) {
+    private EngineProcess(ProcessHandle handle, Optional<Process> child, Path folder, List<FileIdentity> mounted) {
         this.mounted = mounted;
         this.handle = handle;
         this.child = child;
@@ -40,7 +40,7 @@ final class EngineProcess {
     /** Adopts the engine that an earlier coordinator left, unless the settings or its sandbox's folders have changed since. */
     static EngineProcess adoptOrStart(EngineSettings settings) throws IOException, InterruptedException {
         // Read before the sandbox is made, so that a change in between costs a restart and is not overlooked.
-        List<FolderIdentity> mounted =
+        List<FileIdentity> mounted =
                 settings.sandbox().map(Sandbox::writableFolders).orElse(List.of());
         Optional<EngineProcess> running = runningIn(settings.folder());
         if (running.isPresent()) {
@@ -77,8 +77,8 @@ final class EngineProcess {
     /** A path that leads to one folder for the engine, in its sandbox, and to another or none for the coordinator. */
     Optional<Path> replacedFolder() {
         return mounted.stream()
-                .filter(FolderIdentity::hasChanged)
-                .map(FolderIdentity::path)
+                .filter(FileIdentity::hasChanged)
+                .map(FileIdentity::path)
                 .findFirst();
     }
 
@@ -122,7 +122,7 @@ final class EngineProcess {
         return process.info().commandLine().orElse("").endsWith(" quorate-guard");
     }
 
-    private static EngineProcess start(EngineSettings settings, List<FolderIdentity> mounted)
+    private static EngineProcess start(EngineSettings settings, List<FileIdentity> mounted)
             throws IOException, InterruptedException {
         Files.createDirectories(settings.folder());
         Files.createDirectories(settings.scratch());
@@ -179,7 +179,7 @@ final class EngineProcess {
     }
 
     /** The same settings give the same text. Its first line stands for those that are not properties. */
-    private static String propertiesText(EngineSettings settings, List<FolderIdentity> mounted) throws IOException {
+    private static String propertiesText(EngineSettings settings, List<FileIdentity> mounted) throws IOException {
         Properties properties = new Properties();
         properties.putAll(settings.properties());
         StringWriter text = new StringWriter();

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import io.quorate.coordinator.store.FolderIdentity;
+import io.quorate.coordinator.store.FileIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -52,9 +52,9 @@ public record Sandbox(List<Path> readable, List<Path> writable, List<Path> hidde
      * The folders that an engine would write to if it were started now. It keeps those for as long as it runs, whatever their
      * paths lead to later.
      */
-    List<FolderIdentity> writableFolders() {
+    List<FileIdentity> writableFolders() {
         return Stream.concat(writable.stream(), Stream.of(temporary))
-                .map(FolderIdentity::afterCreating)
+                .map(FileIdentity::ofFolder)
                 .toList();
     }
 

@@ -16,6 +16,7 @@ import io.quorate.store.Inputs;
 import io.quorate.store.Store;
 import io.quorate.store.StoredFile;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +55,15 @@ final class InputChecker {
         InputChecked.Builder found = InputChecked.newBuilder();
         Map<ByteString, SortedMap<Long, Long>> repairs = inputs.listRepairs();
         for (var files : NeededFiles.byRoot(manifest, command.getRoot()).entrySet()) {
-            findMissing(files.getKey(), files.getValue(), repairs, maxBytes, found);
+            List<ManifestFile> unvouched =
+                    findMissing(files.getKey(), files.getValue(), repairs, maxBytes, command.getProve(), found);
+            for (ManifestFile file : unvouched) {
+                if (found.getMissingBytes() == 0
+                        && found.getUnprovenPath().isEmpty()
+                        && !passesSpotCheck(command.getRoot(), file)) {
+                    found.setUnprovenPath(file.getPath());
+                }
+            }
         }
 
         SortedMap<Integer, SortedSet<Long>> suspects = new TreeMap<>();
@@ -75,17 +84,31 @@ final class InputChecker {
         return found.build();
     }
 
-    private void findMissing(
+    /**
+     * Whether the file's last chunk is the bound one. A file of several chunks needs its index for that, which a store has
+     * only if the whole file was once read there.
+     */
+    private boolean passesSpotCheck(String root, ManifestFile file) throws IOException {
+        try (InputFile input = inputs.open(root, file)) {
+            long last = input.chunks() - 1;
+            return (last == 0 || !input.indexedDigests(last, 1).isEmpty()) && input.isIntact(last);
+        }
+    }
+
+    /** Returns the files that need a closer look: those that have grown, and with {@code prove} all that no hashing vouches for. */
+    private List<ManifestFile> findMissing(
             String root,
             List<ManifestFile> files,
             Map<ByteString, SortedMap<Long, Long>> repairs,
             long maxBytes,
+            boolean prove,
             InputChecked.Builder found)
             throws IOException {
         Map<String, Long> lengths = new HashMap<>();
         List<StoredFile> listing = inputs.listBound(root, files, maxBytes, manifests.hasMoreRoomThan(maxBytes));
         listing.forEach(file -> lengths.put(file.path(), file.lengthBytes()));
         Map<String, ManifestFile> hashed = memory.lastSeen(root, listing);
+        List<ManifestFile> unvouched = new ArrayList<>();
         for (ManifestFile file : files) {
             long present = lengths.getOrDefault(file.getPath(), 0L);
             boolean differs = present < file.getLengthBytes()
@@ -99,6 +122,10 @@ final class InputChecker {
                 }
             }
             if (present >= file.getLengthBytes()) {
+                if (file.getLengthBytes() > 0
+                        && (present > file.getLengthBytes() || (prove && !hashed.containsKey(file.getPath())))) {
+                    unvouched.add(file);
+                }
                 continue;
             }
             long firstChunk = present / CHUNK_BYTES;
@@ -114,6 +141,7 @@ final class InputChecker {
                 found.setMissingBytes(found.getMissingBytes() + missing).setMissingPath(file.getPath());
             }
         }
+        return unvouched;
     }
 
     private DamagedFile inspect(String root, Manifest manifest, int position, SortedSet<Long> suspects)

@@ -9,7 +9,9 @@ import io.quorate.store.StorePaths;
 import io.quorate.store.WrongBytesException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -109,13 +111,18 @@ final class StoreCommands {
     /** False if the files may be needed again, so that the core must decide anew. */
     private boolean purge(Purge purge, UploadGuard.Order order) throws IOException {
         ByteString digest = purge.getManifestDigest();
-        if (purge.getDeleteUpload()
-                && !uploads.deleteIfIdle(
-                        StorePaths.uploadRoot(digest),
-                        order,
-                        UploadGuard.BETWEEN_CALLS,
-                        () -> store.inputs().deleteUpload(digest))) {
-            return false;
+        List<ByteString> doomed = new ArrayList<>(purge.getBaseUploadsList());
+        if (purge.getDeleteUpload()) {
+            doomed.add(0, digest);
+        }
+        for (ByteString upload : doomed) {
+            if (!uploads.deleteIfIdle(
+                    StorePaths.uploadRoot(upload),
+                    order,
+                    UploadGuard.BETWEEN_CALLS,
+                    () -> store.inputs().deleteUpload(upload))) {
+                return false;
+            }
         }
         Set<ByteString> unused = new HashSet<>();
         try {

@@ -26,7 +26,7 @@ public final class StoreWatch {
 
     private final Store store;
     private final Consumer<StoreEvent> events;
-    private Optional<FolderIdentity> folder;
+    private Optional<FileIdentity> folder;
     private volatile Optional<String> latestDecision;
     private Optional<String> seenDecision = Optional.empty();
 
@@ -37,7 +37,7 @@ public final class StoreWatch {
         this.latestDecision = latestDecision;
         folder = Optional.of(location)
                 .filter(uri -> uri.getScheme().equals("file"))
-                .map(uri -> FolderIdentity.afterCreating(Path.of(uri.getPath())));
+                .map(uri -> FileIdentity.ofFolder(Path.of(uri.getPath())));
     }
 
     /** Looks from now on, on a thread of its own, since a store may hang. */
@@ -55,8 +55,8 @@ public final class StoreWatch {
     }
 
     void look() {
-        if (folder.filter(FolderIdentity::hasChanged).isPresent()) {
-            folder = folder.map(former -> FolderIdentity.of(former.path()));
+        if (folder.filter(FileIdentity::hasChanged).isPresent()) {
+            folder = folder.map(former -> FileIdentity.of(former.path()));
             report("its path leads to another folder");
         }
         try {

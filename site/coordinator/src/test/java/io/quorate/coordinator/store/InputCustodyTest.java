@@ -5,6 +5,7 @@ import static io.quorate.coordinator.store.TestFederation.MAPS;
 import static io.quorate.protocol.model.Manifests.CHUNK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Manifests;
@@ -93,6 +94,33 @@ class InputCustodyTest {
         assertThat(a.custody().view().getDatasets(0).getHoldersList()).contains("a");
     }
 
+    @Test
+    void aLongerFileCountsOnlyIfItStillHasTheBoundBytes() throws IOException {
+        Files.write(file, Bytes.concat(original, new byte[1]));
+        assertWholeAfterARestart();
+
+        Files.write(file, Bytes.concat(new byte[1], original));
+        a.survey("in");
+        federation.run(2_000);
+
+        assertThat(a.custody().view().getDatasets(0).getHoldersList()).doesNotContain("a");
+    }
+
+    @Test
+    void filesThatAreDeliveredToANewDiskCountOnlyOnceTheyHaveBeenRead() throws IOException {
+        for (Path index : a.files("indexes")) {
+            Files.delete(index);
+        }
+        a.restart();
+        federation.run(20_000);
+        assertThat(federation.site("b").custody().view().getDatasets(0).getHoldersList())
+                .doesNotContain("a");
+
+        a.survey("in");
+
+        assertWholeAfterARestart();
+    }
+
     /** So little is cut off that a job's budget would mend it, but no job runs. */
     @Test
     void aCopyWithASmallGapServesJobsButCountsForNobodysReadiness() throws IOException {
@@ -121,7 +149,7 @@ class InputCustodyTest {
             Path bank = Files.createDirectories(site.folder.resolve("in/bank"));
             Files.writeString(bank.resolve("payments"), "paid\n");
         }
-        federation.adopt("linked");
+        federation.bind("linked", "in");
         for (int link = 0; link < 100; link++) {
             Files.createSymbolicLink(a.folder.resolve("in/latest-" + link), Path.of("bank"));
         }
@@ -135,7 +163,7 @@ class InputCustodyTest {
         for (TestSite site : federation.sites()) {
             Files.createFile(site.folder.resolve("in/empty"));
         }
-        federation.adopt("with-an-empty-file");
+        federation.bind("with-an-empty-file", "in");
         Files.delete(a.folder.resolve("in/empty"));
         String deep = ("x".repeat(200) + "/").repeat(25);
         try {
@@ -151,7 +179,7 @@ class InputCustodyTest {
         for (TestSite site : federation.sites()) {
             Files.write(site.folder.resolve("in/.late"), original);
         }
-        federation.adopt("with-a-hidden-file");
+        federation.bind("with-a-hidden-file", "in");
         Files.move(a.folder.resolve("in/.late"), a.folder.resolve("in/late"));
 
         assertWholeAfterARestart();
@@ -411,7 +439,7 @@ class InputCustodyTest {
 
         federation.remove("corrected");
         federation.run(2 * TestFederation.TIMING.scrubMillis());
-        assertThat(a.store.leftovers().beyond(a.lastTidy)).contains(root);
+        assertThat(a.files(root)).isEmpty();
     }
 
     @Test

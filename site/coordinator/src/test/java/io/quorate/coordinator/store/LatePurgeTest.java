@@ -65,6 +65,21 @@ class LatePurgeTest {
     }
 
     @Test
+    void theFilesOfARemovedBaseGoWithTheLastDatasetThatWasDerivedFromIt() throws IOException {
+        federation.decide(federation.derive("corrected", "first"));
+        federation.decide(federation.derive("rival", "first"));
+        purgeAMinuteLater();
+
+        federation.remove("rival");
+        federation.run(120_000);
+        assertThat(a.files(root)).hasSize(2);
+
+        federation.remove("corrected");
+        federation.run(120_000);
+        assertThat(a.files(root)).isEmpty();
+    }
+
+    @Test
     void filesOfAJobThatWasBoundLateStay() throws IOException {
         federation.submit("job", "first");
         purgeAMinuteLater();

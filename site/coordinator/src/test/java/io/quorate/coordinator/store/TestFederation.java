@@ -137,7 +137,7 @@ final class TestFederation {
         return root;
     }
 
-    private void bind(String name, String root) throws IOException {
+    void bind(String name, String root) throws IOException {
         for (TestSite site : sites()) {
             datasets.put(name, site.survey(root));
         }
