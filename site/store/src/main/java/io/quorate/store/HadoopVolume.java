@@ -364,9 +364,12 @@ class HadoopVolume implements Volume {
             } else {
                 String name = escaped ? UploadedNames.original(path) : path;
                 limit.addFile(name.length());
-                OptionalLong loss = isDelivery
-                        ? OptionalLong.empty()
-                        : HdfsReplicas.firstLostByte(status, isInput ? dataNodes : Optional.empty());
+                OptionalLong loss = HdfsReplicas.firstLostByte(status, isInput ? dataNodes : Optional.empty());
+                if (isDelivery && loss.isPresent()) {
+                    // Its digest may be remembered, so the site could otherwise sign for it without a read.
+                    throw new IOException("no DataNode serves byte " + loss.getAsLong() + " of " + status.getPath()
+                            + "; bring its DataNodes back, or deliver it again");
+                }
                 // The site's own files are open only while it writes them, and then nobody asks for their length.
                 long lengthBytes = loss.isPresent()
                         ? loss.getAsLong()

@@ -25,6 +25,16 @@ import org.apache.hadoop.util.functional.RemoteIterators;
 import org.junit.jupiter.api.Test;
 
 class OpenHdfsFileTest {
+    /** Its digest may be remembered, and then nothing would read it before the site promised to hold it. */
+    @Test
+    void aDeliveryWithALostBlockIsRefused() throws IOException {
+        try (Volume volume = volume()) {
+            assertThatIOException()
+                    .isThrownBy(() -> volume.listWithoutGaps("holed", new FileListLimit("holed", Long.MAX_VALUE)))
+                    .withMessageContaining("no DataNode serves");
+        }
+    }
+
     @Test
     void anOpenFileThatCannotBeReadHidesNoOtherFile() throws IOException {
         try (Volume volume = volume()) {
@@ -67,10 +77,11 @@ class OpenHdfsFileTest {
 
         @Override
         public RemoteIterator<LocatedFileStatus> listLocatedStatus(Path folder) {
-            if (folder.getName().equals("lost")) {
+            if (List.of("lost", "holed").contains(folder.getName())) {
                 LocatedBlock block = new LocatedBlock(new ExtendedBlock("pool", 1, 7, 1), DatanodeInfo.EMPTY_ARRAY);
                 block.setStartOffset(0);
                 HdfsFileStatus status = new HdfsFileStatus.Builder()
+                        .path((folder.getName().equals("holed") ? "lost" : "").getBytes(UTF_8))
                         .length(7)
                         .locations(new LocatedBlocks(7, false, List.of(block), block, true, null, null))
                         .build();

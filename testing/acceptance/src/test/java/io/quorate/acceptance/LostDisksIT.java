@@ -30,6 +30,7 @@ class LostDisksIT {
         lab.commit("count", "--input night --job wordcount --partitions 1 --prefer c,d");
         assertThat(lab.result("count").lines()).containsExactlyInAnyOrder("a\t1", "b\t2", "c\t2", "d\t1");
 
+        noticeDeadDataNodes(lab);
         recoverFromATornImage(lab);
 
         loseDisks(lab);
@@ -39,6 +40,16 @@ class LostDisksIT {
         Lab.awaitUntil(
                 "site d says that it has lost the dataset",
                 () -> lab.run("sites").out().contains("does not hold dataset night"));
+    }
+
+    /** The NameNode lists their replicas for ten minutes more, and the next scrub is an hour away. */
+    private static void noticeDeadDataNodes(Lab lab) {
+        lab.run("lab kill d1").expect(0);
+        Lab.awaitUntil(
+                "site d says that its output is at risk",
+                () -> lab.run("sites --json").out().contains("lies on one disk"));
+        lab.run("lab kill d2").expect(0);
+        Lab.awaitUntil("site d says that its input is out of reach", () -> lacksDataset(lab));
     }
 
     /** Hadoop never syncs an image, so a power cut can leave it empty. */

@@ -190,6 +190,9 @@ public final class Custody {
             inputs.storeReplaced();
             openOutputs.storeReplaced();
             outputs.storeReplaced();
+        } else if (event.hasDiskLost()) {
+            // The store's worker counts the replicas of output by itself.
+            inputs.diskLost();
         } else if (event.hasJobOnOneDisk()) {
             jobOnOneDisk = event.getJobOnOneDisk();
         } else {

@@ -168,6 +168,12 @@ final class HeldInput {
         check();
     }
 
+    /** The disk may have held the manifest too. So if this check fails, the copy counts as lost without further tries. */
+    void diskLost() {
+        failedChecks = FAILED_CHECKS_TO_GIVE_UP - 1;
+        check();
+    }
+
     void damaged(BoundJob job, DamagedInput damage) {
         waiting.put(job.id(), job);
         reported.add(damage);

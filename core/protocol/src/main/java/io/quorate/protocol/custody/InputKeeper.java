@@ -202,6 +202,10 @@ final class InputKeeper {
         }
     }
 
+    void diskLost() {
+        List.copyOf(unpurged.values()).forEach(HeldInput::diskLost);
+    }
+
     void storeReplaced() {
         List.copyOf(unpurged.values()).forEach(HeldInput::storeReplaced);
     }

@@ -1,11 +1,15 @@
 package io.quorate.coordinator.store;
 
 import io.quorate.protocol.wire.StoreEvent;
+import io.quorate.store.DataNodeWatch;
 import io.quorate.store.Outputs;
+import io.quorate.store.Store;
 import java.io.IOException;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,14 +27,28 @@ final class ReplicaWatch {
     private static final int PAUSE_FOR_EACH_LISTING = 50;
 
     private final Outputs outputs;
+    private final Optional<DataNodeWatch> dataNodes;
+    private final AtomicBoolean mustList = new AtomicBoolean();
     private final Consumer<StoreEvent> events;
     private final NavigableSet<String> jobs = new TreeSet<>();
     private String reported = "";
     private long nextListingNanos = System.nanoTime();
 
-    ReplicaWatch(Outputs outputs, Consumer<StoreEvent> events) {
-        this.outputs = outputs;
+    ReplicaWatch(Store store, Consumer<StoreEvent> events) throws IOException {
+        this.outputs = store.outputs();
+        this.dataNodes = store.watchDataNodes();
         this.events = events;
+    }
+
+    /** From a thread other than that of {@link #tick}, whose listings may be slow. */
+    void probeDataNodes() {
+        dataNodes.ifPresent(watch -> {
+            if (watch.takeLoss()) {
+                mustList.set(true);
+                events.accept(StoreEvent.newBuilder().setDiskLost(true).build());
+            }
+            watch.probeAll();
+        });
     }
 
     /** Before the core is told that the job's parts are there. A store that fails changes nothing that was known. */
@@ -50,6 +68,9 @@ final class ReplicaWatch {
     /** From one thread. A machine can lose its disk at any time, so now and then it looks at every job. */
     void tick() {
         long startNanos = System.nanoTime();
+        if (mustList.getAndSet(false)) {
+            nextListingNanos = startNanos;
+        }
         if (startNanos - nextListingNanos >= 0) {
             try {
                 outputs.jobsWithPartsOnOneDisk().forEach(jobId -> note(jobId, true));

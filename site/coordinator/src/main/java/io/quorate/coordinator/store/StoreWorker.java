@@ -61,20 +61,21 @@ public final class StoreWorker implements AutoCloseable {
             new ThreadPoolExecutor.DiscardPolicy());
 
     private final ScheduledExecutorService watching =
-            Executors.newSingleThreadScheduledExecutor(Threads.essential("store-replicas"));
+            Executors.newScheduledThreadPool(2, Threads.essential("store-replicas"));
     private final ReplicaWatch replicas;
 
     /** One for each site that asks, so that a peer's costly reads delay only its own. */
     private final Map<String, ExecutorService> reading = new ConcurrentHashMap<>();
 
     /** The consumer is called from several threads. The store stays the caller's to close. */
-    public StoreWorker(Store store, Consumer<StoreEvent> events) {
+    public StoreWorker(Store store, Consumer<StoreEvent> events) throws IOException {
         this.store = store;
         this.events = events;
         this.manifests = new ManifestCache(store.blobs());
         this.commands = new StoreCommands(store, manifests, uploads, verifying, this::reportBadCopy);
-        this.replicas = new ReplicaWatch(store.outputs(), events);
+        this.replicas = new ReplicaWatch(store, events);
         Threads.repeat(watching, ReplicaWatch.TICK_MILLIS, ReplicaWatch.TICK_MILLIS, replicas::tick);
+        Threads.repeat(watching, ReplicaWatch.TICK_MILLIS, ReplicaWatch.TICK_MILLIS, replicas::probeDataNodes);
         tidying.execute(this::deleteAbandonedDrafts);
     }
 
