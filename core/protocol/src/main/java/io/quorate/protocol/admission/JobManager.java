@@ -65,6 +65,7 @@ public final class JobManager {
     private final Map<String, Long> specificationBytes = new HashMap<>();
 
     private Set<String> working = Set.of();
+    private Map<String, String> coreHolders = Map.of();
     private Set<String> stalled = Set.of();
     private long arrivals;
 
@@ -250,6 +251,11 @@ public final class JobManager {
         working = Set.copyOf(jobIds);
     }
 
+    /** These jobs have tasks and no core. Each is listed with the job that holds the most cores. */
+    public void jobsAwaitCores(Map<String, String> holderByJob) {
+        coreHolders = Map.copyOf(holderByJob);
+    }
+
     /** The highest priority at which the engine hashes or prepares input. */
     public void enginePrepares(Priority priority) {
         queue.enginePrepares(priority);
@@ -311,6 +317,7 @@ public final class JobManager {
         stalled = Set.copyOf(
                 Maps.filterValues(open, RunningJob::isStalledAtEverySite).keySet());
         open.forEach((id, job) -> job.engineWorks(working.contains(id)));
+        open.forEach((id, job) -> job.awaitsCoresOf(Optional.ofNullable(coreHolders.get(id))));
         open.values().forEach(job -> job.advance(nowMillis, engineAttached));
     }
 

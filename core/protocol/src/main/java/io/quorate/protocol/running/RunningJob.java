@@ -109,6 +109,8 @@ public final class RunningJob {
 
     private long tasksAgreed;
 
+    private Optional<String> coreHolder = Optional.empty();
+
     /** A job that has just got its memory is taken for mended, until it stalls again. */
     private boolean hasNewAgreement = true;
 
@@ -464,6 +466,11 @@ public final class RunningJob {
         return open.isEmpty() ? stripes : open;
     }
 
+    /** Only for the job's status, since the engine shares the cores among equals by itself. */
+    public void awaitsCoresOf(Optional<String> jobId) {
+        coreHolder = jobId;
+    }
+
     public void engineWorks(boolean works) {
         claims.get(0).engineWorks(works);
     }
@@ -553,6 +560,9 @@ public final class RunningJob {
     private Optional<String> whyWaiting() {
         return clock.isPaused()
                 ? pausedFor.map(other -> "the job waits for " + other + ", which has a higher priority")
-                : engine.suspension().filter(any -> needsEngine());
+                : engine.suspension()
+                        .filter(any -> needsEngine())
+                        .or(() -> coreHolder.map(
+                                other -> "the job waits for its turn at the cores, which job " + other + " holds"));
     }
 }

@@ -117,6 +117,7 @@ public final class Site implements SiteCore {
             trust.allocation(List.of(), "");
             trust.machineProblems(Map.of());
             jobs.engineWorksOn(List.of());
+            jobs.jobsAwaitCores(Map.of());
             jobs.enginePrepares(Priority.LOW);
         } else if (event instanceof Event.EngineAttached) {
             engineAbsence = Optional.empty();
@@ -161,6 +162,8 @@ public final class Site implements SiteCore {
             trust.machineProblems(event.getMachineProblems().getByNameMap());
         } else if (event.hasWorking()) {
             jobs.engineWorksOn(event.getWorking().getIdsList());
+        } else if (event.hasCoreWaits()) {
+            jobs.jobsAwaitCores(event.getCoreWaits().getHolderByJobMap());
         } else if (event.hasPreparingAt() && Priority.isValid(event.getPreparingAt())) {
             jobs.enginePrepares(Priority.of(event.getPreparingAt()));
         } else if (event.hasSurveyed()) {

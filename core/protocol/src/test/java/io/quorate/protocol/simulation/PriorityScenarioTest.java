@@ -10,6 +10,8 @@ import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.site.SiteCore;
 import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.CoreWaits;
+import io.quorate.protocol.wire.EngineEvent;
 import io.quorate.protocol.wire.Heartbeat;
 import io.quorate.protocol.wire.JobBinding;
 import io.quorate.protocol.wire.PeerMessage;
@@ -65,6 +67,23 @@ class PriorityScenarioTest {
             scenario.site("b").crash();
         }
         return scenario.awaitCommit(night);
+    }
+
+    @Test
+    void aJobSaysWhichEqualHoldsTheCores() {
+        FakeJob night = bind(night().taking(MINUTE));
+
+        scenario.site("c")
+                .fromEngine(EngineEvent.newBuilder()
+                        .setCoreWaits(CoreWaits.newBuilder().putHolderByJob("night", "endless"))
+                        .build());
+        scenario.pass(1_000);
+        assertThat(scenario.view("c", night).getWaitReason())
+                .isEqualTo("the job waits for its turn at the cores, which job endless holds");
+
+        scenario.site("c").detachEngine();
+        scenario.pass(1_000);
+        assertThat(scenario.view("c", night).getWaitReason()).isEmpty();
     }
 
     @Test
