@@ -26,7 +26,7 @@ So a hot key did not cause it there, but a partition larger than a task's memory
 
 ## The fix
 
-The writer remembers which places it has written, so the order no longer matters. That the job was never called stalled is [another bug](retries-that-the-coordinator-never-saw.md).
+The writer remembers which places it has written, so the order no longer matters. The same four settlements then made nothing again. That the job was never called stalled is [another bug](retries-that-the-coordinator-never-saw.md).
 
 ## The test
 

@@ -11,15 +11,17 @@ Executors that started together on one machine had the same trouble.
 
 ## The fix
 
-An executor asks Spark's block manager for its folders. That call is not public, so with a Spark that lacks it the executor logs a warning and runs without tidying.
-Claiming the folder earlier would only have narrowed the gap, and choosing the newest would be wrong when two executors start together.
+Where several folders are unclaimed, an executor takes the one that is newer than its own process. If executors have started together, each waits until Spark has written a file for one of its tasks,
+and claims the folder that holds it. Claiming earlier would only have narrowed the gap.
 
-The early victim's own folder stays. It holds no shuffle file, since no task runs before the claim, and nothing proves that it is not another application's.
+The first attempt asked Spark's block manager for the folders. That worked, but the call is not public, which the engine's rule and `SparkApiIT` forbid.
+
+The early victim's own folder stays. It holds no shuffle file, and nothing proves that it is not another application's.
 
 ## The test
 
-`KeptMapsClusterTest.aDeadExecutorsFilesGoThoughAnEarlierOneWasKilledBeforeItClaimedItsFolder`.
+`KeptMapsClusterTest.aDeadExecutorsFilesGoThoughAnEarlierOneWasKilledBeforeItClaimedItsFolder`, and `ScratchSweeperTest`.
 
 ## What it costs
 
-A second use of Spark's internals, beside `SparkPorts`.
+Nothing measurable. An executor that started beside another, and is killed within 10 s of beginning its first file, still leaves that file.

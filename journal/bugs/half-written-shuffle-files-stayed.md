@@ -12,8 +12,11 @@ The engine asked Spark once, and nothing looked at the disk afterwards.
 
 ## The fix
 
-The driver names the live shuffles in its answer to every heartbeat, and each executor's `ScratchSweeper` applies one rule. A file stays while a task is writing it, or while it is whole,
-belongs to a live shuffle and can be served. The sweep runs after each failed task, whenever the live shuffles change, and every 10 s.
+Each executor's `ScratchSweeper` applies one rule. A file stays while a task is writing it, or while it is whole,
+belongs to a live shuffle and can be served. The sweep runs after each failed task, whenever a shuffle has been deleted, and every 10 s.
+
+A file's name tells which run wrote it, and the driver knows the runs of each live shuffle, so the sweeper asks it. The first attempt sent Spark's numbers of the live shuffles with each heartbeat.
+But one build can get those from both versions of Scala only by reflection, which `SparkApiIT` forbids.
 
 A temporary file is cut to no bytes before it is deleted, since a deleted file would keep its space for as long as Spark had it open.
 
@@ -25,4 +28,4 @@ Reading for the same mistake showed that a stage could be defined just after its
 
 ## What it costs
 
-Four bytes for each live shuffle in each answer, and a listing of one folder per disk for each sweep. The rule reads Spark's file names, so `spark.shuffle.useOldFetchProtocol` is now always off.
+The driver remembers each run of a live shuffle. A sweep lists one folder on each disk, and asks the driver one question for it. The rule reads Spark's file names, so `spark.shuffle.useOldFetchProtocol` is now always off.

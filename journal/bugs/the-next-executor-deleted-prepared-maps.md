@@ -20,4 +20,4 @@ A folder goes with its last such file. Executors now look for ended neighbours a
 
 ## What it costs
 
-Nothing beyond the sweep.
+Each engine numbers its runs from zero. So with a shuffle service, an earlier engine's file can be taken for that of a live run, and then stays until that run's shuffle is deleted.

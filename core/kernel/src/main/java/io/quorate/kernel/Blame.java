@@ -2,6 +2,7 @@ package io.quorate.kernel;
 
 import io.quorate.kernel.input.ReadingTask;
 import java.io.IOException;
+import java.util.Optional;
 
 /**
  * Tells the job's failures, which are voted on, from the machine's trouble, which is retried.
@@ -93,12 +94,20 @@ final class Blame implements ReadingTask {
 
     /** Lack of memory says as much about the machine as about the job, however the job has wrapped it. */
     static void throwIfOutOfMemory(Throwable thrown) {
+        Optional<OutOfMemoryError> error = findCause(thrown, OutOfMemoryError.class);
+        if (error.isPresent()) {
+            throw error.get();
+        }
+    }
+
+    static <T extends Throwable> Optional<T> findCause(Throwable thrown, Class<T> type) {
         Throwable cause = thrown;
         for (int depth = 0; cause != null && depth < MAX_CAUSES; depth++, cause = cause.getCause()) {
-            if (cause instanceof OutOfMemoryError error) {
-                throw error;
+            if (type.isInstance(cause)) {
+                return Optional.of(type.cast(cause));
             }
         }
+        return Optional.empty();
     }
 
     <T> T call(JobCode<T> code) throws IOException, JobFailure {

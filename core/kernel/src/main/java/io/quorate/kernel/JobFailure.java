@@ -20,6 +20,7 @@ public final class JobFailure extends Exception {
     private final ProcessFailure.Kind ofProcess;
 
     private final boolean blamesInput;
+    private final boolean needsNewerJava;
 
     JobFailure(Throwable thrown, String place) {
         this(
@@ -27,14 +28,22 @@ public final class JobFailure extends Exception {
                 trace(thrown),
                 thrown instanceof InvalidInputException ? "" : place,
                 thrown instanceof ProcessFailure failure ? failure.kind() : null,
-                thrown instanceof InvalidInputException);
+                thrown instanceof InvalidInputException,
+                Blame.findCause(thrown, UnsupportedClassVersionError.class).isPresent());
     }
 
-    private JobFailure(Digest digest, String trace, String place, ProcessFailure.Kind ofProcess, boolean blamesInput) {
+    private JobFailure(
+            Digest digest,
+            String trace,
+            String place,
+            ProcessFailure.Kind ofProcess,
+            boolean blamesInput,
+            boolean needsNewerJava) {
         super(trace.lines().findFirst().orElse("") + place);
         this.digest = digest;
         this.ofProcess = ofProcess;
         this.blamesInput = blamesInput;
+        this.needsNewerJava = needsNewerJava;
         this.detail = getMessage() + trace.substring(getMessage().length() - place.length());
     }
 
@@ -64,6 +73,11 @@ public final class JobFailure extends Exception {
     /** Whether the job threw an {@link InvalidInputException}. The detail is then its message, and nothing else. */
     public boolean blamesInput() {
         return blamesInput;
+    }
+
+    /** Whether this JVM is too old for one of the job's classes. Another may not be, so such a failure must not be voted on. */
+    public boolean needsNewerJava() {
+        return needsNewerJava;
     }
 
     /** For people: the stack trace, whose first line also says where in the input, if that is known. */

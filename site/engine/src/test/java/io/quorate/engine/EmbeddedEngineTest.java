@@ -23,10 +23,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Opcodes;
 
 /** The contract of engine.proto, against one real embedded engine that none of these tests may kill. */
 class EmbeddedEngineTest {
@@ -317,5 +321,30 @@ class EmbeddedEngineTest {
     void refusesToShareItsWorkDirectory() throws Exception {
         assertThat(rig.launch().waitFor()).isEqualTo(3);
         assertThat(rig.folder.resolve("work/control")).exists();
+    }
+
+    /** Sites with a newer Java can run it, so this one must not vote that it fails. */
+    @Test
+    void aClassForANewerJavaIsTheSitesTroubleAndNoFailureOfTheJob() throws Exception {
+        ClassWriter newer = new ClassWriter(0);
+        newer.visit(
+                Opcodes.V17 + Runtime.version().feature() - 16,
+                Opcodes.ACC_PUBLIC,
+                "Newer",
+                null,
+                "java/lang/Object",
+                null);
+        ByteString.Output jar = ByteString.newOutput();
+        try (ZipOutputStream zip = new ZipOutputStream(jar)) {
+            zip.putNextEntry(new ZipEntry("Newer.class"));
+            zip.write(newer.toByteArray());
+        }
+        Specification.Builder code =
+                Specification.newBuilder().setClassName("Newer").setCodeDigest(rig.blob(jar.toByteString()));
+        TestJob job = new TestJob(rig, "newer", 1, List.of("line\n"), code);
+
+        assertThat(job.run(0, false).getTrouble().getDescription())
+                .contains("--release " + Runtime.version().feature());
+        job.close();
     }
 }

@@ -62,7 +62,7 @@ final class TestJob {
         String className = extras.getClassName().isEmpty() ? ScriptedJob.class.getName() : extras.getClassName();
         Specification specification = extras.setDataset(id)
                 .setManifestDigest(rig.survey("in/" + id).getManifestDigest())
-                .setCodeDigest(rig.blob(jar(className)))
+                .setCodeDigest(extras.getCodeDigest().isEmpty() ? rig.blob(jar(className)) : extras.getCodeDigest())
                 .setClassName(className)
                 .setSplitBytes(1L << 40)
                 .setMaps((files.size() - 1) / Math.max(1, extras.getSplitsPerMap()) + 1)

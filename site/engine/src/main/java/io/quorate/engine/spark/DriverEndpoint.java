@@ -116,6 +116,8 @@ final class DriverEndpoint extends SparkListener implements DriverPlugin {
             });
         } else if (message instanceof Messages.FetchFailed failure) {
             owner.tell(planner -> planner.fetchFailed(failure.run()));
+        } else if (message instanceof Messages.FilesFound found) {
+            return new Messages.ObsoleteRuns(registry.obsoleteAmong(found.runs()));
         } else {
             return owner.decide(planner -> answer(planner, message)).orElseGet(Messages.Refused::new);
         }
@@ -130,7 +132,9 @@ final class DriverEndpoint extends SparkListener implements DriverPlugin {
                     .orElse(JobStages.Next.FAIL);
         }
         if (message instanceof Messages.RunStarted run) {
-            if (isKept.test(new ShuffleId(run.job(), run.stage()))) {
+            ShuffleId stage = new ShuffleId(run.job(), run.stage());
+            registry.runStarted(stage, run.run());
+            if (isKept.test(stage)) {
                 return new Messages.WriteNothing();
             }
             Optional<Assignment> assignment = planner.find(run.job())
@@ -183,7 +187,7 @@ final class DriverEndpoint extends SparkListener implements DriverPlugin {
             silent.heardFrom(beat.machine().executor());
             // An executor that Spark has given up may wake once more.
             return executors.containsKey(beat.machine().executor())
-                    ? new Messages.HeartbeatAnswer(planner.heartbeat(beat), registry.live())
+                    ? new Messages.HeartbeatAnswer(planner.heartbeat(beat), registry.deletions())
                     : new Messages.Refused();
         }
         Object welcome = executors.get(((Messages.Hello) message).executor());

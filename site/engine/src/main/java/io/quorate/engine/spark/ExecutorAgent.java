@@ -11,11 +11,12 @@ import io.quorate.engine.plan.Heartbeat;
 import io.quorate.engine.task.ScratchDisk;
 import io.quorate.engine.task.TaskRunner;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -89,7 +90,9 @@ final class ExecutorAgent implements ExecutorPlugin {
     private final ExecutorService threads = Executors.newCachedThreadPool(
             new ThreadFactoryBuilder().setNameFormat("agent-%d").setDaemon(true).build());
     private volatile ShuffleFolders shuffleFolders = new ShuffleFolders(List.of());
-    private volatile ScratchSweeper sweeper = new ScratchSweeper(List.of(), false, attempt -> false);
+    /** Null until {@link #init}, which Spark calls before it starts a task. */
+    private volatile ScratchSweeper sweeper;
+
     private volatile boolean stopped;
     private volatile boolean siteHasWork;
 
@@ -100,6 +103,10 @@ final class ExecutorAgent implements ExecutorPlugin {
 
     @Override
     public void init(PluginContext driver, Map<String, String> unused) {
+        // With the shuffle service, finished maps outlive their executor: none of four ran again after a kill. The time
+        // that this saves was not measured. It is off since the provider must run the service, and no probe tests it.
+        // Turn it on with dynamic allocation, or where executors are often killed. See journal/shuffle-service.md.
+        sweeper = new ScratchSweeper(folders, driver.conf().getBoolean("spark.shuffle.service.enabled", false));
         // The embedded executor has the driver's block manager.
         if (!driver.executorID().equals("driver")) {
             SparkPorts.guardBlocks();
@@ -157,7 +164,10 @@ final class ExecutorAgent implements ExecutorPlugin {
                 services.alarms().set(reply.alarms());
                 siteHasWork = reply.siteHasWork();
                 services.stoppedRuns().set(reply.stoppedRuns());
-                sweeper.heard(orders.shuffles(), threads);
+                sweeper.heard(
+                        orders.deletedShuffles(),
+                        runs -> ((Messages.ObsoleteRuns) services.ask(new Messages.FilesFound(runs))).runs(),
+                        threads);
                 if (reply.probe()) {
                     threads.execute(() -> probes.add(welcome.keyProbe().before(() -> probe(services))));
                 }
@@ -215,21 +225,26 @@ final class ExecutorAgent implements ExecutorPlugin {
 
     @Override
     public void onTaskStart() {
-        attemptsByThread.put(Thread.currentThread(), TaskContext.get().taskAttemptId());
+        long attempt = TaskContext.get().taskAttemptId();
+        attemptsByThread.put(Thread.currentThread(), attempt);
+        sweeper.attemptStarted(attempt);
         taskStarted.set(true);
         shuffleFolders.restore();
     }
 
     @Override
     public void onTaskSucceeded() {
-        attemptsByThread.remove(Thread.currentThread());
+        taskEnded(false);
+    }
+
+    private void taskEnded(boolean failed) {
+        Optional.ofNullable(attemptsByThread.remove(Thread.currentThread()))
+                .ifPresent(attempt -> sweeper.attemptEnded(attempt, failed));
     }
 
     @Override
     public void onTaskFailed(TaskFailedReason reason) {
-        attemptsByThread.remove(Thread.currentThread());
-        // At once, since Spark's next try needs the space.
-        sweeper.sweepOwnFolders();
+        taskEnded(true);
         if (reason instanceof FetchFailed failure) {
             // Spark names a shuffle file after the attempt that wrote it.
             PairedRdd.runsOf(failure.mapId()).forEach(run -> services().tell(new Messages.FetchFailed(run)));
@@ -247,17 +262,11 @@ final class ExecutorAgent implements ExecutorPlugin {
                 .orElseGet(() -> driver.conf().get("spark.local.dir"));
         List<Path> roots =
                 Splitter.onPattern("[,:]").splitToStream(disks).map(Path::of).toList();
-        List<Path> own = ExecutorFolders.ofThisExecutor();
-        folders.claim(own);
-        // With the shuffle service, finished maps outlive their executor: none of four ran again after a kill. The time
-        // that this saves was not measured. It is off since the provider must run the service, and no probe tests it.
-        // Turn it on with dynamic allocation, or where executors are often killed. See journal/shuffle-service.md.
-        boolean hasShuffleService = driver.conf().getBoolean("spark.shuffle.service.enabled", false);
-        sweeper = new ScratchSweeper(own, hasShuffleService, attemptsByThread::containsValue);
+        folders.claimUnclaimed(roots, ManagementFactory.getRuntimeMXBean().getStartTime());
+        List<Path> own = folders.own();
+        sweeper.deleteUnservedOrphans();
         shuffleFolders = ShuffleFolders.of(own, roots);
-        return own.isEmpty()
-                ? Files.createTempDirectory(Files.createDirectories(roots.get(0)), "quorate-")
-                : own.get(0).resolve("quorate");
+        return own.isEmpty() ? folders.createOn(roots.get(0)) : own.get(0).resolve("quorate");
     }
 
     @Override

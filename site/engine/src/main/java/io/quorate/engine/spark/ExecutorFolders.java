@@ -2,7 +2,6 @@ package io.quorate.engine.spark;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
@@ -10,9 +9,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import org.apache.spark.SparkEnv;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,47 +32,88 @@ public final class ExecutorFolders {
     /** Open until the process ends. */
     private final List<FileChannel> locks = new ArrayList<>();
 
-    private void lock(Path own) throws IOException {
+    private final List<Path> own = new CopyOnWriteArrayList<>();
+
+    /** On each disk that has any, one of these is this executor's. */
+    private final List<Path> undecided = new CopyOnWriteArrayList<>();
+
+    private void lock(Path folder) throws IOException {
+        own.add(folder);
         // Locked before it has its name, so that no neighbour ever finds it free.
-        Path draft = own.resolve("quorate.draft");
+        Path draft = folder.resolve("quorate.draft");
         FileChannel lock = FileChannel.open(draft, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         lock.lock();
         locks.add(lock);
-        Files.move(draft, lockOf(own));
+        Files.move(draft, lockOf(folder));
     }
 
     /**
-     * The folder that Spark has made for this executor on each disk. No public call names them, and nothing on a disk tells them from
-     * those of an executor that is starting too, or was killed as it started. With a Spark whose internals differ, this is empty.
+     * Claims the folder that Spark has made for this executor on each disk, which no public call names. It is among those that nobody has claimed,
+     * and unlike that of an executor which was killed as it started, it is newer than this process. If executors have started together,
+     * that leaves several, and {@link #claimThoseWithFilesOf} decides later.
      */
-    static List<Path> ofThisExecutor() {
-        try {
-            return Arrays.stream(
-                            SparkEnv.get().blockManager().diskBlockManager().localDirs())
-                    .map(File::toPath)
+    synchronized void claimUnclaimed(List<Path> disks, long startEpochMillis) throws IOException {
+        for (Path disk : disks) {
+            List<Path> unclaimed = children(disk, "blockmgr-*").stream()
+                    .filter(folder -> !Files.exists(lockOf(folder)))
                     .toList();
-        } catch (LinkageError e) {
-            LOG.warn("With this Spark, failed tasks and killed executors leave their files on the scratch disks", e);
-            return List.of();
+            List<Path> possible = unclaimed.stream()
+                    .filter(folder -> unclaimed.size() == 1 || folder.toFile().lastModified() >= startEpochMillis)
+                    .toList();
+            if (possible.size() == 1) {
+                claim(possible.get(0));
+            } else {
+                undecided.addAll(possible);
+            }
         }
     }
 
-    /** Marks these folders as in use, for as long as this process lives. */
-    void claim(List<Path> own) throws IOException {
-        for (Path folder : own) {
-            lock(folder);
-            // Spark makes its one subfolder only once, and a cleaner of temporary files would remove it while empty.
-            Files.write(Files.createDirectories(folder.resolve(SHUFFLE_FOLDER)).resolve("quorate.lock"), new byte[0]);
+    /** A folder in which Spark has written for one of this executor's task attempts is this executor's. */
+    void claimThoseWithFilesOf(Set<Long> attempts) {
+        for (Path folder : undecided) {
+            if (ShuffleFile.in(folder).stream().anyMatch(file -> attempts.contains(file.attempt()))) {
+                decideFor(folder);
+            }
         }
+    }
+
+    private synchronized void decideFor(Path folder) {
+        if (undecided.removeIf(other -> other.getParent().equals(folder.getParent()))) {
+            try {
+                claim(folder);
+            } catch (IOException e) {
+                LOG.warn("{} cannot be marked as this executor's, and will stay if it is killed", folder, e);
+            }
+        }
+    }
+
+    private void claim(Path folder) throws IOException {
+        lock(folder);
+        // Spark makes its one subfolder only once, and a cleaner of temporary files would remove it while empty.
+        Files.write(Files.createDirectories(folder.resolve(SHUFFLE_FOLDER)).resolve("quorate.lock"), new byte[0]);
+    }
+
+    /** For the other files of an executor that does not know its folder yet. */
+    synchronized Path createOn(Path disk) throws IOException {
+        Path folder = Files.createTempDirectory(Files.createDirectories(disk), "quorate-");
+        lock(folder);
+        return folder;
+    }
+
+    List<Path> own() {
+        return List.copyOf(own);
     }
 
     /** The folders of executors that have ended on the same machine. Spark may have deleted some of them already. */
-    public static List<Path> orphansBeside(List<Path> own) {
+    synchronized List<Path> orphans() {
         return own.stream()
                 .flatMap(folder -> applicationFolders(folder.getParent()).stream())
-                .flatMap(parent -> children(parent, LOCK_PREFIX + "blockmgr-*" + LOCK_SUFFIX).stream())
-                .map(lock -> lock.resolveSibling(
-                        lock.getFileName().toString().replace(LOCK_PREFIX, "").replace(LOCK_SUFFIX, "")))
+                .distinct()
+                .flatMap(parent -> children(parent, LOCK_PREFIX + "{blockmgr,quorate}-*" + LOCK_SUFFIX).stream())
+                .map(lock -> lock.resolveSibling(lock.getFileName()
+                        .toString()
+                        .replaceFirst(LOCK_PREFIX, "")
+                        .replace(LOCK_SUFFIX, "")))
                 .filter(folder -> !own.contains(folder) && isOrphaned(folder))
                 .toList();
     }

@@ -12,6 +12,7 @@ import io.quorate.engine.task.KeyProbe;
 import io.quorate.engine.task.MachineSettings;
 import java.io.Serializable;
 import java.util.List;
+import java.util.Set;
 
 /** What executors say to the driver besides their heartbeats, through Spark's channel for plugins. A job is named by its serial. */
 final class Messages {
@@ -23,7 +24,14 @@ final class Messages {
     record Welcome(String host, int cores, int warmUpJobs, KeyProbe keyProbe, MachineSettings settings)
             implements Serializable {}
 
-    record HeartbeatAnswer(Heartbeat.Reply reply, LiveShuffles shuffles) implements Serializable {}
+    /** @param deletedShuffles how many the driver has deleted since it started */
+    record HeartbeatAnswer(Heartbeat.Reply reply, int deletedShuffles) implements Serializable {}
+
+    /** An executor has found files of these runs. Answered with {@link ObsoleteRuns}. */
+    record FilesFound(Set<Long> runs) implements Serializable {}
+
+    /** Nothing will read the shuffles for which these runs wrote. */
+    record ObsoleteRuns(Set<Long> runs) implements Serializable {}
 
     /**
      * Spark is making a lost part of a kept shuffle again, whose job is closed. It is left empty. The reduces then miss

@@ -39,6 +39,11 @@ final class PairedRdd<T> extends RDD<T> implements PreferredLocations {
         return List.of(2 * attempt, 2 * attempt + 1);
     }
 
+    /** The run that every attempt has. */
+    static long firstRunOf(long attempt) {
+        return runsOf(attempt).get(0);
+    }
+
     @Override
     public Partition[] getPartitions() {
         return Arrays.copyOf(source.partitions(), source.partitions().length - seconds.length);

@@ -2,87 +2,114 @@ package io.quorate.engine.spark;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
-import java.util.function.LongPredicate;
-import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Deletes the shuffle files on a machine that nobody will read. A file stays only while a task is writing it, or while it is
- * whole, belongs to a {@linkplain LiveShuffles live shuffle} and can be served. Spark alone would leave the files of failed tasks,
+ * whole, belongs to a {@linkplain ShuffleRegistry live shuffle} and can be served. Spark alone would leave the files of failed tasks,
  * those that are finished after their job was closed, and those of executors that have ended. Thread-safe.
  */
 final class ScratchSweeper {
     private static final Logger LOG = LoggerFactory.getLogger(ScratchSweeper.class);
 
-    /** Ten seconds. A sweep lists thousands of files, so it comes sooner only if the live shuffles have changed. */
+    /** Ten seconds. A sweep lists thousands of files, so it comes sooner only if a shuffle has been deleted. */
     static final int HEARTBEATS_PER_SWEEP = 20;
 
-    private final List<Path> own;
+    interface Driver {
+        /** As {@link ShuffleRegistry#obsoleteAmong}. */
+        Set<Long> obsoleteAmong(Set<Long> runs) throws IOException;
+    }
+
+    private final ExecutorFolders folders;
     private final boolean hasShuffleService;
-    private final LongPredicate isRunning;
 
-    private volatile LiveShuffles latest = LiveShuffles.NONE;
-
-    /** The folders of ended executors. They are listed a sweep ahead, so they hold no shuffle that is newer than the driver's answer. */
-    private volatile List<Path> orphans;
+    /** Spark's IDs of the task attempts that run in this executor. */
+    private final Set<Long> running = ConcurrentHashMap.newKeySet();
 
     private Future<?> sweep = CompletableFuture.completedFuture(null);
     private int heartbeats = HEARTBEATS_PER_SWEEP;
+    private int sweptDeletions;
 
-    /**
-     * @param own this executor's folders
-     * @param isRunning whether the task attempt with this ID is running in this executor
-     */
-    ScratchSweeper(List<Path> own, boolean hasShuffleService, LongPredicate isRunning) {
-        this.own = own;
+    ScratchSweeper(ExecutorFolders folders, boolean hasShuffleService) {
+        this.folders = folders;
         this.hasShuffleService = hasShuffleService;
-        this.isRunning = isRunning;
-        findOrphans();
+    }
+
+    void attemptStarted(long attempt) {
+        running.add(attempt);
+    }
+
+    /** A failed attempt's draft goes at once, since Spark's next try needs the space. */
+    void attemptEnded(long attempt, boolean failed) {
+        folders.claimThoseWithFilesOf(running);
+        running.remove(attempt);
+        if (failed) {
+            deleteAbandonedDrafts();
+        }
     }
 
     /** To be called with the answer to each heartbeat. It never waits for a disk, lest the machine seem silent. */
-    synchronized void heard(LiveShuffles live, Executor background) {
-        if ((++heartbeats >= HEARTBEATS_PER_SWEEP || !live.equals(latest)) && sweep.isDone()) {
+    synchronized void heard(int deletedShuffles, Driver driver, Executor background) {
+        if ((++heartbeats >= HEARTBEATS_PER_SWEEP || deletedShuffles != sweptDeletions) && sweep.isDone()) {
             heartbeats = 0;
-            latest = live;
-            sweep = CompletableFuture.runAsync(
-                    () -> {
-                        sweepOwnFolders();
-                        orphans.forEach(folder -> sweepOrphan(folder, live));
-                        findOrphans();
-                    },
-                    background);
+            sweptDeletions = deletedShuffles;
+            sweep = CompletableFuture.runAsync(() -> sweep(driver), background);
         }
     }
 
-    void sweepOwnFolders() {
-        own.stream()
+    /** Without a shuffle service, nobody can read the files of an executor that has ended. */
+    void deleteUnservedOrphans() {
+        if (!hasShuffleService) {
+            folders.orphans().forEach(ExecutorFolders::delete);
+        }
+    }
+
+    private void sweep(Driver driver) {
+        folders.claimThoseWithFilesOf(running);
+        deleteAbandonedDrafts();
+        deleteUnservedOrphans();
+        try {
+            for (Path folder : folders.own()) {
+                deleteObsolete(folder, driver);
+            }
+            for (Path folder : hasShuffleService ? folders.orphans() : List.<Path>of()) {
+                ShuffleFile.in(folder).stream().filter(ShuffleFile::isDraft).forEach(ScratchSweeper::delete);
+                if (!deleteObsolete(folder, driver)) {
+                    ExecutorFolders.delete(folder);
+                }
+            }
+        } catch (IOException e) {
+            LOG.debug("The driver has not said which files are obsolete, so all stay", e);
+        }
+    }
+
+    private void deleteAbandonedDrafts() {
+        folders.own().stream()
                 .flatMap(folder -> ShuffleFile.in(folder).stream())
-                .filter(file -> (file.isDraft() || latest.isDeleted(file.shuffle())) && !isRunning.test(file.attempt()))
+                .filter(file -> file.isDraft() && !running.contains(file.attempt()))
                 .forEach(ScratchSweeper::delete);
     }
 
-    private void findOrphans() {
-        orphans = ExecutorFolders.orphansBeside(own);
-        if (!hasShuffleService) {
-            orphans.forEach(ExecutorFolders::delete);
-        }
-    }
-
-    private static void sweepOrphan(Path folder, LiveShuffles live) {
-        Predicate<ShuffleFile> isUseless =
-                file -> file.isDraft() || !live.numbers().contains(file.shuffle());
-        List<ShuffleFile> files = ShuffleFile.in(folder);
-        if (files.stream().allMatch(isUseless)) {
-            ExecutorFolders.delete(folder);
-        } else {
-            files.stream().filter(isUseless).forEach(ScratchSweeper::delete);
-        }
+    /** Returns whether the folder has a file of a live shuffle. One run stands for all files of its shuffle, so the question is short. */
+    private static boolean deleteObsolete(Path folder, Driver driver) throws IOException {
+        List<ShuffleFile> whole =
+                ShuffleFile.in(folder).stream().filter(file -> !file.isDraft()).toList();
+        Map<Integer, Long> runByShuffle = new HashMap<>();
+        whole.forEach(file -> runByShuffle.putIfAbsent(file.shuffle(), PairedRdd.firstRunOf(file.attempt())));
+        Set<Long> obsolete = whole.isEmpty() ? Set.of() : driver.obsoleteAmong(Set.copyOf(runByShuffle.values()));
+        whole.stream()
+                .filter(file -> obsolete.contains(runByShuffle.get(file.shuffle())))
+                .forEach(ScratchSweeper::delete);
+        return !obsolete.containsAll(runByShuffle.values());
     }
 
     private static void delete(ShuffleFile file) {

@@ -87,7 +87,8 @@ final class ShuffleWarmUp {
                 new PlacedRdd<>(
                         spark.parallelize(Collections.emptyList(), tasks),
                         map -> List.of(),
-                        (map, context, nothing) -> write(context.taskAttemptId(), context, tasks)),
+                        (map, context, nothing) ->
+                                write(PairedRdd.firstRunOf(context.taskAttemptId()), context, tasks)),
                 new HashPartitioner(tasks));
         try {
             new PlacedRdd<>(shuffle, partition -> List.of(), ShuffleWarmUp::read).count();
@@ -116,7 +117,7 @@ final class ShuffleWarmUp {
     private static Iterator<Void> read(
             int partition, TaskContext context, Supplier<Iterator<Tuple2<Integer, ShuffleBlock>>> shuffled)
             throws IOException {
-        talkToDriver(context.taskAttemptId());
+        talkToDriver(PairedRdd.firstRunOf(context.taskAttemptId()));
         BlockFormat.Reader reader = new BlockFormat.Reader(partition);
         try {
             for (var blocks = shuffled.get(); blocks.hasNext(); ) {

@@ -87,6 +87,11 @@ final class KernelTaskExecutor implements TaskExecutor {
     }
 
     private Attempt failed(TaskSpec spec, JobFailure failure) {
+        if (failure.needsNewerJava()) {
+            return spec.trouble(
+                    "the job has a class for a newer Java than this machine's %1$d; compile it with --release %1$d, or upgrade the site"
+                            .formatted(Runtime.version().feature()));
+        }
         String input = jobs.describeInput(spec);
         ByteString digest = bytesOf(failure.digest());
         if (failure.blamesInput()) {
