@@ -2,6 +2,7 @@ package io.quorate.protocol.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.protocol.wire.RegisterHead;
 import io.quorate.protocol.wire.StoreEvent;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
@@ -51,6 +52,19 @@ class ReplacedStoreScenarioTest {
         scenario.pass(FIVE_MINUTES);
 
         assertThat(scenario.fewestCopies()).isGreaterThan(1);
+    }
+
+    /** With a head it would pass for whole in a rebuild. */
+    @Test
+    void anEmptyStoreGetsNoHeadUntilItHoldsEveryDecision() {
+        FakeDecisionFiles files = a.store().decisions;
+        files.wipe();
+        files.headBesideLastDecision = RegisterHead.getDefaultInstance();
+        replaceStore();
+        scenario.pass(FIVE_MINUTES);
+
+        assertThat(files.headBesideLastDecision).isEqualTo(RegisterHead.getDefaultInstance());
+        assertThat(files.readHead().getRegisterHead().getSaved()).isPositive().isEqualTo(files.byName.size());
     }
 
     private void replaceStore() {
