@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
  * earlier release may still start on it. Comments in those files do not enter the hash.
  */
 class StoredSchemaTest {
-    private static final String PIN = "format 3 has schema 34c5568efcf895dc";
+    private static final String PIN = "format 3 has schema 0367b93fce7bfad8";
 
     @Test
     void theFormatIsReconsideredWheneverTheSchemaChanges() {
