@@ -19,5 +19,5 @@ Without evidence the copy has a gap: it serves jobs, which check every chunk, bu
 
 ## What it costs
 
-At a start, a read of 64 KiB for each file whose hashing the site does not remember. Files that are delivered again count only once `dataset refill` or `adopt` has had them read.
+At a start and once an hour, a read of 64 KiB for each file whose hashing the site does not remember. Files that are delivered again count only once `dataset refill` or `adopt` has had them read.
 A change in the middle of a file whose index has survived is still found only by a job, or by hashing.

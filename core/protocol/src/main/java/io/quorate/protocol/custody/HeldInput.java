@@ -62,6 +62,9 @@ final class HeldInput {
     private boolean checking;
     private boolean checkAgain;
 
+    /** The periodic check opens the files that have changed since they were hashed. One at a job's start only lists. */
+    private boolean mustProve;
+
     /** Grows whenever the answer to a check that is under way becomes out of date. */
     private int generation;
 
@@ -83,7 +86,10 @@ final class HeldInput {
         this.saved = recovered;
         this.loss = recovered.getLoss();
         this.mustAnnounce = mustAnnounce;
-        this.rechecking = site.timers().timer(this::check);
+        this.rechecking = site.timers().timer(() -> {
+            mustProve = true;
+            check();
+        });
         this.retries = site.retries();
         this.rechecks =
                 new Backoff(2 * site.timing().heartbeatMillis(), site.timing().scrubMillis());
@@ -253,8 +259,9 @@ final class HeldInput {
                 .setRoot(dataset.root())
                 .setManifestDigest(dataset.manifestDigest())
                 .addAllSuspects(suspects)
-                .setProve(!owed.isChecked() || problem().isPresent())
+                .setProve(mustProve || !owed.isChecked() || problem().isPresent())
                 .build();
+        mustProve = false;
         int generationBefore = generation;
         site.call(StoreCommand.newBuilder().setCheckInput(command), event -> {
             checking = false;

@@ -121,6 +121,16 @@ class InputCustodyTest {
         assertWholeAfterARestart();
     }
 
+    @Test
+    void thePeriodicCheckOpensAFileThatHasChangedSinceItWasHashed() throws IOException {
+        federation.run(2_000);
+        Files.write(file, new byte[FILE_BYTES]);
+
+        federation.run(TestFederation.TIMING.scrubMillis());
+
+        assertThat(a.custody().view().getDatasets(0).getHoldersList()).doesNotContain("a");
+    }
+
     /** So little is cut off that a job's budget would mend it, but no job runs. */
     @Test
     void aCopyWithASmallGapServesJobsButCountsForNobodysReadiness() throws IOException {
