@@ -22,9 +22,7 @@ public interface Context {
      * In the last round of a job that is {@linkplain Plan#inFolders in folders}: writes the pair into this task's part in
      * that folder, such as {@code bank=BK07/positions}. Folders may come in any order. See {@link FolderNames} for the limits.
      */
-    default void emitTo(String folder, Bytes key, Bytes value) {
-        throw new IllegalStateException("only the last round of a job with Plan.inFolders can emit to a folder");
-    }
+    void emitTo(String folder, Bytes key, Bytes value);
 
     /** Emits the first so many pairs of the array. In a map this is several times quicker than {@link #emit}. */
     default void emitAll(PairWidth width, long[] words, int pairs) {
@@ -57,40 +55,26 @@ public interface Context {
      * While a line or a split is mapped: the name of its dataset. A map that asks is computed anew for every job, since
      * prepared files have no dataset yet, and a correction has another name.
      */
-    default String inputDataset() {
-        throw new UnsupportedOperationException("this context has no input");
-    }
+    String inputDataset();
 
     /** While a line or a split is mapped: the path of its file inside its dataset, with slashes. */
-    default String inputPath() {
-        throw new UnsupportedOperationException("this context has no input");
-    }
+    String inputPath();
 
     /** The same, after its dataset's name and a slash if the job reads several. No two of a job's files have the same. */
-    default String inputName() {
-        return inputPath();
-    }
+    String inputName();
 
     /** The byte of that file at which the line or the split starts. In a compressed file, lines count decoded bytes. */
-    default long inputOffset() {
-        throw new UnsupportedOperationException("this context has no input");
-    }
+    long inputOffset();
 
     /**
      * In a map: notes that the current line is bad, at most once for each line. The reason is a fixed phrase. The job
      * gets the counts in {@link Mapper#finishSplit}.
      */
-    default void rejectLine(Bytes line, String reason) {
-        throw new UnsupportedOperationException("this context has no lines to reject");
-    }
+    void rejectLine(Bytes line, String reason);
 
     /** The same for a line that no {@link RejectLimit} counts, since nothing is lost with it. */
-    default void excuseLine(String reason) {
-        throw new UnsupportedOperationException("this context has no lines to reject");
-    }
+    void excuseLine(String reason);
 
     /** In a reduce of a round that is {@linkplain Round#judgingFiles judging files}: the submitter's limit. */
-    default RejectLimit rejectLimit() {
-        return RejectLimit.DEFAULT;
-    }
+    RejectLimit rejectLimit();
 }

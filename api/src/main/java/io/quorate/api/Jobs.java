@@ -12,7 +12,13 @@ public final class Jobs {
         Optional<String> limit = parameters.find(RejectLimit.PARAMETER);
         Optional<Plan> judging = limit.flatMap(any -> planIfJudging(loader, className, parameters));
         if (judging.isEmpty()) {
-            return checkedPlan(loader, className, parameters);
+            Plan plan = checkedPlan(loader, className, parameters);
+            if (limit.isPresent() && plan.judgesFiles()) {
+                throw new InvalidJobException(
+                        className + " judges files, so its plan is not shown " + RejectLimit.PARAMETER
+                                + " and must not need it. A reducer gets the limit from Context.rejectLimit");
+            }
+            return plan;
         }
         try {
             RejectLimit parsed = RejectLimit.parse(limit.get());

@@ -4,8 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.InputStream;
-import java.nio.file.Path;
+import java.lang.reflect.Proxy;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -14,7 +13,12 @@ import org.junit.jupiter.api.Test;
 class RejectReportTest {
     private static final RejectLimit NONE = RejectLimit.parse("100%");
 
-    private final Counters context = new Counters();
+    private final SortedMap<String, Long> totals = new TreeMap<>();
+
+    /** Has only counters. */
+    private final Context context = (Context) Proxy.newProxyInstance(
+            Context.class.getClassLoader(), new Class<?>[] {Context.class}, (proxy, method, arguments) ->
+                    (Counter) amount -> totals.merge((String) arguments[0], amount, Long::sum));
 
     @Test
     void theLongestPathsAndReasonsFitTheCountersOfOneStripeAndStayApart() {
@@ -30,16 +34,15 @@ class RejectReportTest {
 
         report.publish(context);
 
-        assertThat(context.totals.keySet())
+        assertThat(totals.keySet())
                 .hasSizeGreaterThan(5)
                 .allMatch(name -> name.length() <= Counter.MAX_NAME_CHARACTERS && !name.contains("\n"))
                 .allMatch(name -> new String(name.getBytes(UTF_8), UTF_8).equals(name));
-        assertThat(context.totals.keySet().stream()
+        assertThat(totals.keySet().stream()
                         .mapToInt(name -> 24 + name.getBytes(UTF_8).length)
                         .sum())
                 .isLessThan(4_096);
-        assertThat(context.totals.values().stream().mapToLong(Long::longValue).sum())
-                .isEqualTo(300 * LineTally.MAX_REASONS);
+        assertThat(totals.values().stream().mapToLong(Long::longValue).sum()).isEqualTo(300 * LineTally.MAX_REASONS);
     }
 
     @Test
@@ -65,6 +68,23 @@ class RejectReportTest {
                 .isEqualTo(1);
         assertThat(Jobs.plan(loader, Ordinary.class.getName(), parameters).longestLineBytes())
                 .isEqualTo(77);
+    }
+
+    @Test
+    void aJobThatJudgesFilesOnlyIfItIsShownTheLimitIsRefused() {
+        Parameters parameters = new Parameters(Map.of("max.rejected", "77"));
+        assertThatThrownBy(() -> Jobs.plan(getClass().getClassLoader(), Requiring.class.getName(), parameters))
+                .isInstanceOf(InvalidJobException.class)
+                .hasMessageContaining("Context.rejectLimit");
+    }
+
+    public static final class Requiring implements Job {
+        @Override
+        public Plan plan(Parameters parameters) {
+            return planOf(
+                    Long.parseLong(parameters.require("max.rejected")),
+                    Round.of(() -> null).judgingFiles());
+        }
     }
 
     public static final class Judging implements Job {
@@ -94,29 +114,5 @@ class RejectReportTest {
             lines.reject(Bytes.of("\u001b[2J\r"), "a reason");
         }
         return lines;
-    }
-
-    private static final class Counters implements Context {
-        final SortedMap<String, Long> totals = new TreeMap<>();
-
-        @Override
-        public Counter counter(String name) {
-            return amount -> totals.merge(name, amount, Long::sum);
-        }
-
-        @Override
-        public void emit(Bytes key, Bytes value) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public InputStream openFile(String name) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public Path pathOfFile(String name) {
-            throw new UnsupportedOperationException();
-        }
     }
 }

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.quorate.api.Bytes;
 import io.quorate.api.BytesReader;
 import io.quorate.api.Context;
-import io.quorate.api.Counter;
-import java.io.InputStream;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
 import java.math.BigInteger;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -31,37 +31,25 @@ class TotalsTableTest {
             table.add(0, mixed ^ mixed >>> 32, Reports.CANCELLED);
         }
         Cancellations totals = new Cancellations();
-        table.drainTo(totals);
+        table.drainTo((Context)
+                Proxy.newProxyInstance(Context.class.getClassLoader(), new Class<?>[] {Context.class}, totals));
 
         assertThat(totals.bySet).hasSize(SETS).containsOnly((long) PAYMENTS_PER_SET);
         assertThat(table.probes()).isBetween((long) SETS, 50L * SETS * PAYMENTS_PER_SET);
     }
 
-    private static final class Cancellations implements Context {
+    private static final class Cancellations implements InvocationHandler {
         final List<Long> bySet = new ArrayList<>();
 
         @Override
-        public void emit(Bytes set, Bytes totals) {
-            BytesReader fields = new BytesReader().of(totals);
+        public Object invoke(Object context, Method method, Object[] pair) {
+            assertThat(method.getName()).isEqualTo("emit");
+            BytesReader fields = new BytesReader().of((Bytes) pair[1]);
             for (int field = 1; field < SetTotals.FIELDS; field++) {
                 fields.readVarint();
             }
             bySet.add(fields.readVarint());
-        }
-
-        @Override
-        public Counter counter(String name) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public InputStream openFile(String name) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public Path pathOfFile(String name) {
-            throw new UnsupportedOperationException();
+            return null;
         }
     }
 }

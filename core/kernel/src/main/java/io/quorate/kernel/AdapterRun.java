@@ -4,7 +4,9 @@ import io.quorate.api.AdapterContext;
 import io.quorate.api.Bytes;
 import io.quorate.api.Counter;
 import io.quorate.api.Keys;
+import io.quorate.api.PairWidth;
 import io.quorate.api.RawSplit;
+import io.quorate.api.RejectLimit;
 import io.quorate.kernel.input.RawSplits;
 import java.io.IOException;
 import java.io.InputStream;
@@ -14,6 +16,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -22,8 +25,8 @@ import java.util.stream.Stream;
 final class AdapterRun implements AdapterContext {
     private static final System.Logger LOG = System.getLogger(AdapterRun.class.getName());
 
-    /** Which task of its round this is, and {@link AdapterContext#partitions}. */
-    record Place(int index, int partitions) {}
+    /** The answers to {@link AdapterContext#index} and {@link AdapterContext#partitions}. */
+    record Place(IntSupplier index, int partitions) {}
 
     record MapInput(InputFiles dataset, RawSplits splits) {}
 
@@ -82,10 +85,40 @@ final class AdapterRun implements AdapterContext {
     }
 
     @Override
+    public void emitTo(String folder, Bytes key, Bytes value) {
+        context.emitTo(folder, key, value);
+    }
+
+    @Override
+    public void emitAll(PairWidth width, long[] words, int pairs) {
+        context.emitAll(width, words, pairs);
+    }
+
+    @Override
+    public String inputName() {
+        return context.inputName();
+    }
+
+    @Override
+    public void rejectLine(Bytes line, String reason) {
+        context.rejectLine(line, reason);
+    }
+
+    @Override
+    public void excuseLine(String reason) {
+        context.excuseLine(reason);
+    }
+
+    @Override
+    public RejectLimit rejectLimit() {
+        return context.rejectLimit();
+    }
+
+    @Override
     public int index() {
-        // A map's number depends on the dataset's other files.
+        // A split's number depends on the dataset's other files.
         task.reusableWith = Optional.empty();
-        return place.index();
+        return place.index().getAsInt();
     }
 
     @Override

@@ -43,12 +43,16 @@ final class JobRunner {
             List<Split> splits,
             ToLongFunction<Split> decodedBytes,
             TaskContext context,
-            AdapterRun.Place place)
+            int partitions)
             throws IOException, JobFailure {
         Blame blame = context.task.blame();
         RawSplits rawSplits = new RawSplits(plan, blame, context.task::onClose);
         LineReader lines = new LineReader(plan, context.task.workspace().inputBuffer(), blame);
-        AdapterRun adapter = new AdapterRun(context, place, Optional.of(new AdapterRun.MapInput(dataset, rawSplits)));
+        SplitNumber current = new SplitNumber(dataset);
+        AdapterRun adapter = new AdapterRun(
+                context,
+                new AdapterRun.Place(current, partitions),
+                Optional.of(new AdapterRun.MapInput(dataset, rawSplits)));
         run(plan.mapper(), context, mapper -> {
             int number = -1;
             DatasetFile file = null;
@@ -66,6 +70,7 @@ final class JobRunner {
                         dataset.path(number),
                         mapper instanceof SplitMapper ? split::offsetBytes : lines::lineOffsetBytes);
                 if (mapper instanceof SplitMapper whole) {
+                    current.moveTo(split);
                     RawSplit stored = rawSplits.open(file, split.offsetBytes(), split.lengthBytes());
                     blame.run(() -> mapSplit(whole, stored, plan.raw(), adapter));
                     continue;

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import io.quorate.api.Bytes;
+import io.quorate.api.Counter;
 import io.quorate.api.Plan;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -80,7 +81,7 @@ final class KeySample extends TaskContext {
                 plan.raw() ? windows : joinInCompressedFiles(windows, dataset),
                 Split::lengthBytes,
                 sample,
-                new AdapterRun.Place(0, partitions));
+                partitions);
         sample.keys.sort(Arrays::compareUnsigned);
         return sample.keys;
     }
@@ -139,6 +140,12 @@ final class KeySample extends TaskContext {
     /** The file's own maps will fail. A sample that did so would keep all other files from being prepared. */
     @Override
     void onUnreadableFile(JobFailure failure) {}
+
+    /** A sample's counts are discarded. It spans the input of many tasks, so the limit of one does not apply. */
+    @Override
+    public Counter counter(String name) {
+        return amount -> {};
+    }
 
     @Override
     public void emit(Bytes key, Bytes value) {

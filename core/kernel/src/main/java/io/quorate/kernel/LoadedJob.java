@@ -135,7 +135,7 @@ public final class LoadedJob {
 
     /**
      * Scans the splits once, runs their map for some of the job's stripes, and sets others aside. The task's number names
-     * it in its pieces, and only a {@code SplitMapper} can see it.
+     * it in its pieces.
      */
     public TaskOutput map(
             int taskNumber,
@@ -162,16 +162,11 @@ public final class LoadedJob {
                                 task, taskNumber, stripe, sample.partitioners().get(stripe), aside.sink()));
             }
             if (stripes == 1 && !mapped.isEmpty()) {
-                mapWhole(plan, taskNumber, dataset, splits, collectors.get(0));
+                mapWhole(plan, dataset, splits, collectors.get(0));
             } else {
                 DealingContext dealing =
                         new DealingContext(task, plan.rounds().get(0), sample.ranges(), collectors, writers);
-                mapWhole(
-                        stripes == 1 ? plan : plan.mappedBy(this::newMapperOfLines),
-                        taskNumber,
-                        dataset,
-                        splits,
-                        dealing);
+                mapWhole(stripes == 1 ? plan : plan.mappedBy(this::newMapperOfLines), dataset, splits, dealing);
                 task.setAside = dealing.finish();
             }
             return mapOutput(task, taskNumber, collectors, () -> sliceBounds(dataset, sample, resources));
@@ -229,15 +224,9 @@ public final class LoadedJob {
         });
     }
 
-    private void mapWhole(Plan mapping, int taskNumber, InputFiles dataset, List<Split> splits, TaskContext context)
+    private void mapWhole(Plan mapping, InputFiles dataset, List<Split> splits, TaskContext context)
             throws IOException, JobFailure {
-        JobRunner.map(
-                mapping,
-                dataset,
-                splits,
-                first -> LineReader.UNKNOWN_LENGTH,
-                context,
-                new AdapterRun.Place(taskNumber, partitions.get(0)));
+        JobRunner.map(mapping, dataset, splits, first -> LineReader.UNKNOWN_LENGTH, context, partitions.get(0));
     }
 
     private Mapper newMapperOfLines() {
@@ -287,7 +276,7 @@ public final class LoadedJob {
                     plan.rounds().get(round - 1).reducer(),
                     records,
                     collector,
-                    new AdapterRun.Place(partition % size, size));
+                    new AdapterRun.Place(() -> partition % size, size));
             reader.finish();
             return new CollectedOutput(
                     task,
@@ -327,7 +316,7 @@ public final class LoadedJob {
                     plan.stripeKey().isPresent() ? () -> new ReducerPerKey(reducers, writer) : reducers,
                     reader.open(),
                     writer,
-                    new AdapterRun.Place(partition, partitions.get(last)));
+                    new AdapterRun.Place(() -> partition, partitions.get(last)));
             reader.finish();
             return writer.finish();
         }

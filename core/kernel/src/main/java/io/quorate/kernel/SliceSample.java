@@ -75,7 +75,7 @@ final class SliceSample {
                 windows,
                 Split::lengthBytes,
                 sample,
-                new AdapterRun.Place(0, partitions));
+                partitions);
         return sample;
     }
 

@@ -47,7 +47,12 @@ abstract class TaskContext implements Context {
     }
 
     @Override
-    public final Counter counter(String name) {
+    public void emitTo(String folder, Bytes key, Bytes value) {
+        throw new IllegalStateException("only the last round of a job with Plan.inFolders can emit to a folder");
+    }
+
+    @Override
+    public Counter counter(String name) {
         Total total = totals.get(name);
         if (total == null) {
             if (totals.size() == Counter.MAX_PER_TASK || name.length() > Counter.MAX_NAME_CHARACTERS) {

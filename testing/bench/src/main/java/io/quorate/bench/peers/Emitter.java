@@ -1,7 +1,9 @@
 package io.quorate.bench.peers;
 
+import io.quorate.api.Bytes;
 import io.quorate.api.Context;
 import io.quorate.api.Counter;
+import io.quorate.api.RejectLimit;
 import java.io.InputStream;
 import java.nio.file.Path;
 
@@ -12,6 +14,46 @@ interface Emitter extends Context {
     @Override
     default Counter counter(String name) {
         return amount -> {};
+    }
+
+    @Override
+    default RejectLimit rejectLimit() {
+        return RejectLimit.DEFAULT;
+    }
+
+    @Override
+    default void emitTo(String folder, Bytes key, Bytes value) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    default String inputDataset() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    default String inputPath() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    default String inputName() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    default long inputOffset() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    default void rejectLine(Bytes line, String reason) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    default void excuseLine(String reason) {
+        throw new UnsupportedOperationException();
     }
 
     @Override
