@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
  * earlier release may still start on it. Comments in those files do not enter the hash.
  */
 class StoredSchemaTest {
-    private static final String PIN = "format 3 has schema 0367b93fce7bfad8";
+    private static final String PIN = "format 3 has schema 7c4d7045c40a75c5";
 
     @Test
     void theFormatIsReconsideredWheneverTheSchemaChanges() {
