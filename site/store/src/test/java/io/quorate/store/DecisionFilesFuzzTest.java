@@ -40,12 +40,13 @@ public final class DecisionFilesFuzzTest {
             Files.write(paths.get(Math.floorMod(input[3], paths.size())), spliced.toByteArray());
 
             assertThat(files.list()).isSubsetOf(NAMES);
-            assertThat(files.readHead(false).orElseThrow()).isIn(head(1), head(2));
+            assertThat(savedHeadIn(files)).isIn(head(1), head(2));
             for (String name : NAMES) {
                 assertThat(files.read(name)).isIn(Optional.empty(), Optional.of(decision(name)));
             }
             saveAll(files);
-            assertThat(files.readHead(false)).contains(head(2));
+            assertThat(savedHeadIn(files)).isEqualTo(head(2));
+            assertThat(files.readHead(false).orElseThrow().getCopied()).isFalse();
             for (String name : NAMES) {
                 assertThat(files.read(name)).contains(decision(name));
             }
@@ -60,6 +61,14 @@ public final class DecisionFilesFuzzTest {
         assertThat(Files.readAllLines(Path.of("src/test/corpus/register-file.base64")))
                 .isNotEmpty()
                 .allSatisfy(line -> fuzzerTestOneInput(Base64.getDecoder().decode(line)));
+    }
+
+    /** Without what the store adds to tell a copy from the original. */
+    private static RegisterHead savedHeadIn(DecisionFiles files) throws IOException {
+        return files.readHead(false).orElseThrow().toBuilder()
+                .clearPredecessorStamp()
+                .clearCopied()
+                .build();
     }
 
     private static void saveAll(DecisionFiles files) throws IOException {

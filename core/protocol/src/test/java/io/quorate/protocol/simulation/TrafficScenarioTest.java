@@ -90,6 +90,17 @@ class TrafficScenarioTest {
         assertUnderOnePercent(scenario, job);
     }
 
+    /** As a word count does, whose maps shrink their input. */
+    @Test
+    @ExpectedToFail(value = "signatures and votes have a size", withExceptions = AssertionError.class)
+    void aJobWithLittleIntermediateDataKeepsToOnePercentWithoutAFault() {
+        Scenario scenario = new Scenario();
+        FakeJob job = scenario.job("night").writing(20_000, 100);
+        scenario.run(job);
+
+        assertUnderOnePercent(scenario, job);
+    }
+
     /** It counts all that an idle federation would not have sent, so also the claims that heartbeats repeat. */
     @Test
     void aJobThatIsStalledForAnHourKeepsToTheFloor() {
