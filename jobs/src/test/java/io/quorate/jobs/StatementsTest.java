@@ -2,6 +2,7 @@ package io.quorate.jobs;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorate.api.Bytes;
@@ -22,6 +23,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StatementsTest {
     private static final List<List<Integer>> SIX_STRIPES = List.of(List.of(0, 2, 4), List.of(1, 3, 5));
@@ -88,6 +90,19 @@ class StatementsTest {
                     positions.merge("bank=" + field[3] + "/positions" + field[0] + field[1], net, BigInteger::add);
                 });
         return positions;
+    }
+
+    /** So many files with a header do the same, since each gets a folder of rejected lines. */
+    @Test
+    @ExpectedToFail(
+            value = "a small night has one last task, and a task may write to 32,768 folders",
+            withExceptions = AssertionError.class)
+    void aSmallNightMayNeedVeryManyFolders() {
+        StringBuilder night = new StringBuilder();
+        IntStream.range(0, 33_000).forEach(bank -> night.append(LINE.replace("AAAAAAAA", "%08d".formatted(bank))));
+        List<byte[]> files = List.of(night.toString().getBytes(UTF_8));
+
+        assertThatCode(() -> new LocalRun(new Statements(), files, 1, 1 << 30)).doesNotThrowAnyException();
     }
 
     @Test

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the console of a site shows of a night with a late bank, a malformed file and a correction. */
 @Order(108)
@@ -71,6 +72,26 @@ class WatchedNightIT {
             browser.awaitText("main", "2 in.");
             assertThat(browser.complaints()).isEmpty();
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "any committed job on the dataset is taken for the night's result",
+            withExceptions = AssertionError.class)
+    void listingTheBadLinesLeavesADeliveryRefused() {
+        Path banks =
+                lab.write("listed-night", Map.of("banks", "one/*\ntwo/*\n")).resolve("banks");
+        lab.run("lab deliver %s inbox/listed", lab.write("listed-one", Map.of("one/a", "bad\n")))
+                .expect(0);
+        lab.run("prepare inbox/listed --job settlement --stripes 1").expect(0);
+        lab.run("dataset adopt listed-night inbox/listed").expect(0);
+        lab.commit("bad-lines", "--input listed-night --job statements -D max.rejected=%s", "100%");
+        lab.run("expect inbox/listed %s", banks).expect(0);
+        String series = "quorate_delivery_state{expected=\"one/*\",root=\"inbox/listed\",state=";
+        consoles.forEach(console -> Lab.awaitUntil(
+                console + " shows the night", () -> metricsOf(console).contains(series)));
+
+        assertThat(consoles).allMatch(console -> metricsOf(console).contains(series + "\"refused\"} 1"));
     }
 
     @CanIgnoreReturnValue

@@ -8,6 +8,7 @@ import com.google.common.base.Strings;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.evidence.JobOutput;
+import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.simulation.Machine.Defect;
 import io.quorate.protocol.wire.FailureKind;
@@ -21,6 +22,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whichever sites certify a result, its outcome holds the right totals of its counters, and so every site does. */
 class CountersScenarioTest {
@@ -143,6 +145,14 @@ class CountersScenarioTest {
                 .hasSize(1);
         assertThat(scenario.view("a", job).getDisputes()).isOne();
         assertCertifiedBy("a", "b");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the room is divided among the stripes, even if all have the same names",
+            withExceptions = AssertionError.class)
+    void countersThatFitOneStripeFitAnyNumber() {
+        assertThat(Limits.counterBytesPerStripe(64)).isEqualTo(Limits.counterBytesPerStripe(1));
     }
 
     @Test

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DeliveriesTest {
     private static final Instant DUE = Instant.ofEpochMilli(100);
@@ -84,6 +85,28 @@ class DeliveriesTest {
 
         assertThat(states(files, false, DUE)).containsExactly("a/* REFUSED [a/1]", "b/* IN []");
         assertThat(states(files, true, DUE)).containsExactly("a/* IN []", "b/* IN []");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the sender's time is compared with that of the binding",
+            withExceptions = AssertionError.class)
+    void anAdoptedFileFromABankWhoseClockIsAheadIsIn() {
+        DeliveredFiles files = new DeliveredFiles(told.build(), List.of(file("a/1", 5, 3_600_000)));
+        files.addDataset("night", manifest("", "a/1"), DUE);
+
+        assertThat(states(files, true, DUE)).contains("a/* IN []");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a file counts if any dataset of the root has it", withExceptions = AssertionError.class)
+    void aLateFileThatTheNewestCorrectionLacksIsNotIn() {
+        DeliveredFiles files = new DeliveredFiles(told.build(), List.of(file("a/1", 5, 1), file("b/1", 5, 200)));
+        files.addDataset("uploads/2", manifest("", "a/1"), Instant.ofEpochMilli(400));
+        files.addDataset("uploads/1", manifest("", "a/1", "b/1"), Instant.ofEpochMilli(300));
+        files.addDataset("night", manifest("", "a/1"), DUE);
+
+        assertThat(states(files, true, DUE)).contains("b/* AFTER_CLOSE [b/1]");
     }
 
     @Test
