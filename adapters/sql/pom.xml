@@ -50,6 +50,24 @@
       <version>1.4</version>
       <scope>test</scope>
     </dependency>
+    <!-- A parser of CSV that shares no code with ours, and Parquet's own encoding of a page's header. -->
+    <dependency>
+      <groupId>org.apache.commons</groupId>
+      <artifactId>commons-csv</artifactId>
+      <version>1.14.1</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.parquet</groupId>
+      <artifactId>parquet-format-structures</artifactId>
+      <version>1.17.0</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+      <scope>test</scope>
+    </dependency>
     <!-- Only for the text of TPC-DS's queries. -->
     <dependency>
       <groupId>org.apache.spark</groupId>

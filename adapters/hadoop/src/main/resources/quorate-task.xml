@@ -10,6 +10,8 @@
   <property><name>fs.quorate.impl</name><value>io.quorate.hadoop.task.TaskFileSystem</value></property>
   <!-- Parquet would count the milliseconds that it reads, and sites vote on counters. -->
   <property><name>parquet.benchmark.time.read</name><value>false</value></property>
+  <!-- Parquet would read a page that does not match its checksum, and so would every site. -->
+  <property><name>parquet.page.verify-checksum.enabled</name><value>true</value></property>
   <!-- A cluster may reach these, so a task that tries one fails. -->
   <property><name>fs.hdfs.impl</name><value>${fs.quorate.impl}</value></property>
   <property><name>fs.webhdfs.impl</name><value>${fs.quorate.impl}</value></property>

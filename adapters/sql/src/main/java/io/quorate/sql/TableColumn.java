@@ -1,15 +1,16 @@
 package io.quorate.sql;
 
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Collectors;
 
 /** A column of a table or a result, with its type as DuckDB writes it. */
 public record TableColumn(String name, String type) {
-    /** Names that differ only in case are one name to SQL. */
+    /** Names that differ only in the case of ASCII letters are one name to DuckDB. It tells all other letters apart. */
     public static String fold(String name) {
-        return name.toLowerCase(Locale.ROOT);
+        StringBuilder folded = new StringBuilder(name.length());
+        name.chars().forEach(each -> folded.append((char) (each < 0x80 ? Character.toLowerCase(each) : each)));
+        return folded.toString();
     }
 
     public static Optional<TableColumn> find(List<TableColumn> columns, String name) {

@@ -12,6 +12,7 @@ import io.quorate.client.QuorateException;
 import io.quorate.client.Untrusted;
 import io.quorate.sql.TableSchema;
 import io.quorate.sql.TableSource;
+import io.quorate.sql.job.QueryJob;
 import io.quorate.sql.job.SchemaJob;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -39,7 +40,8 @@ record SiteCatalog(Client client, SiteOptions sites, Terminal terminal, Supplier
             throw QuorateException.refused("dataset " + source.dataset() + " has no file at "
                     + Untrusted.line(source.path()) + "; see `quorate dataset files " + source.dataset() + "`");
         }
-        return source;
+        boolean writtenByQuery = client.classThatWrote(source.dataset()).equals(Optional.of(QueryJob.class.getName()));
+        return writtenByQuery ? source.asResultOfQuery() : source;
     }
 
     /** A query may be repeated after its dataset was removed. Whether a new one can run is for its submission to say. */

@@ -5,6 +5,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.Deadline;
+import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.Corrections;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Priority;
@@ -255,6 +256,13 @@ public final class Client implements AutoCloseable {
 
     public Dataset dataset(String name) {
         return datasets.show(datasetName(name), soon());
+    }
+
+    /** The class of the job whose output the dataset is, if it is one's. Removing either of them does not change this. */
+    public Optional<String> classThatWrote(String dataset) {
+        return datasets.jobOf(datasetName(dataset), soon())
+                .map(id -> Requests.submitOf(jobs.find(id, soon()).value().getJob()))
+                .map(job -> job.getSpecification().getClassName());
     }
 
     /** The name stays taken, and the files stay while a job needs them. */

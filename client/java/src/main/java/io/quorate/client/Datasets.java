@@ -292,6 +292,11 @@ final class Datasets {
         return Dataset.of(binding);
     }
 
+    /** The job whose output the dataset is, or was before its removal. */
+    Optional<String> jobOf(String name, Deadline deadline) {
+        return Dataset.of(find(name, deadline)).fromJob();
+    }
+
     void remove(String name, Deadline deadline) {
         find(name, deadline);
         Request request = Request.newBuilder()

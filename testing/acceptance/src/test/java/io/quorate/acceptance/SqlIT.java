@@ -63,6 +63,19 @@ class SqlIT {
         lab.run(command, "SELECT count(*) FROM p").expect(3);
     }
 
+    /** A part of only empty objects is refused unless a query is known to have written it. */
+    @Test
+    void aQuerysResultIsKnownAsOneEvenAfterItsDatasetIsRemoved() {
+        lab.run("sql sql-braces --table p=sql-payments --query %s --timeout 4m", "SELECT '{}' FROM p WHERE id < 3")
+                .expect(0);
+        lab.run("dataset from-job sql-braces sql-braces").expect(0);
+        String again = "sql sql-braces-again --table b=sql-braces --query %s --timeout 4m";
+        lab.run(again, "FROM b").expect(0);
+        assertThat(lab.result("sql-braces-again")).isEqualTo("{}\n{}\n{}\n");
+        lab.run("dataset rm sql-braces").expect(0);
+        lab.run(again, "FROM b").expect(0);
+    }
+
     @Test
     void theGuidesExamplesGiveTheirResults() throws IOException, InterruptedException {
         lab.put("statements-0103", Map.of("bank=A/positions/part-r-00000", "2027-01-03,EUR,100\n2027-01-03,GBP,7\n"));

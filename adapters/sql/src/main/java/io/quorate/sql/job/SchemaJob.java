@@ -56,7 +56,7 @@ public final class SchemaJob implements Job {
         if (!source.holdsSplitOf(context)) {
             return;
         }
-        TableFiles.identify(split).ifPresent(file -> {
+        TableFiles.identify(split, source).ifPresent(file -> {
             if (file.mayHaveMultilineValue()) {
                 context.emit(MULTILINE, new Bytes());
             }
@@ -67,7 +67,7 @@ public final class SchemaJob implements Job {
                         split.path() + ": ",
                         db -> context.emit(
                                 Bytes.of(split.path()),
-                                Bytes.of(file.describe(db, source).encode())));
+                                Bytes.of(file.describe(db).encode())));
             }
         });
     }

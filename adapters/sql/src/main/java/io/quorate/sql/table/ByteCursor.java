@@ -4,6 +4,7 @@ import io.quorate.api.RawSplit;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.util.zip.Checksum;
 
 /** Reads a range of a split's file, which may reach beyond the split. */
 final class ByteCursor {
@@ -42,6 +43,19 @@ final class ByteCursor {
     /** The next byte, or {@link #END}. */
     int read() {
         return next < held || fill() ? buffer[next++] & 0xFF : END;
+    }
+
+    /** The byte that {@link #read} will give next. */
+    int peek() {
+        return next < held || fill() ? buffer[next] & 0xFF : END;
+    }
+
+    /** Reads some bytes into the checksum, and says how many. That is none only at the end. */
+    int update(Checksum checksum, long mostBytes) {
+        int count = peek() == END ? 0 : (int) Math.min(mostBytes, held - next);
+        checksum.update(buffer, next, count);
+        next += count;
+        return count;
     }
 
     long position() {

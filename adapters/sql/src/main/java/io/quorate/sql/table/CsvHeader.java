@@ -8,7 +8,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -17,7 +19,7 @@ import java.util.stream.IntStream;
  *
  * @param fields null for an empty one
  */
-record CsvHeader(String path, List<String> fields) {
+record CsvHeader(String path, long startBytes, List<String> fields) {
     /** Such as a code, an amount or a date. */
     private static final Pattern DIGITS_WITHOUT_LETTERS = Pattern.compile("[^\\p{L}\\d]*\\d\\P{L}*");
 
@@ -45,17 +47,37 @@ record CsvHeader(String path, List<String> fields) {
                 && TableColumn.areNamed(columns, names());
     }
 
+    /** A test for a row that has just these names, in any order. Its first field settles that for most rows. */
+    static Predicate<CsvParser> rowOfNames(List<String> names) {
+        List<String> wanted = names.stream().map(CsvHeader::bare).sorted().toList();
+        Set<String> anyWanted = Set.copyOf(wanted);
+        return row -> anyWanted.contains(bare(row.field(0)))
+                && row.fields().stream().map(CsvHeader::bare).sorted().toList().equals(wanted);
+    }
+
+    /** Files that were joined keep their byte order marks, and a quote after one is text. */
+    private static String bare(String field) {
+        return field == null
+                ? ""
+                : field.replace("\uFEFF", "").replace("\"", "").strip().toLowerCase(Locale.ROOT);
+    }
+
     /** A header with other names than the declared ones must not be counted as a row. */
     void requireNamesOrData(DuckDb db, List<TableColumn> declared, boolean partOfAJob) throws SQLException {
+        boolean fitsTypes = TextRows.firstMisfit(db, declared, TextTypes::fits)
+                .filter(misfit -> misfit.row() == 0)
+                .isEmpty();
         if (hasNamesOf(declared)) {
+            if (partOfAJob && fitsTypes) {
+                throw new InvalidInputException(path + " is named as a job's part, which has no header, but its first"
+                        + " row has the columns' names; add --no-header with the table's name if it is data, or else"
+                        + " give the files names that end in .csv");
+            }
             return;
         }
         boolean sharesName = IntStream.range(0, fields.size())
                 .anyMatch(place -> declared.get(place).name().equalsIgnoreCase(fields.get(place)));
-        if (sharesName
-                || TextRows.firstMisfit(db, declared, TextTypes::fits)
-                        .filter(misfit -> misfit.row() == 0)
-                        .isPresent()) {
+        if (sharesName || !fitsTypes) {
             throw new InvalidInputException(path + ", line 1: this is neither a header with the names that --columns"
                     + " gives, nor a row of those types");
         }
@@ -126,7 +148,7 @@ record CsvHeader(String path, List<String> fields) {
         List<String> types = new ArrayList<>(Collections.nCopies(width, TextTypes.UNKNOWN));
         for (List<String> row : db.rows("SELECT DISTINCT place, " + TextTypes.typeOfCell("text")
                 + " FROM (SELECT DISTINCT unnest(range(" + width
-                + ")) AS place, unnest(list_value(*COLUMNS(*))) AS text FROM "
+                + ")) AS place, unnest(list_value(*COLUMNS(* EXCLUDE " + CsvCopy.LINE + "))) AS text FROM "
                 + TextRows.TABLE + " WHERE " + condition + ")")) {
             int place = Integer.parseInt(row.get(0));
             types.set(place, TextTypes.wider(types.get(place), row.get(1)));

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -35,7 +36,7 @@ final class JsonLinesReader implements FormatReader {
     @Override
     public TableSchema describe(TableSource source) throws IOException, SQLException {
         List<TableColumn> declared = source.declared();
-        LineRange head = LineRange.between(split, 0, TextTypes.SAMPLE_BYTES);
+        LineRange head = LineRange.between(split, 0, TextTypes.SAMPLE_BYTES, LineRange.Layout.LF);
         load(head, "json", "NULL", "NULL");
         long rows = head.extrapolate(TextRows.count(db));
         return new TableSchema(
@@ -68,7 +69,7 @@ final class JsonLinesReader implements FormatReader {
 
     @Override
     public Optional<String> read(QueryTable table, List<TableColumn> columns) throws IOException, SQLException {
-        LineRange lines = LineRange.of(split);
+        LineRange lines = LineRange.of(split, LineRange.Layout.LF);
         if (lines.isEmpty()) {
             return Optional.empty();
         }
@@ -96,9 +97,10 @@ final class JsonLinesReader implements FormatReader {
         String unknown = "NOT list_contains(" + list(names.stream()) + ", name)";
         String advice = " is in no file's first rows; name the keys to read with --columns";
         if (!table.source().declared().isEmpty()) {
-            unknown += " AND list_contains(" + list(names.stream().map(TableColumn::fold)) + ", lower(name))"
+            String lowered = list(names.stream().map(name -> name.toLowerCase(Locale.ROOT)));
+            unknown += " AND list_contains(" + lowered + ", lower(name))"
                     + " AND NOT list_contains(keys, " + list(names.stream()) + "[list_position("
-                    + list(names.stream().map(TableColumn::fold)) + ", lower(name))])";
+                    + lowered + ", lower(name))])";
             advice = " has another case in --columns; spell the two alike";
         }
         return "CASE WHEN list_unique(keys) < len(keys) THEN 'this object has a key twice; remove one' ELSE 'the key '"
@@ -124,7 +126,7 @@ final class JsonLinesReader implements FormatReader {
                 "SELECT " + select + ", CASE WHEN json_type(json) = 'OBJECT' THEN " + problem
                         + " ELSE 'this is not one JSON object' END AS problem FROM (SELECT json, json_keys(json) AS keys, "
                         + members
-                        + " AS members FROM read_ndjson_objects(" + literal(lines.copyTo(db.file("lines"), ""))
+                        + " AS members FROM read_ndjson_objects(" + literal(lines.copyTo(db.file("lines")))
                         + ", ignore_errors = true, hive_partitioning = false))");
         List<List<String>> first = db.rows(
                 "SELECT rowid, problem FROM " + TextRows.TABLE + " WHERE problem IS NOT NULL ORDER BY rowid LIMIT 1");
@@ -134,9 +136,8 @@ final class JsonLinesReader implements FormatReader {
         }
     }
 
-    private InvalidInputException failure(LineRange lines, long row, String problem) throws IOException {
-        return lines.misfit(
-                LineRange.lineOfRow(db.file("lines"), row, "", false).orElse(1), problem);
+    private static InvalidInputException failure(LineRange lines, long row, String problem) {
+        return lines.misfit(lines.filledLine(row), problem);
     }
 
     private static String list(Stream<String> texts) {

@@ -6,44 +6,57 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.quorate.api.InvalidInputException;
 import io.quorate.api.RawSplit;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
+import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Optional;
-import java.util.OptionalLong;
 
 /** Whole lines of a text file, without its byte order mark. */
-record LineRange(RawSplit file, long startBytes, long endBytes) {
+record LineRange(RawSplit file, long startBytes, long endBytes, Layout layout) {
     private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
     /** Enough to tell JSON from CSV. */
     private static final int FIRST_WORDS_BYTES = 256;
 
-    /** The lines that start in the split. */
-    static LineRange of(RawSplit split) {
-        return between(split, split.offsetBytes(), split.offsetBytes() + split.lengthBytes());
+    /** What marks a file's lines. A CRLF always ends one, since its LF does. */
+    enum Layout {
+        LF,
+        LF_OR_CR,
+
+        /** The writer puts no byte order mark first, so those bytes would belong to a value. */
+        LF_WITHOUT_MARK;
+
+        /** Whether this byte, which the cursor has just read, is the last of a line. */
+        boolean endsLine(int last, ByteCursor rest) {
+            return last == '\n' || (last == '\r' && this == LF_OR_CR && rest.peek() != '\n');
+        }
     }
 
-    static LineRange whole(RawSplit file) {
-        return between(file, 0, file.fileLengthBytes());
+    /** The lines that start in the split. */
+    static LineRange of(RawSplit split, Layout layout) {
+        return between(split, split.offsetBytes(), split.offsetBytes() + split.lengthBytes(), layout);
+    }
+
+    static LineRange whole(RawSplit file, Layout layout) {
+        return new LineRange(file, lineStart(file, 0, layout), file.fileLengthBytes(), layout);
     }
 
     /** The lines that start in this range of bytes. */
-    static LineRange between(RawSplit file, long fromBytes, long toBytes) {
-        return new LineRange(file, lineStart(file, fromBytes), lineStart(file, toBytes));
+    static LineRange between(RawSplit file, long fromBytes, long toBytes, Layout layout) {
+        return new LineRange(file, lineStart(file, fromBytes, layout), lineStart(file, toBytes, layout), layout);
     }
 
-    private static long lineStart(RawSplit file, long leastBytes) {
+    private static long lineStart(RawSplit file, long leastBytes, Layout layout) {
         if (leastBytes == 0) {
             int length = BYTE_ORDER_MARK.length;
-            return Arrays.equals(ByteCursor.bytesAt(file, 0, length), BYTE_ORDER_MARK) ? length : 0;
+            return layout != Layout.LF_WITHOUT_MARK
+                            && Arrays.equals(ByteCursor.bytesAt(file, 0, length), BYTE_ORDER_MARK)
+                    ? length
+                    : 0;
         }
         ByteCursor cursor = new ByteCursor(file, Math.min(leastBytes - 1, file.fileLengthBytes()), Long.MAX_VALUE);
         int next = cursor.read();
-        while (next != END && next != '\n') {
+        while (next != END && !layout.endsLine(next, cursor)) {
             next = cursor.read();
         }
         return cursor.position();
@@ -70,36 +83,10 @@ record LineRange(RawSplit file, long startBytes, long endBytes) {
         return Optional.empty();
     }
 
-    /** Whether a line ends inside a quoted value, given that the first starts outside one. */
-    boolean hasQuotedLineBreak(String delimiter) {
-        ByteCursor cursor = cursor();
-        QuoteTracker quotes = new QuoteTracker(delimiter);
-        for (int next = cursor.read(); next != END; next = cursor.read()) {
-            if (quotes.isInsideAfter(next) && next == '\n') {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    /** Copies the lines, with LF for each CRLF that ends a row: DuckDB refuses a file whose rows end in both ways. */
-    Path copyTo(Path target, String delimiters) throws IOException {
-        ByteCursor cursor = cursor();
-        QuoteTracker quotes = new QuoteTracker(delimiters);
-        ByteBuffer pending = ByteBuffer.allocate(64 << 10);
-        try (OutputStream out = Files.newOutputStream(target)) {
-            int current = cursor.read();
-            while (current != END) {
-                int next = cursor.read();
-                if (quotes.isInsideAfter(current) || current != '\r' || next != '\n') {
-                    pending.put((byte) current);
-                }
-                if (next == END || !pending.hasRemaining()) {
-                    out.write(pending.array(), 0, pending.position());
-                    pending.clear();
-                }
-                current = next;
-            }
+    Path copyTo(Path target) throws IOException {
+        try (RandomAccessFile out = new RandomAccessFile(target.toFile(), "rw")) {
+            out.setLength(0);
+            ByteCursor.copy(file, startBytes, endBytes, out);
         }
         return target;
     }
@@ -109,53 +96,29 @@ record LineRange(RawSplit file, long startBytes, long endBytes) {
         long before = 0;
         ByteCursor cursor = new ByteCursor(file, 0, startBytes);
         for (int next = cursor.read(); next != END; next = cursor.read()) {
-            before += next == '\n' ? 1 : 0;
+            before += layout.endsLine(next, cursor) ? 1 : 0;
         }
         return new InvalidInputException(file.path() + ", line " + (before + line) + ": " + problem);
     }
 
-    /** Whether only empty rows come before it in the file. */
-    boolean isFirst(String delimiter) {
-        ByteCursor cursor = new ByteCursor(file, lineStart(file, 0), startBytes);
-        for (int next = cursor.read(); next != END; next = cursor.read()) {
-            if (next > ' ' && next != '"' && delimiter.indexOf(next) < 0) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    /**
-     * The line of a {@linkplain #copyTo copy}, from 1, on which a row starts, if it has that row. Rows count from 0.
-     *
-     * @param delimiter empty if no row spans lines
-     * @param blankIsRow whether the reader makes a row of a blank line
-     */
-    static OptionalLong lineOfRow(Path copy, long row, String delimiter, boolean blankIsRow) throws IOException {
-        QuoteTracker quotes = new QuoteTracker(delimiter);
-        byte[] buffer = new byte[64 << 10];
+    /** The number, from 1, of the line that comes after so many others, of those that are not blank. */
+    long filledLine(long filledBefore) {
+        ByteCursor cursor = cursor();
         long line = 1;
-        long rows = 0;
-        boolean inRow = false;
-        try (InputStream in = Files.newInputStream(copy)) {
-            for (int count = in.read(buffer); count > 0; count = in.read(buffer)) {
-                for (int index = 0; index < count; index++) {
-                    int next = buffer[index] & 0xFF;
-                    if (!inRow && (blankIsRow || next > ' ' || delimiter.indexOf(next) >= 0)) {
-                        inRow = true;
-                        if (rows++ == row) {
-                            return OptionalLong.of(line);
-                        }
-                    }
-                    boolean quoted = quotes.isInsideAfter(next);
-                    if (next == '\n') {
-                        line++;
-                        inRow = quoted && !delimiter.isEmpty();
-                    }
+        long filled = 0;
+        boolean counted = false;
+        for (int next = cursor.read(); next != END; next = cursor.read()) {
+            if (layout.endsLine(next, cursor)) {
+                line++;
+                counted = false;
+            } else if (next > ' ' && !counted) {
+                if (filled++ == filledBefore) {
+                    break;
                 }
+                counted = true;
             }
         }
-        return OptionalLong.empty();
+        return line;
     }
 
     ByteCursor cursor() {

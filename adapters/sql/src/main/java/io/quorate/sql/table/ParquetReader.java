@@ -79,6 +79,7 @@ final class ParquetReader implements FormatReader {
         copyFooter();
         // A stored column of this name hides DuckDB's own, so the first split reads such a file whole.
         boolean splits = TableColumn.find(table.schema().stored(), ROW_NUMBER).isEmpty();
+        List<TableColumn> ofFile = db.describe("FROM " + rows);
         long firstRow = 0;
         long ownRows = 0;
         long startBytes = 0;
@@ -91,7 +92,11 @@ final class ParquetReader implements FormatReader {
             ownRows += isOwn ? group.get(0).rows : 0;
             for (ColumnChunk chunk : group) {
                 if (TableColumn.find(columns, chunk.column).isPresent()) {
-                    copy(chunk.startBytes, isOwn ? chunk.lengthBytes : 0);
+                    if (isOwn) {
+                        requireExactType(chunk, ofFile);
+                        copy(chunk.startBytes, chunk.lengthBytes);
+                        requireSoundPages(chunk);
+                    }
                     // DuckDB may ask a row group's Bloom filter before it looks at its row numbers.
                     copy(chunk.filterStartBytes, chunk.filterLengthBytes);
                 }
@@ -103,8 +108,27 @@ final class ParquetReader implements FormatReader {
         return ownRows == 0 ? Optional.empty() : Optional.of(splits ? select + range : select);
     }
 
+    /** DuckDB offers a decimal that is too wide for it as a DOUBLE, and gets even small values of it wrong. */
+    private void requireExactType(ColumnChunk chunk, List<TableColumn> ofFile) {
+        if (!chunk.physicalType.equals("DOUBLE") && ofFile.contains(new TableColumn(chunk.column, "DOUBLE"))) {
+            throw new InvalidInputException(split.path() + ": column " + chunk.column + " is a decimal of more than 38"
+                    + " digits, which cannot be read exactly; write it with at most 38, or as text");
+        }
+    }
+
+    /** A column that can be read is not nested, so it has one value for each row. */
+    private void requireSoundPages(ColumnChunk chunk) {
+        ByteCursor pages = new ByteCursor(split, chunk.startBytes, chunk.startBytes + chunk.lengthBytes);
+        Optional<String> damage = ParquetPages.damage(pages, chunk.rows);
+        if (damage.isPresent()) {
+            throw new InvalidInputException(split.path() + " is damaged in column " + chunk.column + ": " + damage.get()
+                    + "; deliver it again");
+        }
+    }
+
     private record ColumnChunk(
             String column,
+            String physicalType,
             long rows,
             long startBytes,
             long lengthBytes,
@@ -121,13 +145,14 @@ final class ParquetReader implements FormatReader {
                 + " RANGE BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING), " + split.fileLengthBytes() + ") - " + start
                 + ")";
         SortedMap<Long, List<ColumnChunk>> groups = new TreeMap<>();
-        for (List<String> row : db.rows("SELECT path_in_schema, row_group_id, row_group_num_rows, "
+        for (List<String> row : db.rows("SELECT path_in_schema, type, row_group_id, row_group_num_rows, "
                 + start + ", " + length + ","
                 + " coalesce(bloom_filter_offset, 0), " + filterLength + " FROM parquet_metadata(" + literal(copy)
                 + ") ORDER BY row_group_id, column_id")) {
-            long[] numbers = row.stream().skip(1).mapToLong(Long::parseLong).toArray();
+            long[] numbers = row.stream().skip(2).mapToLong(Long::parseLong).toArray();
             groups.computeIfAbsent(numbers[0], group -> new ArrayList<>())
-                    .add(new ColumnChunk(row.get(0), numbers[1], numbers[2], numbers[3], numbers[4], numbers[5]));
+                    .add(new ColumnChunk(
+                            row.get(0), row.get(1), numbers[1], numbers[2], numbers[3], numbers[4], numbers[5]));
         }
         return groups.values();
     }

@@ -2,7 +2,6 @@ package io.quorate.sql.table;
 
 import static io.quorate.sql.SqlText.cast;
 
-import io.quorate.api.InvalidInputException;
 import io.quorate.api.RawSplit;
 import io.quorate.sql.DuckDb;
 import io.quorate.sql.Fragment;
@@ -24,14 +23,13 @@ public final class TableFiles {
     private TableFiles() {}
 
     /** A split whose format is known. If it is text, it is decompressed. */
-    public record IdentifiedSplit(FileFormat format, RawSplit split) {
+    public record IdentifiedSplit(FileFormat format, RawSplit split, TableSource source) {
         public boolean mayHaveMultilineValue() {
-            return format == FileFormat.CSV
-                    && CsvDelimiter.candidates(split).stream().anyMatch(LineRange.of(split)::hasQuotedLineBreak);
+            return format == FileFormat.CSV && CsvReader.mayHaveMultilineValue(split, Origin.of(source, split.path()));
         }
 
         /** The schema of the whole file. */
-        public TableSchema describe(DuckDb db, TableSource source) throws IOException, SQLException {
+        public TableSchema describe(DuckDb db) throws IOException, SQLException {
             TableSchema schema = reader(db).describe(source);
             return schema.withColumns(schema.stored(), PartitionFolders.columnsOf(db, split.path()));
         }
@@ -39,35 +37,33 @@ public final class TableFiles {
         private FormatReader reader(DuckDb db) {
             return switch (format) {
                 case PARQUET -> new ParquetReader(db, split);
-                case CSV -> new CsvReader(db, split);
+                case CSV -> new CsvReader(db, split, Origin.of(source, split.path()));
                 case JSON_LINES -> new JsonLinesReader(db, split);
             };
         }
     }
 
     /** Goes by content, since a job's parts have no extension. Empty for a blank file, or a compressed one's later splits. */
-    public static Optional<IdentifiedSplit> identify(RawSplit stored) {
+    public static Optional<IdentifiedSplit> identify(RawSplit stored, TableSource source) {
         if (ParquetReader.recognises(stored)) {
-            return Optional.of(new IdentifiedSplit(FileFormat.PARQUET, stored));
+            return Optional.of(new IdentifiedSplit(FileFormat.PARQUET, stored, source));
+        }
+        if (source.writtenByQuery()) {
+            return stored.fileLengthBytes() == 0
+                    ? Optional.empty()
+                    : Optional.of(new IdentifiedSplit(FileFormat.CSV, stored, source));
         }
         return stored.decoded().flatMap(text -> {
             text.requireText();
-            return LineRange.whole(text).firstWords().map(start -> new IdentifiedSplit(formatOf(text, start), text));
+            return TextFormats.of(text, Origin.of(source, text.path()))
+                    .map(format -> new IdentifiedSplit(format, text, source));
         });
-    }
-
-    private static FileFormat formatOf(RawSplit text, String start) {
-        if (start.matches("(?s)\\[\\s*[{\\]].*")) {
-            throw new InvalidInputException(
-                    text.path() + " is a JSON array; save it as JSON lines, one object on each");
-        }
-        return start.matches("(?s)\\{\\s*[\"}].*") ? FileFormat.JSON_LINES : FileFormat.CSV;
     }
 
     /** Shows the split's rows as {@link Fragment#SPLIT_VIEW}, with the columns at these places. False if it has none. */
     public static boolean createSplitView(DuckDb db, RawSplit split, QueryTable table, SortedSet<Integer> places)
             throws IOException, SQLException {
-        Optional<IdentifiedSplit> identified = identify(split);
+        Optional<IdentifiedSplit> identified = identify(split, table.source());
         if (identified.isEmpty()) {
             return false;
         }

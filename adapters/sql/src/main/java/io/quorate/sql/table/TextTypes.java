@@ -2,6 +2,7 @@ package io.quorate.sql.table;
 
 import static io.quorate.sql.SqlText.literal;
 
+import io.quorate.api.InvalidInputException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,6 +37,11 @@ final class TextTypes {
     private static final String DAY = "\\d{4}-\\d\\d?-\\d\\d?";
     private static final String TIME = "\\d\\d?:\\d\\d(:\\d\\d(\\.\\d+)?)?";
 
+    /** A zone's name is no offset: DuckDB's cast would keep it for the following values that have none. */
+    private static final String OFFSET = "(Z|[+-]([01]\\d|2[0-3])(:?[0-5]\\d)?)";
+
+    private static final String UUID = "[[:xdigit:]]{8}(-[[:xdigit:]]{4}){3}-[[:xdigit:]]{12}";
+
     /** In each, a type holds the values of those before it. */
     private static final List<List<String>> WIDENINGS =
             List.of(List.of("BIGINT", "DECIMAL(38,0)", MAYBE_THOUSANDS, "DOUBLE"), List.of("DATE", "TIMESTAMP", ZONED));
@@ -51,7 +57,7 @@ final class TextTypes {
             Map.entry("BOOLEAN", "(?i:true|false)"),
             Map.entry("DATE", DAY),
             Map.entry("TIMESTAMP", DAY + "[ T]" + TIME),
-            Map.entry(ZONED, DAY + "[ T]" + TIME + "(Z|[+-]\\d\\d(:?\\d\\d)?)"),
+            Map.entry(ZONED, DAY + "[ T]" + TIME + OFFSET),
             Map.entry("TIME", TIME));
 
     /** Numbers, dates, times and missing values as people spell them. */
@@ -86,7 +92,7 @@ final class TextTypes {
     /** SQL for whether the text is NULL, or a value of the type with nothing rounded or cut off. */
     static String fits(String text, String type) {
         return "(" + text + " IS NULL OR " + casts(text, type)
-                + exactForm(type).map(form -> " AND " + matches(text, form)).orElse("") + " AND NOT "
+                + " AND " + matches(text, exactForm(type)) + " AND NOT "
                 + losesDigits(text, type) + ")";
     }
 
@@ -104,31 +110,46 @@ final class TextTypes {
                 + losesDigits(text, type) + ")";
     }
 
-    /** SQL for whether a cast rounds an integer to a float, cuts off a part of a second, or may take 12.000 for 12. */
+    /**
+     * SQL for whether a cast rounds an integer to a float, turns another number into zero or infinity, cuts off a part of a
+     * second, or may take 12.000 for 12.
+     */
     private static String losesDigits(String text, String type) {
         return switch (type) {
             case "FLOAT", "DOUBLE" ->
                 "CASE WHEN " + matches(text, "[+-]?\\d{8,}") + " THEN TRY_CAST(" + text
                         + " AS HUGEINT) IS DISTINCT FROM TRY_CAST(TRY_CAST(" + text + " AS " + type
-                        + ") AS HUGEINT) ELSE false END";
+                        + ") AS HUGEINT) WHEN isinf(TRY_CAST(" + text + " AS " + type + ")) OR TRY_CAST(" + text
+                        + " AS " + type
+                        + ") = 0 THEN " + matches(text, "[^eE]*[1-9].*") + " ELSE false END";
             case "TIME", "TIMESTAMP", ZONED -> matches(text, ".*\\.\\d{6,}[1-9].*");
             case "TIMESTAMP_NS" -> matches(text, ".*\\.\\d{9,}[1-9].*");
-            default -> isInteger(type) ? matches(text, THOUSANDS) : "false";
+            default -> isInteger(type) || type.endsWith(",0)") ? matches(text, THOUSANDS) : "false";
         };
     }
 
-    private static Optional<String> exactForm(String type) {
+    /** The spellings that DuckDB's cast is known to read rightly. No other text reaches a cast. */
+    private static String exactForm(String type) {
         if (type.startsWith("DECIMAL")) {
-            return Optional.of("[+-]?\\d*(\\.\\d{0," + type.replaceAll(".*,|\\)", "") + "}0*)?");
+            int scale = Integer.parseInt(type.replaceAll(".*,|\\)", ""));
+            String fraction = scale == 0 ? "0+" : "\\d{1," + scale + "}0*";
+            return "[+-]?(\\d+\\.?|\\d*\\." + fraction + ")";
         }
         if (isInteger(type)) {
-            return Optional.of("[+-]?\\d+(\\.0*)?");
+            return "[+-]?\\d+(\\.0*)?";
         }
         return switch (type) {
-            case "DATE" -> Optional.of(DAY);
-            case "TIME" -> Optional.of(TIME);
-            case "TIMESTAMP", "TIMESTAMP_NS" -> Optional.of(DAY + "([ T]" + TIME + "Z?)?");
-            default -> Optional.empty();
+            case "FLOAT", "DOUBLE" -> "[+-]?((\\d+\\.?\\d*|\\.\\d+)([eE][+-]?\\d+)?|(?i:nan|inf|infinity))";
+            case "BOOLEAN" -> "(?i:true|false|yes|no|[tfyn10])";
+            case "UUID" -> UUID + "|\\{" + UUID + "\\}|[[:xdigit:]]{32}";
+            case "BLOB" -> "([^\\\\[:^ascii:]]|\\\\x[[:xdigit:]]{2})*";
+            case "DATE" -> DAY;
+            case "TIME" -> TIME;
+            case "TIMESTAMP", "TIMESTAMP_NS" -> DAY + "([ T]" + TIME + "Z?)?";
+            case ZONED -> DAY + "([ T]" + TIME + "(" + OFFSET + "| UTC)?)?|-?infinity";
+            default ->
+                throw new InvalidInputException("a text cannot be read as " + type
+                        + "; declare the column as VARCHAR, and convert it in the query");
         };
     }
 

@@ -4,69 +4,19 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.quorate.api.InvalidInputException;
 import io.quorate.sql.job.Warehouse.Cutting;
-import io.quorate.sql.planner.QueryPlanner;
-import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Files as people save them give the same rows however they are split, or a message with the file and the line. */
-class TableFilesTest {
-    private static final List<Cutting> SPLITS = List.of(Cutting.USUAL, new Cutting(1, 11, QueryPlanner.FEW_ROWS));
-
+class TableFilesTest extends TableFixture {
     /** Rows beyond those from which types are found. */
     private static final int LATE = 30_000;
-
-    private Warehouse warehouse;
-
-    @BeforeEach
-    void open(@TempDir Path folder) throws Exception {
-        warehouse = new Warehouse(folder, 8);
-        Files.createDirectories(warehouse.files.resolve("t"));
-    }
-
-    @AfterEach
-    void close() throws Exception {
-        warehouse.close();
-    }
-
-    private Path file(String name) {
-        return warehouse.files.resolve("t").resolve(name);
-    }
-
-    private void write(String name, String content) throws IOException {
-        Files.createDirectories(file(name).getParent());
-        Files.writeString(file(name), content);
-    }
-
-    private void assertTable(String declared, String columns, String rows) throws Exception {
-        warehouse.adopt("t", declared);
-        assertThat(warehouse.describe("t")).isEqualTo("t(" + columns + ")");
-        for (Cutting cutting : SPLITS) {
-            assertThat(warehouse.csv("FROM t", cutting)).as("%s", cutting).isEqualTo(rows);
-        }
-        assertThat(warehouse.csv("SELECT count(*) FROM t", Cutting.USUAL))
-                .isEqualTo(warehouse.cutRows("FROM t", Cutting.USUAL).size() + "\n");
-    }
-
-    private void assertFails(String declared, String query, String... words) {
-        assertThatThrownBy(() -> {
-                    warehouse.adopt("t", declared);
-                    warehouse.csv(query, new Cutting(1, 70_000, QueryPlanner.FEW_ROWS));
-                })
-                .isInstanceOf(InvalidInputException.class)
-                .hasMessageContainingAll(words);
-    }
 
     @ParameterizedTest
     @ValueSource(

@@ -82,11 +82,23 @@ final class Warehouse implements AutoCloseable {
     }
 
     void adopt(String name, String columns, boolean headerless) throws Exception {
-        TableSource source = new TableSource(
-                DATASET,
-                name,
-                columns.isEmpty() ? List.of() : planner(QueryPlanner.FEW_ROWS).parseColumns(columns),
-                headerless);
+        adopt(new TableSource(DATASET, name), columns, headerless);
+    }
+
+    /** Makes a table of a query's parts, as {@code quorate dataset from-job} does. */
+    void adoptResult(String name, String query, String columns) throws Exception {
+        List<byte[]> parts = run(query, Cutting.USUAL, ResultFormat.CSV).parts;
+        Path place = Files.createDirectories(files.resolve(name));
+        for (int part = 0; part < parts.size(); part++) {
+            Files.write(place.resolve("part-r-0000" + part), parts.get(part));
+        }
+        adopt(new TableSource(DATASET, name).asResultOfQuery(), columns, false);
+    }
+
+    private void adopt(TableSource place, String columns, boolean headerless) throws Exception {
+        String name = place.path();
+        TableSource source = place.withColumns(
+                columns.isEmpty() ? List.of() : planner(QueryPlanner.FEW_ROWS).parseColumns(columns), headerless);
         Plan plan = new SchemaJob().plan(new Parameters(SchemaJob.parameters(source)));
         byte[] schema =
                 new InMemoryRun(folder, "").run(plan, files, 50_000, 1).parts.get(0);
