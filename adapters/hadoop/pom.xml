@@ -38,5 +38,11 @@
       <artifactId>quorate-trial</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.apache.parquet</groupId>
+      <artifactId>parquet-hadoop</artifactId>
+      <version>1.17.0</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>
