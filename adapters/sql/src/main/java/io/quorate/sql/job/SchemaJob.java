@@ -30,6 +30,9 @@ public final class SchemaJob implements Job {
     /** Sorts before every path, under which a file's schema travels. */
     private static final Bytes MULTILINE = Bytes.of("");
 
+    /** Stands before the path of a blank part. No path starts with it. */
+    private static final String BLANK = "/";
+
     public static SortedMap<String, String> parameters(TableSource source) {
         SortedMap<String, String> parameters = TaskDatabase.parameters();
         parameters.put(TABLE, source.encode());
@@ -66,7 +69,7 @@ public final class SchemaJob implements Job {
                         TaskDatabase.usualMemoryBytes(),
                         split.path() + ": ",
                         db -> context.emit(
-                                Bytes.of(split.path()),
+                                Bytes.of((file.isBlank() ? BLANK : "") + split.path()),
                                 Bytes.of(file.describe(db).encode())));
             }
         });
@@ -77,6 +80,10 @@ public final class SchemaJob implements Job {
         while (keys.nextKey() && keys.next()) {
             if (keys.key().equals(MULTILINE)) {
                 merger.noteMultilineValue();
+            } else if (keys.key().toString().startsWith(BLANK)) {
+                merger.addBlank(
+                        keys.key().toString().substring(BLANK.length()),
+                        TableSchema.decode(keys.value().toString()));
             } else {
                 merger.add(
                         keys.key().toString(), TableSchema.decode(keys.value().toString()));

@@ -50,8 +50,9 @@ final class JsonLinesReader implements FormatReader {
                         + " unnest(json_type(json, '$.*')) AS kind, unnest(json_extract_string(json, '$.*')) AS text FROM "
                         + TextRows.TABLE + " WHERE rowid < " + TextTypes.SAMPLE_ROWS;
         Map<String, String> types = new LinkedHashMap<>();
-        for (List<String> row : db.rows("SELECT name, kind, " + TextTypes.typeOf("text") + " FROM (" + members
-                + ") GROUP BY ALL ORDER BY min([line, place])")) {
+        for (List<String> row : db.rows("SELECT name, kind, "
+                + TextTypes.typeOf("if(kind = 'DOUBLE', " + withSignedExponent("text") + ", text)") + " FROM ("
+                + members + ") GROUP BY ALL ORDER BY min([line, place])")) {
             types.merge(
                     row.get(0), row.get(1).equals("VARCHAR") ? typeOfString(row.get(2)) : row.get(2), TextTypes::wider);
         }
@@ -108,9 +109,15 @@ final class JsonLinesReader implements FormatReader {
     }
 
     private static String asWritten(TableColumn column, String member) {
-        return column.type().matches("DOUBLE|TIME.*")
-                ? member
-                : JsonText.asWritten(member, "json", literal(pointer(column)));
+        if (column.type().equals("DOUBLE")) {
+            return withSignedExponent(member);
+        }
+        return column.type().startsWith("TIME") ? member : JsonText.asWritten(member, "json", literal(pointer(column)));
+    }
+
+    /** DuckDB gives JSON's number 1e+21 as the text 1e21, which {@link TextTypes} would take for a code. */
+    private static String withSignedExponent(String number) {
+        return "regexp_replace(" + number + ", '^(-?\\d)e(\\d+)$', '\\1e+\\2')";
     }
 
     /**

@@ -9,19 +9,32 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Joins the schemas of a table's files into one, or names two files that do not belong in one table. */
 public final class SchemaMerger {
     /** JSON whose keys are data would otherwise have a column for each row. */
     private static final int MAX_COLUMNS = 2_000;
 
-    private static final List<List<String>> PARQUET_WIDENINGS =
-            List.of(List.of("TINYINT", "SMALLINT", "INTEGER", "BIGINT"), List.of("FLOAT", "DOUBLE"));
+    private static final List<List<String>> PARQUET_WIDENINGS = List.of(
+            List.of("TINYINT", "SMALLINT", "INTEGER", "BIGINT"),
+            List.of("UTINYINT", "USMALLINT", "UINTEGER", "UBIGINT"),
+            List.of("UTINYINT", "SMALLINT", "INTEGER", "BIGINT"),
+            List.of("USMALLINT", "INTEGER", "BIGINT"),
+            List.of("UINTEGER", "BIGINT"),
+            List.of("FLOAT", "DOUBLE"));
+
+    private static final Pattern DECIMAL = Pattern.compile("DECIMAL\\((\\d+),(\\d+)\\)");
+
+    /** The most that a decimal of DuckDB has. */
+    private static final int MAX_DIGITS = 38;
 
     private final TableSource source;
     private final Map<String, TableColumn> stored = new LinkedHashMap<>();
     private final Map<String, TableColumn> folders = new LinkedHashMap<>();
     private Optional<TableSchema> first = Optional.empty();
+    private final Map<String, TableSchema> blanks = new LinkedHashMap<>();
     private String firstPath = "";
     private boolean multiline;
     private boolean headerInDoubt = true;
@@ -33,6 +46,11 @@ public final class SchemaMerger {
 
     public void noteMultilineValue() {
         multiline = true;
+    }
+
+    /** Adds a part of only white space, which takes the format and the stored columns of the other files. */
+    public void addBlank(String path, TableSchema file) {
+        blanks.put(path, file);
     }
 
     public void add(String path, TableSchema file) {
@@ -88,10 +106,27 @@ public final class SchemaMerger {
         return new TableColumn(
                 known.name(),
                 format == FileFormat.PARQUET
-                        ? TextTypes.widerAmong(PARQUET_WIDENINGS, known.type(), added.type())
+                        ? widerInParquet(known.type(), added.type())
                                 .orElseThrow(
                                         () -> unlike(path, "types for " + known.name(), known.type(), added.type()))
                         : TextTypes.wider(known.type(), added.type()));
+    }
+
+    /** The narrowest type that holds every value of both, if there is one. */
+    private static Optional<String> widerInParquet(String one, String other) {
+        List<Matcher> decimals = List.of(DECIMAL.matcher(one), DECIMAL.matcher(other));
+        if (!decimals.stream().allMatch(Matcher::matches)) {
+            return TextTypes.widerAmong(PARQUET_WIDENINGS, one, other);
+        }
+        int wholeDigits = 0;
+        int scale = 0;
+        for (Matcher decimal : decimals) {
+            int ownScale = Integer.parseInt(decimal.group(2));
+            wholeDigits = Math.max(wholeDigits, Integer.parseInt(decimal.group(1)) - ownScale);
+            scale = Math.max(scale, ownScale);
+        }
+        int digits = wholeDigits + scale;
+        return digits > MAX_DIGITS ? Optional.empty() : Optional.of("DECIMAL(" + digits + "," + scale + ")");
     }
 
     private InvalidInputException unlike(String path, String what, Object expected, Object found) {
@@ -100,6 +135,20 @@ public final class SchemaMerger {
     }
 
     public TableSchema finish() {
+        blanks.forEach((path, blank) -> {
+            TableSchema model = first.orElse(blank);
+            add(
+                    path,
+                    new TableSchema(
+                            model.format(),
+                            model.delimiter(),
+                            false,
+                            model.stored(),
+                            blank.folders(),
+                            blank.rows(),
+                            List.of(),
+                            model.headerInDoubt()));
+        });
         if (stored.isEmpty() && source.declared().isEmpty()) {
             throw new InvalidInputException("its files are empty, so they show no columns; name those with --columns");
         }

@@ -28,10 +28,18 @@ public final class TableFiles {
             return format == FileFormat.CSV && CsvReader.mayHaveMultilineValue(split, Origin.of(source, split.path()));
         }
 
+        /** A job's part of only white space shows no format or width of its own. It is read as the other files are. */
+        public boolean isBlank() {
+            return !source.writtenByQuery()
+                    && LineRange.whole(split, LineRange.Layout.LF).firstWords().isEmpty();
+        }
+
         /** The schema of the whole file. */
         public TableSchema describe(DuckDb db) throws IOException, SQLException {
-            TableSchema schema = reader(db).describe(source);
-            return schema.withColumns(schema.stored(), PartitionFolders.columnsOf(db, split.path()));
+            TableSchema schema = reader(db).describe(isBlank() ? source.withColumns(List.of(), true) : source);
+            return schema.withColumns(
+                    source.declared().isEmpty() ? schema.stored() : source.declared(),
+                    PartitionFolders.columnsOf(db, split.path()));
         }
 
         private FormatReader reader(DuckDb db) {
@@ -64,7 +72,9 @@ public final class TableFiles {
     public static boolean createSplitView(DuckDb db, RawSplit split, QueryTable table, SortedSet<Integer> places)
             throws IOException, SQLException {
         Optional<IdentifiedSplit> identified = identify(split, table.source());
-        if (identified.isEmpty()) {
+        if (identified.isEmpty()
+                || (table.schema().format() != FileFormat.CSV
+                        && identified.get().isBlank())) {
             return false;
         }
         List<TableColumn> columns = table.schema().columns();

@@ -36,6 +36,17 @@ class JobPartsTest extends TableFixture {
     }
 
     @Test
+    void aPartOfBlankLinesIsReadAsTheOtherPartsAre() throws Exception {
+        write("part-r-00000", "\n\n");
+        write("part-r-00001", "5\n");
+        assertTable("", "column0 BIGINT", "5\n\n\n");
+        write("part-r-00001", "a\t5\n");
+        assertTable("", "column0 VARCHAR, column1 BIGINT", "a,5\n");
+        write("part-r-00001", "{\"n\": 5}\n");
+        assertTable("", "n BIGINT", "5\n");
+    }
+
+    @Test
     void aFirstRowThatCouldBeDataIsNeverDropped() throws Exception {
         write("part-r-00000", "credit,debit\nfee,none\n");
         assertFails("debit text, credit text", "FROM t", "t/part-r-00000", "--no-header");

@@ -30,6 +30,7 @@ import org.apache.parquet.format.Type;
 import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Parquet that DuckDB would misread. It cannot write such files, so they are put together from Parquet's own structures. */
@@ -124,6 +125,22 @@ class ParquetFilesTest extends TableFixture {
                 .setPrecision(precision)
                 .setScale(2);
         return parquet(column, value, false, -1);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "1.25::DECIMAL(12,2) | 7::DECIMAL(18,2) | DECIMAL(18,2) | 1.25 7.00",
+                "0.125::DECIMAL(4,3) | 999::DECIMAL(3,0) | DECIMAL(6,3) | 0.125 999.000",
+                "1::USMALLINT | 4000000000::UINTEGER | UINTEGER | 1 4000000000",
+                "-1::BIGINT | 4000000000::UINTEGER | BIGINT | -1 4000000000"
+            })
+    void filesMayHaveWiderDecimalsAndUnsignedIntegers(String one, String other, String type, String rows)
+            throws Exception {
+        warehouse.execute("COPY (SELECT " + one + " AS n) TO '" + file("a.parquet") + "'");
+        warehouse.execute("COPY (SELECT " + other + " AS n) TO '" + file("b.parquet") + "'");
+        assertTable("", "n " + type, rows.replace(' ', '\n') + "\n");
     }
 
     @Test

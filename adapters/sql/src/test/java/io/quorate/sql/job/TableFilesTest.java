@@ -173,6 +173,12 @@ class TableFilesTest extends TableFixture {
     }
 
     @Test
+    void aNumberInJsonIsNoCodeWhateverItsExponent() throws Exception {
+        write("a.jsonl", "{\"v\": 1e+21}\n{\"v\": 2E30}\n{\"v\": 1.5}\n");
+        assertTable("", "v DOUBLE", "1.5\n1e+21\n2e+30\n");
+    }
+
+    @Test
     void soAreThoseThatAQueryTakesOutOfANestedValue() throws Exception {
         write(
                 "a.jsonl",
