@@ -14,5 +14,5 @@ About 80 hand-made CSV and JSON files showed that the first readers misread many
 | `->>` | DuckDB's own gives a double's digits | The reader's rule for numbers, written once |
 | Parquet's sparse copy | "A hole is no valid page" was a wrong guess: a page that runs into one reads zeros | Each column is copied up to the next |
 
-Empty rows and second headers can be told only from all fields, so DuckDB now keeps unread ones too. A trial on 3 million rows of seven columns took 14.7 s of CPU
+Empty rows and second headers can be told only from all fields, so unread ones are parsed too, which [one parser of our own](sql-one-reader.md) now does. With DuckDB doing it, a trial on 3 million rows of seven columns took 14.7 s of CPU
 against 13.2 s, in one run each on a busy machine.
