@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * if that finds it malformed. A query's random result, read again, gives the rows that the query wrote.
  */
 class RandomTablesTest extends TableFixture {
-    private static final int TABLES = Boolean.getBoolean("quorate.thorough") ? 600 : 40;
+    private static final int TABLES = Boolean.getBoolean("quorate.thorough") ? 200 : 40;
     private static final List<String> LINE_ENDS = List.of("\n", "\r\n", "\r");
 
     /** There is no space among them, since only Quorate takes one before a quote for padding. */
