@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -35,7 +36,7 @@ final class JsonLinesReader implements FormatReader {
     @Override
     public TableSchema describe(TableSource source) throws IOException, SQLException {
         List<TableColumn> declared = source.declared();
-        LineRange head = LineRange.between(split, 0, TextTypes.SAMPLE_BYTES);
+        LineRange head = LineRange.between(split, 0, TextTypes.SAMPLE_BYTES, LineRange.Layout.LF);
         load(head, "json", "NULL", "NULL");
         long rows = head.extrapolate(TextRows.count(db));
         return new TableSchema(
@@ -49,8 +50,9 @@ final class JsonLinesReader implements FormatReader {
                         + " unnest(json_type(json, '$.*')) AS kind, unnest(json_extract_string(json, '$.*')) AS text FROM "
                         + TextRows.TABLE + " WHERE rowid < " + TextTypes.SAMPLE_ROWS;
         Map<String, String> types = new LinkedHashMap<>();
-        for (List<String> row : db.rows("SELECT name, kind, " + TextTypes.typeOf("text") + " FROM (" + members
-                + ") GROUP BY ALL ORDER BY min([line, place])")) {
+        for (List<String> row : db.rows("SELECT name, kind, "
+                + TextTypes.typeOf("if(kind = 'DOUBLE', " + withSignedExponent("text") + ", text)") + " FROM ("
+                + members + ") GROUP BY ALL ORDER BY min([line, place])")) {
             types.merge(
                     row.get(0), row.get(1).equals("VARCHAR") ? typeOfString(row.get(2)) : row.get(2), TextTypes::wider);
         }
@@ -68,7 +70,7 @@ final class JsonLinesReader implements FormatReader {
 
     @Override
     public Optional<String> read(QueryTable table, List<TableColumn> columns) throws IOException, SQLException {
-        LineRange lines = LineRange.of(split);
+        LineRange lines = LineRange.of(split, LineRange.Layout.LF);
         if (lines.isEmpty()) {
             return Optional.empty();
         }
@@ -96,9 +98,10 @@ final class JsonLinesReader implements FormatReader {
         String unknown = "NOT list_contains(" + list(names.stream()) + ", name)";
         String advice = " is in no file's first rows; name the keys to read with --columns";
         if (!table.source().declared().isEmpty()) {
-            unknown += " AND list_contains(" + list(names.stream().map(TableColumn::fold)) + ", lower(name))"
+            String lowered = list(names.stream().map(name -> name.toLowerCase(Locale.ROOT)));
+            unknown += " AND list_contains(" + lowered + ", lower(name))"
                     + " AND NOT list_contains(keys, " + list(names.stream()) + "[list_position("
-                    + list(names.stream().map(TableColumn::fold)) + ", lower(name))])";
+                    + lowered + ", lower(name))])";
             advice = " has another case in --columns; spell the two alike";
         }
         return "CASE WHEN list_unique(keys) < len(keys) THEN 'this object has a key twice; remove one' ELSE 'the key '"
@@ -106,9 +109,15 @@ final class JsonLinesReader implements FormatReader {
     }
 
     private static String asWritten(TableColumn column, String member) {
-        return column.type().matches("DOUBLE|TIME.*")
-                ? member
-                : JsonText.asWritten(member, "json", literal(pointer(column)));
+        if (column.type().equals("DOUBLE")) {
+            return withSignedExponent(member);
+        }
+        return column.type().startsWith("TIME") ? member : JsonText.asWritten(member, "json", literal(pointer(column)));
+    }
+
+    /** DuckDB gives JSON's number 1e+21 as the text 1e21, which {@link TextTypes} would take for a code. */
+    private static String withSignedExponent(String number) {
+        return "regexp_replace(" + number + ", '^(-?\\d)e(\\d+)$', '\\1e+\\2')";
     }
 
     /**
@@ -124,7 +133,7 @@ final class JsonLinesReader implements FormatReader {
                 "SELECT " + select + ", CASE WHEN json_type(json) = 'OBJECT' THEN " + problem
                         + " ELSE 'this is not one JSON object' END AS problem FROM (SELECT json, json_keys(json) AS keys, "
                         + members
-                        + " AS members FROM read_ndjson_objects(" + literal(lines.copyTo(db.file("lines"), ""))
+                        + " AS members FROM read_ndjson_objects(" + literal(lines.copyTo(db.file("lines")))
                         + ", ignore_errors = true, hive_partitioning = false))");
         List<List<String>> first = db.rows(
                 "SELECT rowid, problem FROM " + TextRows.TABLE + " WHERE problem IS NOT NULL ORDER BY rowid LIMIT 1");
@@ -134,9 +143,8 @@ final class JsonLinesReader implements FormatReader {
         }
     }
 
-    private InvalidInputException failure(LineRange lines, long row, String problem) throws IOException {
-        return lines.misfit(
-                LineRange.lineOfRow(db.file("lines"), row, "", false).orElse(1), problem);
+    private static InvalidInputException failure(LineRange lines, long row, String problem) {
+        return lines.misfit(lines.filledLine(row), problem);
     }
 
     private static String list(Stream<String> texts) {
