@@ -1,5 +1,7 @@
 # A failed stage of an earlier pipeline passed
 
+This design has been replaced: see [Watching each stage](../watching-each-stage.md).
+
 ## How it showed
 
 `awk ... | sort && echo done` passed though `awk` had died, and the result was certified. A tester found it, on running processes.
@@ -17,7 +19,7 @@ keeps. That is refused, and so are a command's own traps on DEBUG and RETURN. A 
 
 ## The test
 
-`StreamingShellTest.aStageThatFailsInAnyPipelineFailsTheCommand` and `aTrapThatWouldNotWorkAsInBashIsRefused`.
+`StreamingShellTest.aStageThatFailsInAnyPipelineFailsTheCommand` and `noTrapHidesAFailure`.
 
 ## What it costs
 

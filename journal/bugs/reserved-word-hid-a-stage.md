@@ -1,5 +1,7 @@
 # A reserved word as a name or a pattern let a stage fail unseen
 
+This design has been replaced: see [Watching each stage](../watching-each-stage.md).
+
 ## How it showed
 
 `for case in 1; do FAILS | cat; done | sort` gave one line of three and exit 0, where the same loop over another name is refused. So did a `case` with the pattern `select)`.
@@ -20,7 +22,7 @@ Each tester has found another form, so more are likely. Two misreadings that can
 
 ## The test
 
-`StreamingShellTest.aReservedWordAsANameOrPatternHidesNoStage`, `pipelinesInANestingThatIsNotUnderstoodAreRefused` and `aBarePipelineInTheBackgroundIsRefused`.
+`StreamingShellTest.aReservedWordAsANameOrPatternHidesNoStage`, `anUnusualNestingHidesNoStage` and `aBarePipelineInTheBackgroundHidesNoStage`.
 
 ## What it costs
 

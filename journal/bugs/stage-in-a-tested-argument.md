@@ -1,5 +1,7 @@
 # A last stage failed unseen in an argument of a tested command, or in `eval` and `source`
 
+This design has been replaced: see [Watching each stage](../watching-each-stage.md).
+
 ## How it showed
 
 `echo "$(a | b)" && c` passed although `b` had died, and its short output was certified. So did the forms that [are refused](stage-that-failed-unseen.md), if `eval` or `source` ran them.
@@ -27,7 +29,7 @@ now that holds only if the loop is in a substitution itself.
 
 ## The test
 
-`StreamingShellTest.aLastStageThatFailsInAnArgumentOfATestedCommandFailsTheCommand`, `aStageThatMayEndWithAPipelineMustBeInParentheses`, `textThatIsNotKnownBeforehandIsRefused` and `aFileThatIsSourcedIsCheckedWithTheCommand`.
+`StreamingShellTest.aLastStageThatFailsInAnArgumentOfATestedCommandFailsTheCommand`, `aStageThatEndsWithAPipelineHidesNoStage`, `textThatIsNotKnownBeforehandIsRefused` and `aFileThatIsSourcedIsCheckedWithTheCommand`.
 For the second tester's finds, `noComputedCallArrayOrTrapHidesAStage`, `aWordThatIsNoCommandMayBeAnything` and `aGrepInALoopAfterAnotherMayFindNothing`.
 
 ## What it costs

@@ -1,5 +1,7 @@
 # A stage failed unseen in the background, or in a subshell
 
+This design has been replaced: see [Watching each stage](../watching-each-stage.md).
+
 ## How it showed
 
 `a | b & wait` and `{ a | b; echo end; } | sort` passed although a stage had died, and the short output was certified. The author of [the check of stages](failed-stage-of-an-earlier-pipeline.md)

@@ -1,66 +1,155 @@
 package io.quorate.hadoop.streaming;
 
+import io.quorate.hadoop.streaming.ShellWords.Word;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
-/** The words of one of Bash's simple commands, without their quotes, put together from {@link ShellTokens}. */
+/** A program and its arguments. It tells whether they hand text to a shell, whose pipelines would not be watched. */
 final class SimpleCommand {
-    private static final String WORD_END = "\0";
-
-    /** Stand for a substitution whose status is that of a pipeline, and for any other. */
-    private static final String OF_PIPELINE = "\1";
-
-    private static final String OF_OTHER = "\2";
-
     private static final Pattern ASSIGNMENT = Pattern.compile("(?s)\\w++(\\[.*])?\\+?=.*");
-    private static final Pattern BEFORE_NAME = Pattern.compile("(?s)builtin|command|-p|--|[\\d&]*+[<>].*");
 
-    /** A name with an expansion in it, unless a slash makes it a file's. Bash's tests are no names. */
-    private static final Pattern COMPUTED_NAME =
-            Pattern.compile("(?s)(?!\\[\\[|\\(\\()(?:[^/]*[$\\x01\\x02][^/]*|.*\\$\\{.*)");
+    /** The programs that only start another one, and their options and numbers. */
+    private static final Pattern BEFORE_PROGRAM = Pattern.compile(
+            "builtin|command|exec|env|nice|nohup|setsid|stdbuf|time|timeout|xargs|-.*|\\d[\\d.]*+[smh]?|\\{}");
 
-    private final StringBuilder text = new StringBuilder();
+    /** The programs to which a bar in an argument is data, or part of a language of their own. */
+    private static final Pattern IS_NO_SHELL = Pattern.compile("[gmn]?awk|sed|z?[ef]?grep|rg|jq|mlr|sqlite3"
+            + "|(python|pypy|perl|ruby|php|lua)[\\d.]*|node(js)?|java|Rscript"
+            + "|cat|cut|tr|sort|join|paste|column|nl|seq|date|expr|ls|which"
+            + "|echo|printf|read|test|\\[|:|let|set|export|local|declare|readonly");
 
-    /** An empty token ends a word. */
-    void add(String token) {
-        text.append(token.isEmpty() ? WORD_END : token.replaceAll("(?s)^\\\\(.)$|^'(.*)'$", "$1$2"));
-    }
+    private static final Pattern SHELL = Pattern.compile("(r?ba|da|a|z|m?k|t?c|fi)?sh");
+    private static final Pattern SHELL_VARIABLE = Pattern.compile("\"?\\$\\{?(SHELL|BASH|0)\\b.*");
 
-    void addSubstitution(boolean endsWithPipeline) {
-        text.append(endsWithPipeline ? OF_PIPELINE : OF_OTHER);
-    }
+    /** A bar with text on both sides. One that stands alone is a separator of fields. */
+    private static final Pattern POSSIBLE_PIPELINE = Pattern.compile("[^\\s|]\\s*+\\|\\s*+[^\\s|]");
 
-    /** Whether a substitution in it ends with a pipeline. */
-    boolean substitutesAPipeline() {
-        return text.indexOf(OF_PIPELINE) >= 0;
-    }
+    /** Other options change how Bash reads a command, or where it runs a stage. */
+    private static final Pattern HARMLESS_SHOPT =
+            Pattern.compile("shopt|-[suq]|(null|fail|dot|nocase)glob|globstar|nocasematch|inherit_errexit");
 
-    /** Whether the status of that pipeline is the command's own, as in {@code x=$(a | b)}. */
-    boolean passesItsStatusOn() {
-        return words().stream().allMatch(ASSIGNMENT.asMatchPredicate())
-                && text.indexOf(OF_PIPELINE) == Math.max(text.lastIndexOf(OF_PIPELINE), text.lastIndexOf(OF_OTHER));
-    }
+    private final List<Word> words;
 
-    /** Whether a parenthesis would now start the words of an array. */
-    boolean endsWithEquals() {
-        return !text.isEmpty() && text.charAt(text.length() - 1) == '=';
-    }
+    /** The words from the program's name on. */
+    private final List<Word> call;
 
-    boolean mayCallAnyFunction() {
-        return call().stream().limit(1).anyMatch(COMPUTED_NAME.asMatchPredicate());
-    }
+    private final String program;
 
-    /** The name of what it runs, and the arguments. */
-    List<String> call() {
-        return words().stream()
-                .dropWhile(ASSIGNMENT.asMatchPredicate().or(BEFORE_NAME.asMatchPredicate()))
+    SimpleCommand(List<Word> words) {
+        this.words = words;
+        this.call = words.stream()
+                .dropWhile(word ->
+                        assigns(word) || BEFORE_PROGRAM.matcher(nameIn(word)).matches())
                 .toList();
+        this.program = call.isEmpty() ? "" : nameIn(call.get(0));
     }
 
-    /** A redirection and its file are one word. */
-    private List<String> words() {
-        return Pattern.compile("(?<![<>\\x00])\\x00++")
-                .splitAsStream(text.toString().replaceFirst("^\\x00++", ""))
-                .toList();
+    boolean onlyAssigns() {
+        return words.stream().allMatch(SimpleCommand::assigns);
+    }
+
+    boolean isGrep() {
+        return program.matches("[ef]?grep");
+    }
+
+    Optional<Word> sourcedFile() {
+        return program.matches("source|\\.") ? call.stream().skip(1).findFirst() : Optional.empty();
+    }
+
+    /**
+     * The commands that this one gives to an inner shell or a trap, if any.
+     *
+     * @throws IllegalArgumentException if it may run commands whose text is not known beforehand
+     */
+    Optional<String> shellText(List<String> shipped) {
+        if (program.matches("eval|alias|enable|fc")
+                || (program.equals("shopt")
+                        && !call.stream().map(Word::value).allMatch(HARMLESS_SHOPT.asMatchPredicate()))) {
+            throw Stages.refusal("a command that uses `" + program + "`");
+        }
+        if (program.equals("trap")) {
+            return actionOfTrap();
+        }
+        if (IS_NO_SHELL.matcher(program).matches() || shipped.contains(program)) {
+            return Optional.empty();
+        }
+        for (int index = 0; index < call.size(); index++) {
+            if (mayBeShell(index)) {
+                return textOfShell(call.subList(index + 1, call.size()));
+            }
+        }
+        if (words.stream()
+                .dropWhile(SimpleCommand::assigns)
+                .map(Word::value)
+                .anyMatch(POSSIBLE_PIPELINE.asPredicate())) {
+            throw Stages.refusal("an argument with a `|`, which this program may give to a shell: "
+                    + (call.isEmpty() ? words : call).get(0).text());
+        }
+        return Optional.empty();
+    }
+
+    private boolean mayBeShell(int index) {
+        Word word = call.get(index);
+        return SHELL.matcher(nameIn(word)).matches()
+                || (index == 0 && SHELL_VARIABLE.matcher(word.text()).matches())
+                || (nameIn(word).contains("$")
+                        && index + 1 < call.size()
+                        && call.get(index + 1).value().equals("-c"));
+    }
+
+    private Optional<String> actionOfTrap() {
+        if (call.stream().anyMatch(word -> word.value().matches("(?i)DEBUG|ERR|RETURN"))) {
+            throw Stages.refusal("a command that traps DEBUG, ERR or RETURN");
+        }
+        return call.stream()
+                .skip(1)
+                .filter(word -> !word.value().equals("--"))
+                .findFirst()
+                .map(SimpleCommand::literalText);
+    }
+
+    /** A shell may run a script from a file, which answers for its own pipelines, or literal text after {@code -c}. */
+    private Optional<String> textOfShell(List<Word> arguments) {
+        boolean hasText = false;
+        int index = 0;
+        while (index < arguments.size()
+                && arguments
+                        .get(index)
+                        .value()
+                        .matches("[-+][ceEflmuvx]*+o?(?<=\\w)|--(norc|noprofile|login|posix)?")) {
+            String option = arguments.get(index).value();
+            hasText |= option.matches("[-+]\\w*c\\w*");
+            index += option.endsWith("o") ? 2 : 1;
+        }
+        if (index >= arguments.size()
+                || (!hasText && arguments.get(index).value().matches("(?s)[-+].*|/(dev|proc)/.*"))) {
+            throw Stages.refusal("an inner shell that is given neither a script's name nor -c with its text");
+        }
+        // A computed word with more after it could be -c itself.
+        if (!hasText && (!arguments.get(index).value().endsWith("$") || index == arguments.size() - 1)) {
+            return Optional.empty();
+        }
+        boolean isFilledIn = words.stream().anyMatch(word -> nameIn(word).equals("xargs"))
+                && words.stream().anyMatch(word -> word.value().matches("-[0rt]*[Ii].*|--replace.*"));
+        if (isFilledIn || arguments.get(index).value().matches("(?s)[-+].*")) {
+            throw Stages.refusal("an inner shell whose text is not known beforehand");
+        }
+        return Optional.of(literalText(arguments.get(index)));
+    }
+
+    private static String literalText(Word word) {
+        if (!word.isLiteral()) {
+            throw Stages.refusal("text for an inner shell or a trap that is computed, and not in single quotes");
+        }
+        return word.value();
+    }
+
+    private static boolean assigns(Word word) {
+        return ASSIGNMENT.matcher(word.text()).matches();
+    }
+
+    private static String nameIn(Word word) {
+        return word.value().substring(word.value().lastIndexOf('/') + 1);
     }
 }

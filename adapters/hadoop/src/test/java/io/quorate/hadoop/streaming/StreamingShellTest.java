@@ -30,6 +30,12 @@ class StreamingShellTest {
         run = new ScriptRun(folder).input("refunds/jan", "x\n");
     }
 
+    /** In the command, {@code @} stands for a stage that dies. */
+    private void assertFailsOrIsRefused(String command) {
+        assertThatThrownBy(() -> run.result(command.replace("@", "awk 'END { exit 3 }'"), "NONE"))
+                .hasMessageFindingMatch("exited with 3|^a stage could fail unseen");
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {
@@ -41,7 +47,7 @@ class StreamingShellTest {
                 "cat; ! echo y | grep -q z",
                 "cat; found=$(echo y | grep z); true",
                 "cat; count=$(echo y | grep -c z); test $count = 0",
-                "cat; has() { echo y | cmp -s - /dev/null; }; if has; then echo y; fi; ! has && true; has || true",
+                "cat; has() { echo y | cmp -s - /dev/null || return; }; if has; then echo y; fi; ! has && true; has || true",
                 "cat; (echo y | false) || true; none=$(echo y | false) || true",
                 "{ cat | cat; yes | head -n 0; false; true; } | sort",
                 "exec 3<&0; (cat <&3 | sort) & wait $!",
@@ -71,7 +77,6 @@ class StreamingShellTest {
                 "copy() { @ | sort; }; copy; true",
                 "for round in 1; do @ | sort; done; true",
                 "if @ | sort; then true; fi",
-                "exec 3<&0; cat <(@ <&3 | sort)",
                 "trap true EXIT; @ | sort 2> /dev/null"
             })
     void aStageThatFailsInAnyPipelineFailsTheCommand(String command) {
@@ -89,8 +94,8 @@ class StreamingShellTest {
                 "trap : DEBUG; awk 'END { exit 3 }' | sort",
                 "log() { :; }; work() { trap 'rm -f copy' RETURN; cat > copy; log; cat copy; true; }; work"
             })
-    void aTrapThatWouldNotWorkAsInBashIsRefused(String command) {
-        assertThatThrownBy(() -> run.result(command, "NONE")).hasMessageContainingAll("trap", "--file");
+    void noTrapHidesAFailure(String command) {
+        assertFailsOrIsRefused(command);
     }
 
     @ParameterizedTest
@@ -129,8 +134,8 @@ class StreamingShellTest {
                 "true && { cat | sort; } & wait",
                 "cat <<- 'END'\nit's\n\tEND\ncat | sort & wait"
             })
-    void aBarePipelineInTheBackgroundIsRefused(String command) {
-        assertThatThrownBy(() -> run.result(command, "NONE")).hasMessageContaining("`(a | b) &`");
+    void aBarePipelineInTheBackgroundHidesNoStage(String command) {
+        assertFailsOrIsRefused(command.replaceAll("cat (?=\\||<< )", "@ "));
     }
 
     @ParameterizedTest
@@ -146,14 +151,12 @@ class StreamingShellTest {
                 "(cat) | (cat); (for round in 1; do (true) | (true); done) | cat; ( (true) | true)",
                 "cat; case y in x|y) true & wait;; esac",
                 "case y in x|z) true;; w | y) cat;; esac | sort",
-                "set -- 1; for x do if true; then cat | sort; fi; done; for ((n = 0; n < 1; n++)) do :; done",
-                "for x in 1; { cat; }",
+                "set -- 1; for x; do if true; then cat | sort; fi; done; for ((n = 0; n < 1; n++)) do :; done",
                 "cat | while read -r x; do if [[ $x ]] then { echo $x; } fi done",
                 "true | for x in 1; do for y in 1; do ((y)) done done; cat",
                 "cat | while read -r x; do x=\"${x#\"${x%%[! ]*}\"}\"; echo ${x:-\"${HOME}\"}; done",
                 "case y in (x|if) true;; for) true;; (y) cat;; esac | sort",
-                "cat; : $(true | true) >| copy & wait",
-                "cat; true | cat << END > /dev/null\na | b &\nEND"
+                "cat; : $(true | true) >| copy & wait"
             })
     void nothingElseIsTakenForOne(String command) throws Exception {
         aCommandThatSucceedsInBashSucceeds(command);
@@ -169,7 +172,6 @@ class StreamingShellTest {
                 "copy() { cat | @; }; copy | sort; true",
                 "all=$(cat | @); echo $all",
                 "echo $(grep x | @)",
-                "exec 3<&0; cat <(cat <&3 | @)",
                 "cat | while read -r word; do echo $word | @; true; done"
             })
     void aLastStageThatFailsInASubshellFailsTheCommand(String command) {
@@ -188,8 +190,8 @@ class StreamingShellTest {
                 "while read -r word; do echo $word | sort; done && true",
                 "all=\"$(cat | sort; echo end)\" || exit"
             })
-    void aPipelineWhoseStatusIsDroppedInsideATestIsRefused(String command) {
-        assertThatThrownBy(() -> run.result(command, "NONE")).hasMessageContaining("`a | b || exit`");
+    void aPipelineWhoseStatusIsDroppedInsideATestHidesNoStage(String command) {
+        assertFailsOrIsRefused(command.replaceFirst("sort", "@"));
     }
 
     @ParameterizedTest
@@ -216,8 +218,8 @@ class StreamingShellTest {
                 "( (cat; false) | (sort) || true )",
                 "( { (cat; false) | (sort); } )"
             })
-    void aSubshellThatHoldsOnlyAPipelineOfGroupsIsRefused(String command) {
-        assertThatThrownBy(() -> run.result(command, "NONE")).hasMessageContaining("`:;`");
+    void aSubshellThatHoldsOnlyAPipelineOfGroupsHidesNoStage(String command) {
+        aStageThatFailsInAnyPipelineFailsTheCommand(command.replace("false", "@"));
     }
 
     @ParameterizedTest
@@ -228,12 +230,9 @@ class StreamingShellTest {
                 "case x in x) { @ | cat; };; esac",
                 "until @ | cat; do break; done"
             })
-    void aStageThatMayEndWithAPipelineMustBeInParentheses(String stage) {
-        for (String command : List.of(stage + " | sort", "cat | " + stage)) {
-            assertThatThrownBy(() -> run.result(command.replace("@", "false"), "NONE"))
-                    .hasMessageContaining("parentheses");
-        }
-        aStageThatFailsInAnyPipelineFailsTheCommand("(" + stage + ") | sort");
+    void aStageThatEndsWithAPipelineHidesNoStage(String stage) {
+        List.of(stage + " | sort", "cat | " + stage, "(" + stage + ") | sort")
+                .forEach(this::aStageThatFailsInAnyPipelineFailsTheCommand);
     }
 
     @ParameterizedTest
@@ -253,8 +252,6 @@ class StreamingShellTest {
                 "[[ -z \"$(cat | @)\" ]] && true",
                 "echo ${none:-$(cat | @)} $((1 + $(echo 1))) && true",
                 "echo $((1 + 0$(cat | @))) && true",
-                "exec 3<&0; cat << END && true\n$(cat <&3 | @)\nEND",
-                "exec 3<&0; cat <(cat <&3 | @) && true",
                 "export all=$(cat | @) || exit",
                 "all=$(cat | @) true || exit",
                 "all=$(cat | @)$(true) || exit",
@@ -277,7 +274,7 @@ class StreamingShellTest {
                 "find() { echo y | grep z; }; [[ -z $(find) ]] && cat",
                 "[ -z \"$(echo y | false || true)\" ] && cat",
                 "[ -z \"$(if echo y | false; then echo y; fi)\" ] && cat",
-                "has() { echo y | cmp -s - /dev/null; }; [ $(yes | head -n 1) = y ] && ! has && cat",
+                "has() { echo y | cmp -s - /dev/null || return; }; [ $(yes | head -n 1) = y ] && ! has && cat",
                 "set -eu; [ $(echo y | grep -c z) = 0 ] && cat | (read -r word; : $word; echo $_)",
                 "word=$(cat | sort); (echo y | false) || echo $word",
                 "if word=$(echo y | false); then true; else cat; fi",
@@ -306,10 +303,10 @@ class StreamingShellTest {
     @CsvSource(
             delimiter = '#',
             value = {
-                "exec 3<&0; @ <&3 | sort & wait # . ./steps # `(a | b) &`",
-                "cat | @; true # source steps && true # `a | b || exit`",
-                "copy() { cat | @; true; } # . steps; copy || exit # `a | b || exit`",
-                "trap : ERR; cat | @; true # . ./steps # cannot trap",
+                "exec 3<&0; @ <&3 | sort & wait # . ./steps # exited with 3",
+                "cat | @; true # source steps && true # exited with 3",
+                "copy() { cat | @; true; } # . steps; copy || exit # exited with 3",
+                "trap : ERR; cat | @; true # . ./steps # traps DEBUG, ERR",
                 "echo $(cat | @) && true # . ./steps # exited with 3"
             })
     void aFileThatIsSourcedIsCheckedWithTheCommand(String text, String command, String error) throws IOException {
@@ -319,11 +316,7 @@ class StreamingShellTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {
-                "for source in a b; do :; done; for eval in a; do cat; done",
-                "case source in source) cat;; esac",
-                "columns=(source target); sets+=(a\n eval train); declare -a up=(. ..); cat",
-                "words=(for if); cat"
+            strings = {"for source in a b; do :; done; for eval in a; do cat; done", "case source in source) cat;; esac"
             })
     void aWordThatIsNoCommandMayBeAnything(String command) throws Exception {
         aCommandThatSucceedsInBashSucceeds(command);
@@ -347,11 +340,11 @@ class StreamingShellTest {
     @CsvSource(
             delimiter = '#',
             value = {
-                "copy() { cat | @; echo end; }; for step in copy; do $step || exit; done # `a | b || exit`",
-                "do_1() { cat | @; echo end; }; if X=1 \"do_${step:-1}\"; then true; fi # `a | b || exit`",
+                "copy() { cat | @; echo end; }; for step in copy; do $step || exit; done # exited with 3",
+                "do_1() { cat | @; echo end; }; if X=1 \"do_${step:-1}\"; then true; fi # exited with 3",
                 "must() { \"$@\" || exit; }; copy() { echo $(cat | @); }; must copy # exited with 3",
-                "all=($(cat | @)) && true # exited with 3",
-                "echo $(trap true EXIT; cat | @) && true # sets a trap"
+                "all=($(cat | @)) && true # could fail unseen",
+                "echo $(trap true EXIT; cat | @) && true # exited with 3"
             })
     void noComputedCallArrayOrTrapHidesAStage(String command, String error) {
         assertThatThrownBy(() -> run.result(command.replace("| @", "| awk 'END { exit 3 }'"), "NONE"))
@@ -380,19 +373,38 @@ class StreamingShellTest {
                 "case y in x) cat;; (while) cat;; *) cat | sort;; esac | cat"
             })
     void aReservedWordAsANameOrPatternHidesNoStage(String command) {
-        assertThatThrownBy(() -> run.result(command, "NONE")).hasMessageContaining("Put that stage into parentheses");
+        assertFailsOrIsRefused(command.replace("cat | sort", "@ | sort"));
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"for x in 1; { cat | sort; } | cat", "case x in in|esac) ;; x) cat | sort;; esac | cat"})
-    void pipelinesInANestingThatIsNotUnderstoodAreRefused(String command) {
-        assertThatThrownBy(() -> run.result(command, "NONE")).hasMessageContaining("cannot follow");
+    void anUnusualNestingHidesNoStage(String command) {
+        assertFailsOrIsRefused(command.replace("cat | sort", "@ | sort"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "exec 3<&0; cat <(@ <&3 | sort)",
+                "exec 3<&0; cat <(cat <&3 | @)",
+                "exec 3<&0; cat << END && true\n$(cat <&3 | @)\nEND",
+                "exec 3<&0; cat <(cat <&3 | @) && true",
+                "columns=(source target); sets+=(a\n eval train); declare -a up=(. ..); cat",
+                "words=(for if); cat",
+                "for x in 1; { cat; }",
+                "cat; true | cat << END > /dev/null\na | b &\nEND",
+                "set -- 1; for x do cat; done"
+            })
+    void syntaxThatIsNotCheckedIsRefused(String command) {
+        textThatIsNotKnownBeforehandIsRefused(command.replace("@", "false"));
     }
 
     @Test
     void aShippedFileMayBeSourced() throws Exception {
-        run.ship("steps", "copy() { cat | sort; }\n[ -n \"$again\" ] || { again=1; . ./steps; }");
+        run.ship("steps", "copy() { cat | sort; }\n");
         aCommandThatSucceedsInBashSucceeds("source ./steps && copy");
+        run.ship("again", "[ -n \"$again\" ] || { again=1; . ./again; }");
+        assertThatThrownBy(() -> run.result(". ./again; cat", "NONE")).hasMessageContaining("does not read itself");
     }
 
     @Test
