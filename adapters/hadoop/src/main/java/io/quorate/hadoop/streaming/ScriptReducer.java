@@ -75,8 +75,8 @@ final class ScriptReducer implements PartitionReducer {
     }
 
     private void run(Pairs pairs, AdapterContext context, BiConsumer<Bytes, Bytes> sink) throws InterruptedException {
-        // Hadoop drops what a reducer writes for an empty partition, and scripts that end by writing their last key
-        // need that.
+        // Hadoop drops what a reducer writes and counts for an empty partition, and scripts that end by writing their
+        // last key need that.
         boolean hasPairs = pairs.next();
         try (Script reducer = new Script(
                 "reducer",
@@ -88,6 +88,7 @@ final class ScriptReducer implements PartitionReducer {
             if (hasPairs) {
                 feed(pairs, settings.reduceInputSeparator, reducer);
             } else {
+                reducer.dropCounters();
                 reducer.finish();
             }
         }

@@ -85,7 +85,9 @@ final class ScriptRun implements InputFiles {
             int wanted = partition;
             Iterator<Frame> input =
                     pieces.stream().filter(piece -> piece.partition() == wanted).iterator();
-            job.reduceLast(partition, () -> input.hasNext() ? input.next() : null, parts, resources);
+            job.reduceLast(partition, () -> input.hasNext() ? input.next() : null, parts, resources)
+                    .counters()
+                    .forEach((name, value) -> counters.merge(name, value, Long::sum));
         }
         return parts.toString(UTF_8);
     }

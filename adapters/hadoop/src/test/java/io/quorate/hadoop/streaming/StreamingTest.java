@@ -166,6 +166,38 @@ class StreamingTest {
     }
 
     @Test
+    void aReducerThatGotNoPairsCountsNothing() throws Exception {
+        run.input("a", "x\n").with("mapreduce.job.reduces", "4");
+        run.result("cat", "cat; echo reporter:counter:g,keys,1 >&2");
+        assertThat(run.counters).isEqualTo(Map.of("g::keys", 1L));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"false", "true"})
+    void counterLinesAreReadAsHadoopReadsThem(String keepBytes) throws Exception {
+        String lines =
+                "1 done\r@g,returned,1\r@g,returned,2\r\n@g,large,1700000000000000000\n@ g,trimmed,+3 \n@g,comma,4,\n"
+                        + "@g,padded,5" + " ".repeat(5000) + "\n"
+                        + "@g,huge,9223372036854775808\n@g,spaced, 1\n@g,fraction,1.5\n@g,1\n@g,a,b,1\n@g,last,-6";
+        run.input("a", "x\n").ship("lines", lines.replace("@", "reporter:counter:"));
+        run.with("quorate.keep.bytes", keepBytes).result("cat; cat lines >&2", "NONE");
+        assertThat(run.counters)
+                .isEqualTo(Map.of(
+                        "g::returned",
+                        3L,
+                        "g::large",
+                        1_700_000_000_000_000_000L,
+                        "g::trimmed",
+                        3L,
+                        "g::comma",
+                        4L,
+                        "g::padded",
+                        5L,
+                        "g::last",
+                        -6L));
+    }
+
+    @Test
     void countersWithColonsStayApart() throws Exception {
         run.input("a", "a:,b,1\na,:b,2\na::b,c,3\na,b::c,4\na%3A,b,5\n");
         run.result("sed 's/^/reporter:counter:/' >&2", "cat");
