@@ -40,6 +40,7 @@ my %verbs = (
         opendir my $machine, '.' or die "/: $!\n";
         join_outer_layer();
         call(setns => $inner_process, $NAMESPACE{mount}) == 0 && chdir $machine or die "setns: $!\n";
+        settle_ownership();
         # The site may have deleted a folder since.
         open $overlay{$_}, '<&=', call(fspick => $AT_FDCWD, $_, 0) or -e $_ ? die "fspick $_: $!\n" : delete $overlay{$_} for @tops;
         my $tops = join '|', map { quotemeta } reverse sort keys %overlay, keys %is_own;

@@ -6,10 +6,26 @@ my (%fixed, %seen);
 my (%copied, %listed);
 my (%is_rebuilt, %was_read, $changes);
 
-# The numbers of owners change as the keeper enters.
+# A user namespace shows these numbers for every owner that it does not map.
+my ($OVERFLOW_USER, $OVERFLOW_GROUP) = map { 0 + (content_of("/proc/sys/kernel/overflow$_") || 65534) } qw(uid gid);
+
+# The numbers of owners change as the keeper enters, so it notes only whether one is its own. Until then it cannot tell
+# that if it runs as nobody or in nogroup, whose numbers are the ones above. It notes a dot, which as a pattern fits both answers.
+sub ownership {
+    my ($owner, $own, $overflow) = @_;
+    return $owner != $own ? 0 : $own == $overflow ? '.' : 1;
+}
+
 sub on_machine {
     my @status = lstat ".$_[0]" or return '';
-    return join ' ', @status[0, 1, 2], $status[4] == $>, $status[5] == 0 + $);
+    return join ' ', @status[0, 1, 2], ownership($status[4], $>, $OVERFLOW_USER), ownership($status[5], 0 + $), $OVERFLOW_GROUP);
+}
+
+# Once it has entered, the keeper's numbers are 0, and it fills in what it could not tell.
+sub settle_ownership {
+    for my $path (grep { $fixed{$_} =~ /\./ } keys %fixed) {
+        $fixed{$path} = $1 if on_machine($path) =~ /^($fixed{$path})\z/;
+    }
 }
 
 # Linux drops a file system's unused names whenever it is reconfigured, be that with no change.

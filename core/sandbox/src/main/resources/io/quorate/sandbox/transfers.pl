@@ -54,6 +54,7 @@ my %REST = (
     pwritev2 => sub { $_[4] == -1 && piece(write => 0, $_[0], buffers_at(@_[2, 3])) },
     map({ $_ => sub { rest_of_a_read(0, @_[0 .. 3]) } } qw(read pread64)),
     map({ $_ => sub { rest_of_a_read(0, @_[0, 1], buffers_at(@_[2, 3])) } } qw(readv preadv preadv2)),
+    map({ $_ => sub { $_[0] < $_[3] && {SECOND => $_[2] + $_[0], THIRD => $_[3] - $_[0]} } } grep { $NUMBER{$_} } qw(getdents getdents64)),
     getrandom => sub { $_[0] < $_[2] && {FIRST => $_[1] + $_[0], SECOND => $_[2] - $_[0]} },
     sendto => sub { piece(sendto => @_[4, 0, 2, 3]) },
     sendmsg => sub { piece(sendto => @_[3, 0], buffers_of_message($_[2])) },

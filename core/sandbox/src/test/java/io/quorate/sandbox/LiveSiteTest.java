@@ -66,6 +66,15 @@ class LiveSiteTest {
                 : syscall $writev, fileno W, $parts = pack('P Q', $bytes, 1e7), 1);
             close W; wait; exit !$done;
             END
+            cat > listing <<'END'
+            $call = `uname -m` =~ /x86/ ? 217 : 61; $parent = $$; mkdir 'plain/many';
+            open F, '>', "plain/many/$_" for 1 .. 2000;
+            sub listed { open my $folder, '<', 'plain/many'; syscall $call, fileno $folder, $room = 'x' x 1e5, 1e5 }
+            $whole = listed;
+            $child = fork or do { select undef, undef, undef, 0.0001 while kill CHLD => $parent; exit };
+            $short = grep { listed() != $whole } 1 .. 200;
+            kill KILL => $child; wait; exit($short || $whole < 2000);
+            END
             cat > least-read <<'END'
             use Socket; socketpair R, W, AF_UNIX, SOCK_STREAM, 0; setsockopt R, SOL_SOCKET, SO_RCVLOWAT, 4;
             syswrite W, 12; $parent = $$;
@@ -242,6 +251,7 @@ class LiveSiteTest {
         SIGNAL_TO_A_GROUP_WITH_THREADS("python3 classes/ignored-signals.py group_is_signalled", "7"),
         SIGNALS_WHILE_CALLS_ARE_MADE_AGAIN("python3 classes/ignored-signals.py storm", "7"),
         IGNORED_SIGNAL_DURING_A_WRITE_IN_PARTS("perl child-ends parts", "7"),
+        IGNORED_SIGNAL_DURING_A_LISTING("perl listing", "7"),
         READ_THAT_CANNOT_GO_ON("perl least-read", "7|.*cut one of its calls short"),
         OPEN_IGNORED_TIMER_BESIDE_THREADS("python3 classes/ignored-signals.py timer_ends 2>&-", "7"),
         OPEN_LOOKS_WITHOUT_STOPS(
