@@ -214,7 +214,9 @@ final class JobProgram {
 
     private Iterable<?> essentialParametersOf(Specification specification) {
         return Iterables.filter(
-                specification.getParametersList(), each -> !request.incidental.contains(each.getName()));
+                specification.getParametersList(),
+                each -> !request.incidental.contains(each.getName())
+                        && !each.getValue().equals(request.layoutDefaults.get(each.getName())));
     }
 
     Set<ByteString> missingAt(SiteConnection site) {

@@ -26,6 +26,7 @@ public final class JobRequest {
     final JobCode code;
     final SortedMap<String, String> parameters = new TreeMap<>();
     final SortedSet<String> incidental = new TreeSet<>();
+    final Map<String, String> layoutDefaults = new HashMap<>();
     final SortedMap<String, Path> files = new TreeMap<>();
     final Map<Path, HashedFile> hashed = new HashMap<>();
     final SubmitJob.Builder options = SubmitJob.newBuilder();
@@ -130,6 +131,16 @@ public final class JobRequest {
     public JobRequest incidentalParameter(String name, String value) {
         incidental.add(name);
         return parameter(name, value);
+    }
+
+    /**
+     * Declares that this value of a parameter only stands for a size that was left open. A repeat is the same job whether or not
+     * it or the bound job has that value, since their sizes are compared by themselves. This does not set the parameter.
+     */
+    @CanIgnoreReturnValue
+    public JobRequest layoutDefault(String name, String value) {
+        layoutDefaults.put(name, value);
+        return this;
     }
 
     /** Ships a file to every task, under its own name. One that ends in {@code .jar} joins the job's class path. */

@@ -41,6 +41,24 @@ class SubmitTest extends WithFakeSites {
     }
 
     @Test
+    void aParameterThatStandsForAnOpenSizeDoesNotMakeARepeatAnotherJob() {
+        Client client = federation.client();
+        client.submit(request("sized"), AMPLE);
+        client.submit(request("open").parameter("reduces", "1"), AMPLE);
+
+        assertThat(client.submit(request("open").layoutDefault("reduces", "1"), AMPLE)
+                        .repeated())
+                .isTrue();
+        JobRequest repeat = request("sized").layoutDefault("reduces", "1");
+        assertThat(client.submit(repeat.parameter("reduces", "1"), AMPLE).repeated())
+                .isTrue();
+        assertFails(
+                QuorateException.Kind.CONFLICT,
+                "parameters",
+                () -> client.submit(repeat.parameter("reduces", "0"), AMPLE));
+    }
+
+    @Test
     void dividesThePartitionsAmongTheStripesAndKeepsASmallJobInOne() {
         Client client = federation.client();
         Specification small = client.submit(request("small").parameter("striped", ""), AMPLE)

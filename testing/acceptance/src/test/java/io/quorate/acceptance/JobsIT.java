@@ -101,6 +101,21 @@ class JobsIT {
         submitFromAnotherRelease("hadoop", "submit streamed-early --input words --jar @ " + STREAMING_CAT);
 
         lab.run("submit streamed-early --input words --mapper cat").expect(0);
+        lab.run("submit streamed-early --input words --mapper cat --partitions 1")
+                .expect(0);
+        lab.run("submit streamed-early --input words --mapper cat --partitions 2")
+                .expect(3);
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aStreamingJobsRepeatMayLeaveItsPartitionsOpen() {
+        String command = "submit streamed-in-two --input words --mapper cat --detach";
+        lab.run(command + " --partitions 2").expect(0);
+
+        lab.run(command).expect(0);
+        lab.run(command + " --partitions 1").expect(3);
+        lab.run(command + " -D mapreduce.job.reduces=1").expect(3);
     }
 
     @Test
