@@ -101,13 +101,7 @@ final class ShellWords {
                 value.append(matcher.group());
             }
         }
-        // Bash would read on to the end of an array's subscript, over any operator.
-        require(!value.toString().matches("(?s)\\w++\\[(?![^\\[\\]]*+]).*") || !startsUnquoted(start));
         return new Word(start, position, text.substring(start, position), value.toString(), isLiteral);
-    }
-
-    private boolean startsUnquoted(int start) {
-        return text.substring(start, position).matches("(?s)\\w++\\[.*");
     }
 
     /** Reads {@code ((...))}, if that comes next. */
@@ -118,6 +112,8 @@ final class ShellWords {
         for (int depth = 1; depth > 0; ) {
             if (advances("[()]")) {
                 depth += matcher.group().equals("(") ? 1 : -1;
+            } else if (advances("\"")) {
+                readDoubleQuoted(new StringBuilder());
             } else {
                 require(takesExpansion() || advances("[^()'\"\\\\$`]++"));
             }

@@ -11,7 +11,9 @@ final class SimpleCommand {
 
     /** The programs that only start another one, and their options and numbers. */
     private static final Pattern BEFORE_PROGRAM = Pattern.compile(
-            "builtin|command|exec|env|nice|nohup|setsid|stdbuf|time|timeout|xargs|-.*|\\d[\\d.]*+[smh]?|\\{}");
+            "builtin|command|exec|env|nice|nohup|setsid|stdbuf|time|timeout|xargs|-\\S*+|\\d[\\d.]*+[smh]?|\\{}");
+
+    private static final Pattern OPTION_WITH_VALUE = Pattern.compile("-[adsuCI]");
 
     /** The programs to which a bar in an argument is data, or part of a language of their own. */
     private static final Pattern IS_NO_SHELL = Pattern.compile("[gmn]?awk|sed|z?[ef]?grep|rg|jq|mlr|sqlite3"
@@ -38,15 +40,23 @@ final class SimpleCommand {
 
     SimpleCommand(List<Word> words) {
         this.words = words;
-        this.call = words.stream()
-                .dropWhile(word ->
-                        assigns(word) || BEFORE_PROGRAM.matcher(nameIn(word)).matches())
-                .toList();
+        int first = 0;
+        while (first < words.size()
+                && (assigns(words.get(first))
+                        || BEFORE_PROGRAM.matcher(nameIn(words.get(first))).matches())) {
+            first += OPTION_WITH_VALUE.matcher(words.get(first).value()).matches() ? 2 : 1;
+        }
+        this.call = words.stream().skip(first).toList();
         this.program = call.isEmpty() ? "" : nameIn(call.get(0));
     }
 
     boolean onlyAssigns() {
         return words.stream().allMatch(SimpleCommand::assigns);
+    }
+
+    /** Whether it starts like {@code a[1|2]=x}, where Bash reads on to the closing bracket, over any operator. */
+    boolean opensASubscript() {
+        return !call.isEmpty() && call.get(0).text().matches("(?s)\\w++\\[.*");
     }
 
     boolean isGrep() {
@@ -94,7 +104,8 @@ final class SimpleCommand {
         return SHELL.matcher(nameIn(word)).matches()
                 || (index == 0 && SHELL_VARIABLE.matcher(word.text()).matches())
                 || (nameIn(word).contains("$")
-                        && index + 1 < call.size()
+                        && index + 2 < call.size()
+                        && !call.get(index + 2).isLiteral()
                         && call.get(index + 1).value().equals("-c"));
     }
 

@@ -239,6 +239,7 @@ final class Stages {
             }
         } while (words.seesWord() || words.sees(REDIRECTION));
         SimpleCommand command = new SimpleCommand(all);
+        words.require(!command.opensASubscript());
         // Assignments alone have the status of their last substitution.
         if (redirects || !command.onlyAssigns()) {
             deciding = List.of();
