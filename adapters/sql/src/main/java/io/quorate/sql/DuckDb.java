@@ -37,6 +37,7 @@ public final class DuckDb implements AutoCloseable {
 
     private final Connection connection;
     private final Path folder;
+    private final long memoryBytes;
     private final Runnable heartbeat;
     private final ExecutorService worker = Executors.newSingleThreadExecutor(work -> {
         Thread thread = new Thread(null, work, "duckdb", STACK_BYTES);
@@ -50,6 +51,7 @@ public final class DuckDb implements AutoCloseable {
      */
     public DuckDb(Path folder, long memoryBytes, Runnable heartbeat) throws IOException {
         this.folder = folder;
+        this.memoryBytes = memoryBytes;
         this.heartbeat = heartbeat;
         this.connection = connect(folder, memoryBytes);
         try {
@@ -70,6 +72,8 @@ public final class DuckDb implements AutoCloseable {
         settings.put("threads", "1");
         settings.put("memory_limit", memoryBytes + "B");
         settings.put("temp_directory", folder.resolve("spill").toString());
+        // More than any disk has. DuckDB reports this limit as a lack of memory, and sites would vote on that.
+        settings.put("max_temp_directory_size", "1000000TB");
         settings.put("autoinstall_known_extensions", "false");
         settings.put("autoload_known_extensions", "false");
         settings.put("enable_external_file_cache", "false");
@@ -87,6 +91,10 @@ public final class DuckDb implements AutoCloseable {
 
     private static IOException cannotStart(Throwable cause) {
         return new IOException("cannot start DuckDB " + VERSION + ", which comes with Quorate: " + cause, cause);
+    }
+
+    public long memoryBytes() {
+        return memoryBytes;
     }
 
     /** A place that this database may read and write. */

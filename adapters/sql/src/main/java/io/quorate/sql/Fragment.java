@@ -18,7 +18,7 @@ public record Fragment(
         List<Integer> inputs,
         Routing routing,
         List<TableColumn> columns,
-        String sql) {
+        SortedQuery query) {
 
     /** The view in which a scan finds its split's rows. */
     public static final String SPLIT_VIEW = "split";
@@ -56,6 +56,10 @@ public record Fragment(
     /** The table, and the places of the columns that are read in {@link TableSchema#columns}. */
     public record TableScan(QueryTable table, List<Integer> columns) {}
 
+    public String sql() {
+        return query.sql();
+    }
+
     /** The name of a table's column in {@link #SPLIT_VIEW}. */
     public static String splitColumn(int place) {
         return "field" + place;
@@ -82,7 +86,7 @@ public record Fragment(
                 Tree.of(inputs.toArray()),
                 routing,
                 TableColumn.toTree(columns),
-                sql);
+                query.toTree());
     }
 
     static Fragment from(Tree tree) {
@@ -98,6 +102,6 @@ public record Fragment(
                 tree.get(3).numbers(),
                 Routing.valueOf(tree.text(4)),
                 TableColumn.listFrom(tree.get(5)),
-                tree.text(6));
+                SortedQuery.from(tree.get(6)));
     }
 }

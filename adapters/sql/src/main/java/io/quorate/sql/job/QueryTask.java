@@ -1,5 +1,6 @@
 package io.quorate.sql.job;
 
+import static io.quorate.sql.SqlText.identifier;
 import static io.quorate.sql.SqlText.literal;
 
 import io.quorate.api.AdapterContext;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.Collectors;
 
 /**
  * One map or reduce of a query. It runs the fragments that the {@link ChainLayout} puts here, and hands on the inputs of
@@ -36,6 +38,11 @@ final class QueryTask {
 
     /** Dictionaries cost more time than they save in a file that is read once. */
     private static final String EXCHANGE_FORMAT = "FORMAT parquet, COMPRESSION lz4_raw, DICTIONARY_SIZE_LIMIT 0";
+
+    /** DuckDB's default. */
+    private static final long ROW_GROUP_ROWS = 122_880;
+
+    private static final long ROW_GROUP_TEXT_BYTES = 16 << 20;
 
     private final int round;
     private final DuckDb db;
@@ -116,32 +123,63 @@ final class QueryTask {
 
     private void run(Fragment fragment) throws IOException, SQLException {
         // Through a table, so that where a row group ends cannot depend on whether the sort spilled.
-        db.execute("CREATE TEMP TABLE output AS " + fragment.sql());
+        createOutput(fragment);
         if (fragment.routing() == Fragment.Routing.RESULT) {
-            String format = plan.format() == ResultFormat.CSV ? "FORMAT csv, HEADER false" : "FORMAT parquet";
+            String format = plan.format() == ResultFormat.CSV
+                    ? "FORMAT csv, HEADER false"
+                    : "FORMAT parquet" + rowGroupOption();
             write(
                     "FROM output",
                     format,
                     (chunk, number) -> context.emit(new ChunkKey(0, 0, 0, 0, number).encode(), chunk));
         } else if (fragment.routing().namesPartition()) {
             // One COPY for each partition, since PARTITION_BY does not keep the order.
+            String format = EXCHANGE_FORMAT + rowGroupOption();
             String column = Fragment.PARTITION_COLUMN;
             for (List<String> row : db.rows("SELECT DISTINCT " + column + " FROM output ORDER BY 1")) {
                 int partition = Integer.parseInt(row.get(0));
                 export(
                         fragment,
                         "SELECT * EXCLUDE " + column + " FROM output WHERE " + column + " = " + partition,
-                        partition);
+                        partition,
+                        format);
             }
         } else if (!db.rows("SELECT 1 FROM output LIMIT 1").isEmpty()) {
-            export(fragment, "FROM output", context.index());
+            export(fragment, "FROM output", context.index(), EXCHANGE_FORMAT + rowGroupOption());
         }
         db.execute("DROP TABLE output");
     }
 
-    private void export(Fragment writer, String rows, int partition) throws IOException, SQLException {
+    private void createOutput(Fragment fragment) throws SQLException {
+        try {
+            db.execute("CREATE TEMP TABLE output AS " + fragment.sql());
+        } catch (SQLException e) {
+            if (!TaskDatabase.lacksMemory(e)) {
+                throw e;
+            }
+            new SlicedSort(db, "output").run(fragment);
+        }
+    }
+
+    /** DuckDB holds a row group in memory. Its size shows in the bytes, so it follows from the rows and not from this machine. */
+    private String rowGroupOption() throws SQLException {
+        String width = db.describe("output").stream()
+                .map(column -> switch (column.type()) {
+                    case "VARCHAR" -> "strlen(" + identifier(column.name()) + ")";
+                    case "BLOB" -> "octet_length(" + identifier(column.name()) + ")";
+                    default -> "0";
+                })
+                .map(bytes -> "coalesce(max(" + bytes + "), 0)")
+                .collect(Collectors.joining(", "));
+        long rowBytes = db.rows("SELECT " + width + " FROM output").get(0).stream()
+                .mapToLong(Long::parseLong)
+                .sum();
+        return ", ROW_GROUP_SIZE " + Math.min(ROW_GROUP_ROWS, 1 + ROW_GROUP_TEXT_BYTES / Math.max(1, rowBytes));
+    }
+
+    private void export(Fragment writer, String rows, int partition, String format) throws IOException, SQLException {
         List<Fragment> readers = plan.readersOf(writer);
-        write(rows, EXCHANGE_FORMAT, (chunk, number) -> {
+        write(rows, format, (chunk, number) -> {
             for (Fragment reader : readers) {
                 int target = writer.routing() == Fragment.Routing.BROADCAST ? reader.number() : partition;
                 send(new ChunkKey(reader.number(), writer.number(), context.index(), target, number), chunk);

@@ -16,6 +16,9 @@ final class TaskDatabase {
     /** The driver gives an error's class only as a prefix of its message. */
     private static final String OUT_OF_MEMORY = "Out of Memory Error";
 
+    /** Hides the class of its cause. A task's tables have no constraints and one writer, so that cause is never the query. */
+    private static final String FAILED_COMMIT = "TransactionContext Error";
+
     /** The rest is for what DuckDB allocates outside its own count, such as the buffers of Parquet's codecs. */
     private static final double COUNTED_SHARE = 0.8;
 
@@ -39,6 +42,10 @@ final class TaskDatabase {
         return (long) (Runtime.getRuntime().maxMemory() * COUNTED_SHARE);
     }
 
+    static boolean lacksMemory(SQLException failure) {
+        return failure.getMessage().startsWith(OUT_OF_MEMORY);
+    }
+
     /** Runs the work. The message of DuckDB's failure starts with the given place. */
     static void run(AdapterContext context, long memoryBytes, String place, DatabaseWork work) {
         Path folder = context.spillFolder();
@@ -51,10 +58,11 @@ final class TaskDatabase {
             // Sites vote on the message, and their folders differ.
             String message =
                     e.getMessage().replace(folder + "/", "").lines().findFirst().orElse("");
-            if (message.startsWith(OUT_OF_MEMORY)) {
+            if (lacksMemory(e)) {
                 throw new OutOfMemoryError("in DuckDB: " + message);
             }
-            if (message.startsWith("IO Error") && DiskErrors.in(message).isPresent()) {
+            if (message.startsWith(FAILED_COMMIT)
+                    || (message.startsWith("IO Error") && DiskErrors.in(message).isPresent())) {
                 throw context.machineTrouble(new IOException(message, e));
             }
             throw new InvalidInputException(place + message);

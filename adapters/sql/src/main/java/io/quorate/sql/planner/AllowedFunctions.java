@@ -1,6 +1,7 @@
 package io.quorate.sql.planner;
 
 import io.quorate.sql.RefusedQueryException;
+import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -23,12 +24,16 @@ public final class AllowedFunctions {
             hour minute second millisecond microsecond epoch epoch_ms epoch_us dayname monthname last_day
             date_part datepart date_trunc datetrunc date_diff datediff date_sub make_date make_timestamp to_timestamp
             strftime strptime try_strptime to_years to_months to_weeks to_days to_hours to_minutes to_seconds
-            error constant_or_null create_sort_key""");
+            error constant_or_null create_sort_key normalized_interval""");
 
     static final Set<String> OF_JSON = words("json_extract_string ->>");
 
     /** DuckDB replaces these by the functions above, and a row before IN by its values. */
     static final Set<String> MACROS = words("nullif split_part date_add row");
+
+    /** DuckDB calls one of these for a keyword such as {@code localtime}, unless a column has that name. */
+    static final List<String> BEHIND_CLOCK_KEYWORDS = List.of(
+            "current_date", "get_current_time", "get_current_timestamp", "current_localtime", "current_localtimestamp");
 
     private static final Set<String> OF_THE_PROCESSOR = words(
             "exp ln log log2 log10 pow power ** ^ cbrt sin cos tan cot asin acos atan atan2 sinh cosh tanh gamma");

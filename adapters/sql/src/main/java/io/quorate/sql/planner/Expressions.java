@@ -3,6 +3,7 @@ package io.quorate.sql.planner;
 import io.quorate.sql.JsonText;
 import io.quorate.sql.RefusedQueryException;
 import io.quorate.sql.SqlText;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Writes DuckDB's bound expressions as SQL again, over the symbols of an operator's input. All others are refused. */
@@ -50,14 +51,7 @@ record Expressions(List<Symbol> input) {
         return switch (expression.text("expression_class")) {
             case "BOUND_REF" -> Sql.of(reference(expression));
             case "BOUND_CONSTANT" -> Sql.of(Literals.of(expression.get("value")));
-            case "BOUND_CAST" ->
-                Sql.of(
-                        expression.is("try_cast") ? "TRY_" : "",
-                        Sql.cast(
-                                typeOf(expression).equals("VARCHAR")
-                                        ? scalar(expression.get("child")).canonical()
-                                        : sql(expression.get("child")),
-                                typeOf(expression)));
+            case "BOUND_CAST" -> cast(expression);
             case "BOUND_COMPARISON" ->
                 Sql.of(
                         "(",
@@ -70,7 +64,7 @@ record Expressions(List<Symbol> input) {
                         "(",
                         Sql.join(
                                 expression.type().equals("CONJUNCTION_AND") ? " AND " : " OR ",
-                                each(expression.children())),
+                                each(terms(expression, expression.type()))),
                         ")");
             case "BOUND_BETWEEN" -> between(expression);
             case "BOUND_CASE" -> choice(expression);
@@ -87,6 +81,32 @@ record Expressions(List<Symbol> input) {
             throw new IllegalStateException(symbol + " is not what the plan expects: " + reference.json());
         }
         return symbol;
+    }
+
+    /** The operands of an AND or an OR. The optimiser nests them in pairs, deeper than DuckDB would parse again. */
+    static List<PlanNode> terms(PlanNode condition, String conjunction) {
+        List<PlanNode> terms = new ArrayList<>();
+        if (condition.type().equals(conjunction)) {
+            condition.children().forEach(child -> terms.addAll(terms(child, conjunction)));
+        } else {
+            terms.add(condition);
+        }
+        return terms;
+    }
+
+    private Sql cast(PlanNode cast) {
+        String prefix = cast.is("try_cast") ? "TRY_" : "";
+        String type = typeOf(cast);
+        Scalar value = scalar(cast.get("child"));
+        if (value.type().startsWith("VARCHAR") && type.startsWith(SqlTypes.ZONED)) {
+            if (!type.equals(SqlTypes.ZONED)) {
+                throw RefusedQueryException.unsupported("a cast of text to " + type, "cast each value by itself");
+            }
+            // DuckDB keeps the zone that one text names for the following ones, so each gets one in UTC before it.
+            return Sql.of(
+                    prefix, Sql.cast(Sql.of("['2000-01-01 00:00:00 Etc/UTC', ", value.sql(), "]"), type + "[]"), "[2]");
+        }
+        return Sql.of(prefix, Sql.cast(type.equals("VARCHAR") ? value.canonical() : value.sql(), type));
     }
 
     private Sql between(PlanNode between) {
@@ -112,6 +132,9 @@ record Expressions(List<Symbol> input) {
         List<Sql> arguments = scalars(call.children()).stream()
                 .map(typeOf(call).equals("VARCHAR") ? Scalar::canonical : Scalar::sql)
                 .toList();
+        if (DecimalRemainders.isMarked(call)) {
+            arguments = List.of(arguments.get(0), Sql.of("nullif(", arguments.get(1), ", 0)"));
+        }
         Sql plain = Sql.of(SqlText.identifier(name), "(", Sql.list(arguments), ")");
         if (AllowedFunctions.OF_JSON.contains(name)) {
             return jsonAsWritten(call, plain, arguments);

@@ -5,6 +5,7 @@ import io.quorate.sql.Fragment.Routing;
 import io.quorate.sql.Fragment.Tasks;
 import io.quorate.sql.QueryPlan;
 import io.quorate.sql.ResultFormat;
+import io.quorate.sql.SortedQuery;
 import io.quorate.sql.SqlText;
 import io.quorate.sql.TableColumn;
 import java.util.ArrayDeque;
@@ -159,7 +160,7 @@ final class FragmentGraph {
             FragmentReads reads = new FragmentReads();
             boolean isResult = cut.routing == Routing.RESULT;
             List<TableColumn> columns = isResult ? resultColumns(result, names, format) : exchangedColumns(wanted);
-            String sql = isResult ? writeResult(result, columns, reads) : writeExchange(cut, wanted, reads);
+            SortedQuery sql = isResult ? writeResult(result, columns, reads) : writeExchange(cut, wanted, reads);
             reads.symbols.forEach((input, read) ->
                     pending.computeIfAbsent(input, any -> new TreeSet<>()).addAll(read));
             Tasks tasks = cut.relation.distribution().tasks();
@@ -190,12 +191,30 @@ final class FragmentGraph {
     }
 
     /** Sorted by every column, so that the bytes depend on nothing but the multiset of rows. */
-    private static String writeExchange(Cut cut, SortedSet<Symbol> wanted, FragmentReads reads) {
+    private static SortedQuery writeExchange(Cut cut, SortedSet<Symbol> wanted, FragmentReads reads) {
         Sql list = Relation.selectList(wanted, casts(wanted, symbol -> SqlTypes.stored(symbol.type())));
+        List<SortedQuery.Key> order = new ArrayList<>();
         if (cut.partition.isPresent()) {
+            order.add(
+                    new SortedQuery.Key(Sql.cast(cut.partition.get(), "INTEGER").text(), SortKey.ASCENDING));
             list = Sql.of(Sql.cast(cut.partition.get(), "INTEGER"), " AS " + Fragment.PARTITION_COLUMN + ", ", list);
         }
-        return "SELECT " + list.text() + " FROM " + cut.relation.query().write(list.reads(), reads) + " ORDER BY ALL";
+        order.addAll(
+                wanted.isEmpty()
+                        ? List.of(new SortedQuery.Key("true", SortKey.ASCENDING))
+                        : qualified(SortKey.total(List.of(), wanted)));
+        return new SortedQuery(list.text(), cut.relation.query().write(list.reads(), reads), order);
+    }
+
+    private static List<SortedQuery.Key> qualified(List<SortKey> order) {
+        return order.stream()
+                .map(key -> new SortedQuery.Key(qualified(key.symbol()), key.direction()))
+                .toList();
+    }
+
+    /** A user may have given a column of the result the name of a symbol. */
+    private static String qualified(Symbol symbol) {
+        return SortedQuery.SOURCE + "." + symbol.name();
     }
 
     private static List<TableColumn> resultColumns(Relation result, List<String> names, ResultFormat format) {
@@ -211,20 +230,16 @@ final class FragmentGraph {
         return columns;
     }
 
-    /** Symbols are qualified here, since a user may have given a column the name of one. */
-    private static String writeResult(Relation result, List<TableColumn> columns, FragmentReads reads) {
+    private static SortedQuery writeResult(Relation result, List<TableColumn> columns, FragmentReads reads) {
         StringJoiner list = new StringJoiner(", ");
         for (int place = 0; place < columns.size(); place++) {
             list.add(SqlText.cast(
-                            "result." + result.columns().get(place).name(),
+                            qualified(result.columns().get(place)),
                             columns.get(place).type()) + " AS "
                     + SqlText.identifier(columns.get(place).name()));
         }
         List<SortKey> order = resultOrder(result);
-        return "SELECT " + list + " FROM "
-                + result.query().write(SortKey.clause(order).reads(), reads) + " AS result ORDER BY "
-                + order.stream()
-                        .map(key -> "result." + key.symbol().name() + " " + key.direction())
-                        .collect(Collectors.joining(", "));
+        return new SortedQuery(
+                list.toString(), result.query().write(SortKey.clause(order).reads(), reads), qualified(order));
     }
 }

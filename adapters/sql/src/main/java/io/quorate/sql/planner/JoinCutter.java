@@ -62,23 +62,24 @@ final class JoinCutter {
         Projection onRight = new Projection(graph, rightInput);
         for (PlanNode condition : join.list("conditions")) {
             comparisons.add(new JoinComparison(
-                    onLeft.add(condition.get("left")),
+                    onLeft.add(asKey(leftInput.expressions().scalar(condition.get("left")))),
                     Expressions.comparison(condition.text("comparison")),
-                    onRight.add(condition.get("right"))));
+                    onRight.add(asKey(rightInput.expressions().scalar(condition.get("right"))))));
         }
         // DuckDB leaves an outer join's condition whole if a part of it is no comparison. Its equalities are still
         // keys.
         Expressions both = new Expressions(concat(leftInput.columns(), rightInput.columns()));
-        for (PlanNode conjunct :
-                join.find("condition").stream().flatMap(JoinCutter::conjuncts).toList()) {
+        for (PlanNode conjunct : join.find("condition")
+                .map(whole -> Expressions.terms(whole, "CONJUNCTION_AND"))
+                .orElse(List.of())) {
             List<Scalar> sides = conjunct.type().equals("COMPARE_EQUAL")
                     ? both.scalars(List.of(conjunct.get("left"), conjunct.get("right")))
                     : List.of();
             Optional<Scalar> ofLeft = sideOf(leftInput, sides);
             Optional<Scalar> ofRight = sideOf(rightInput, sides);
             if (ofLeft.isPresent() && ofRight.isPresent()) {
-                comparisons.add(
-                        new JoinComparison(onLeft.add(ofLeft.get()), Expressions.EQUAL, onRight.add(ofRight.get())));
+                comparisons.add(new JoinComparison(
+                        onLeft.add(asKey(ofLeft.get())), Expressions.EQUAL, onRight.add(asKey(ofRight.get()))));
             } else {
                 otherConditions.add(both.sql(conjunct));
             }
@@ -90,10 +91,13 @@ final class JoinCutter {
         this.right = onRight.relation();
     }
 
-    private static Stream<PlanNode> conjuncts(PlanNode condition) {
-        return condition.type().equals("CONJUNCTION_AND")
-                ? condition.children().stream().flatMap(JoinCutter::conjuncts)
-                : Stream.of(condition);
+    /** An interval cannot be a column, so bytes that compare as it does stand for it. */
+    private static Scalar asKey(Scalar side) {
+        if (!side.type().equals("INTERVAL")) {
+            return side;
+        }
+        Sql bytes = Sql.of("create_sort_key(normalized_interval(", side.sql(), "), '" + SortKey.ASCENDING + "')");
+        return new Scalar(Sql.of("(CASE WHEN ", side.sql(), " IS NOT NULL THEN ", bytes, " END)"), "BLOB");
     }
 
     private static Optional<Scalar> sideOf(Relation input, List<Scalar> sides) {

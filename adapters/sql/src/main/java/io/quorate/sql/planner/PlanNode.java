@@ -2,7 +2,9 @@ package io.quorate.sql.planner;
 
 import com.google.gson.JsonElement;
 import com.google.gson.JsonParser;
+import com.google.gson.stream.JsonReader;
 import io.quorate.sql.RefusedQueryException;
+import java.io.StringReader;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -29,8 +31,7 @@ record PlanNode(JsonElement json, Set<JsonElement> read) {
 
     /** Throws DuckDB's complaint, if the document is one. */
     static PlanNode parse(String document) {
-        PlanNode root =
-                new PlanNode(JsonParser.parseString(document), Collections.newSetFromMap(new IdentityHashMap<>()));
+        PlanNode root = new PlanNode(readJson(document), Collections.newSetFromMap(new IdentityHashMap<>()));
         if (root.is("error")) {
             throw new RefusedQueryException(root.text("error_message"));
         }
@@ -39,12 +40,19 @@ record PlanNode(JsonElement json, Set<JsonElement> read) {
 
     /** As {@link #parse}, for a syntax tree, which DuckDB can show only of a SELECT. */
     static PlanNode parseStatements(String document) {
-        JsonElement failure = JsonParser.parseString(document).getAsJsonObject().get("error_type");
+        JsonElement failure = readJson(document).getAsJsonObject().get("error_type");
         if (failure != null && failure.getAsString().equals(NOT_IMPLEMENTED)) {
             throw RefusedQueryException.unsupported(
                     "a statement other than SELECT, or a PIVOT without IN", "give one SELECT");
         }
         return parse(document);
+    }
+
+    /** DuckDB and {@link StatementCheck} have limited the depth already. */
+    private static JsonElement readJson(String document) {
+        JsonReader reader = new JsonReader(new StringReader(document));
+        reader.setNestingLimit(Integer.MAX_VALUE);
+        return JsonParser.parseReader(reader);
     }
 
     Optional<PlanNode> find(String field) {

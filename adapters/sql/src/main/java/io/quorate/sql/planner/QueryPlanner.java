@@ -21,6 +21,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -36,6 +39,9 @@ public final class QueryPlanner implements AutoCloseable {
 
     private static final long MEMORY_BYTES = 512 << 20;
 
+    /** Planning recurses over expressions, which DuckDB lets nest a thousand deep. */
+    private static final long STACK_BYTES = 128 << 20;
+
     /**
      * The others would draw conclusions from the empty files, or make operators that the cutter does not know. Besides,
      * {@code deliminator} gives wrong rows, and after {@code unused_columns} a plan cannot be shown: see journal/sql.md.
@@ -47,6 +53,7 @@ public final class QueryPlanner implements AutoCloseable {
     private final DuckDb db;
     private final int maxRounds;
     private final double fewRows;
+    private final String disabledOptimizers;
 
     /** A planner for jobs of up to so many rounds, which gives up to {@code fewRows} to a single task. */
     public QueryPlanner(int maxRounds, double fewRows) throws IOException {
@@ -54,9 +61,14 @@ public final class QueryPlanner implements AutoCloseable {
         this.fewRows = fewRows;
         this.folder = Files.createTempDirectory("quorate-sql").toRealPath();
         this.db = new DuckDb(folder, MEMORY_BYTES, () -> {});
-        String others = ask(() -> db.value(
+        this.disabledOptimizers = ask(() -> db.value(
                 "SELECT string_agg(name, ',') FROM duckdb_optimizers() WHERE name NOT IN (" + OPTIMIZERS + ")"));
-        execute("SET disabled_optimizers = " + literal(others) + "; SET lock_configuration = true");
+        execute("SET allowed_configs = ['disabled_optimizers']; SET lock_configuration = true");
+        disable(disabledOptimizers);
+    }
+
+    private void disable(String optimizers) {
+        execute("SET disabled_optimizers = " + literal(optimizers));
     }
 
     /** Checks what can be checked without schemas, and returns those of the given tables that the query reads. */
@@ -64,7 +76,16 @@ public final class QueryPlanner implements AutoCloseable {
         if (query.indexOf(0) >= 0) {
             throw new RefusedQueryException("the query holds a NUL character; save it as UTF-8");
         }
-        return StatementCheck.tablesOf(syntaxOf(query), given);
+        return onDeepStack(() -> StatementCheck.tablesOf(syntaxOf(query), given));
+    }
+
+    private static <T> T onDeepStack(Supplier<T> work) {
+        try {
+            return CompletableFuture.supplyAsync(work, task -> new Thread(null, task, "planner", STACK_BYTES).start())
+                    .join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException failure ? failure : e;
+        }
     }
 
     private PlanNode syntaxOf(String query) {
@@ -83,6 +104,10 @@ public final class QueryPlanner implements AutoCloseable {
     }
 
     public QueryPlan plan(String query, List<QueryTable> tables, ResultFormat format) {
+        return onDeepStack(() -> cut(query, tables, format));
+    }
+
+    private QueryPlan cut(String query, List<QueryTable> tables, ResultFormat format) {
         Set<String> read = tablesOf(query, tables.stream().map(QueryTable::name).toList());
         Map<String, QueryTable> tablesByFile = new LinkedHashMap<>();
         for (QueryTable table : tables) {
@@ -96,7 +121,9 @@ public final class QueryPlanner implements AutoCloseable {
         tablesByFile.values().stream()
                 .filter(table -> table.schema().headerInDoubt())
                 .forEach(table -> StatementCheck.requireKnownHeader(syntaxOf(query), table));
-        PlanNode root = logicalPlan(query, true);
+        requireNoClock(query);
+        PlanNode root = optimisedPlan(query);
+        DecimalRemainders.mark(root, query, syntaxOf(query), text -> logicalPlan(text, false));
         List<String> names = TableColumn.names(ask(() -> db.describe(query)));
         boolean splitsSums = FloatingSums.maySplit(root);
         // Only a finished plan shows which columns are read, and so break ties.
@@ -113,12 +140,16 @@ public final class QueryPlanner implements AutoCloseable {
             QueryPlan plan =
                     graph.finish(new PlanCutter(graph, tablesByFile, scans, splitsSums).cut(root), names, format);
             root.requireAllRead();
+            boolean isLastTry = few > (double) Long.MAX_VALUE;
+            if (isLastTry && new ChainLayout(plan).lastRound() > maxRounds) {
+                plan = SingleTaskRounds.merge(plan);
+            }
             int rounds = new ChainLayout(plan).lastRound();
             if (rounds <= maxRounds) {
                 plan.fragments().forEach(this::checkBinds);
                 return plan;
             }
-            if (few > (double) Long.MAX_VALUE) {
+            if (isLastTry) {
                 throw new RefusedQueryException("the query needs " + rounds + " rounds, and a job may have " + maxRounds
                         + "; divide it into two");
             }
@@ -149,6 +180,37 @@ public final class QueryPlanner implements AutoCloseable {
                 AllowedFunctions.requireScalar(node.text("name"));
             }
         });
+    }
+
+    /**
+     * Where the binder wants a constant, as after LIMIT, no plan shows that a keyword read the clock. So each such function
+     * is hidden in turn by a macro that needs an argument, and the query must still bind.
+     */
+    private void requireNoClock(String query) {
+        for (String function : AllowedFunctions.BEHIND_CLOCK_KEYWORDS) {
+            execute("CREATE MACRO " + SqlText.identifier(function) + "(needed) AS NULL");
+            try {
+                var unused = db.describe(query);
+            } catch (SQLException e) {
+                throw AllowedFunctions.refusal(function);
+            } finally {
+                execute("DROP MACRO " + SqlText.identifier(function));
+            }
+        }
+    }
+
+    /** DuckDB cannot show a plan in which it has inlined a WITH whose filter has a correlated subquery. */
+    private PlanNode optimisedPlan(String query) {
+        try {
+            return logicalPlan(query, true);
+        } catch (RefusedQueryException e) {
+            disable(disabledOptimizers + ",cte_inlining");
+            try {
+                return logicalPlan(query, true);
+            } finally {
+                disable(disabledOptimizers);
+            }
+        }
     }
 
     private static String adviceOn(List<String> unclear) {

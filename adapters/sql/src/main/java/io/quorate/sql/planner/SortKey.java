@@ -8,6 +8,8 @@ import java.util.Map;
 
 /** One item of an ORDER BY. */
 record SortKey(Symbol symbol, String direction) {
+    static final String ASCENDING = "ASC NULLS LAST";
+
     /** The direction of one of DuckDB's bound orders. */
     static SortKey of(Symbol symbol, PlanNode order) {
         String direction = switch (order.type()) {
@@ -22,7 +24,7 @@ record SortKey(Symbol symbol, String direction) {
     static List<SortKey> total(List<SortKey> order, Collection<Symbol> symbols) {
         Map<Symbol, SortKey> keys = new LinkedHashMap<>();
         order.forEach(key -> keys.putIfAbsent(key.symbol, key));
-        symbols.forEach(symbol -> keys.putIfAbsent(symbol, new SortKey(symbol, "ASC NULLS LAST")));
+        symbols.forEach(symbol -> keys.putIfAbsent(symbol, new SortKey(symbol, ASCENDING)));
         return List.copyOf(keys.values());
     }
 

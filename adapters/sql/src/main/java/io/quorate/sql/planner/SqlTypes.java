@@ -8,18 +8,12 @@ import java.util.regex.Pattern;
 
 /** The allow-list of types. */
 final class SqlTypes {
+    static final String ZONED = "TIMESTAMP WITH TIME ZONE";
+
     private static final Pattern EXACT =
             Pattern.compile("U?(TINYINT|SMALLINT|INTEGER|BIGINT)|HUGEINT|DECIMAL\\(\\d+,\\d+\\)");
-    private static final Set<String> OTHERS = Set.of(
-            "BOOLEAN",
-            "VARCHAR",
-            "BLOB",
-            "UUID",
-            "DATE",
-            "TIME",
-            "TIMESTAMP",
-            "TIMESTAMP_NS",
-            "TIMESTAMP WITH TIME ZONE");
+    private static final Set<String> OTHERS =
+            Set.of("BOOLEAN", "VARCHAR", "BLOB", "UUID", "DATE", "TIME", "TIMESTAMP", "TIMESTAMP_NS", ZONED);
 
     private SqlTypes() {}
 

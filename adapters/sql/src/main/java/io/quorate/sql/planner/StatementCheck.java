@@ -15,6 +15,9 @@ import java.util.stream.Stream;
 final class StatementCheck {
     private static final Set<String> FUNCTIONS = AllowedFunctions.all();
 
+    /** The optimiser nests a level for each term, and DuckDB's own limit of depth does not see that. */
+    private static final int MAX_TERMS = 2000;
+
     private StatementCheck() {}
 
     /** Returns those of the given tables that the query names. */
@@ -71,6 +74,10 @@ final class StatementCheck {
         }
         if (List.of("COLLATE", "PARAMETER").contains(node.text("class"))) {
             throw RefusedQueryException.unsupported(node.text("class"));
+        }
+        if (node.type().equals("CONJUNCTION_OR") && node.children().size() > MAX_TERMS) {
+            throw RefusedQueryException.unsupported(
+                    "an OR of more than " + MAX_TERMS + " terms", "join with VALUES or with a table");
         }
         String function = TableColumn.fold(node.text("function_name"));
         if (!function.isEmpty() && !FUNCTIONS.contains(function)) {

@@ -142,7 +142,10 @@ final class WindowCutter {
                         : RefusedQueryException.unsupported(
                                 what + " of DOUBLE over a moving frame", "cast its argument to DECIMAL");
             }
-            Sql function = accumulator.call(call.node.is("distinct"), call.arguments, List.of(), call.filter);
+            // With both DISTINCT and an order, DuckDB computes the whole frame again for each row.
+            Sql function = call.node.is("distinct") && accumulator.needsOrder()
+                    ? accumulator.call(false, call.arguments, List.of(), Optional.of(markDistinct(call)))
+                    : accumulator.call(call.node.is("distinct"), call.arguments, List.of(), call.filter);
             WindowOrder window = call.countsRows()
                     ? withoutTies(call.window)
                     : call.spansPartition() ? new WindowOrder(call.window.partitions, List.of()) : call.window;
@@ -152,6 +155,23 @@ final class WindowCutter {
         Symbol value = after.add(aggregate.finish().apply(values));
         rows = after.relation();
         return value;
+    }
+
+    /** True in one row for each of a partition's values that pass the filter. Which row that is shows nowhere. */
+    private Symbol markDistinct(WindowCall call) {
+        List<Symbol> keys = concat(
+                concat(call.window.partitions, call.arguments),
+                call.filter.stream().toList());
+        Sql isFirst = Sql.of(over(Sql.of("row_number()"), new WindowOrder(keys, List.of()), Sql.of()), " = 1");
+        Symbol mark = graph.newSymbol("BOOLEAN");
+        rows = rows.select(
+                Map.of(
+                        mark,
+                        call.filter
+                                .map(passes -> Sql.of(isFirst, " AND ", passes))
+                                .orElse(isFirst)),
+                Sql.of());
+        return mark;
     }
 
     private WindowOrder withoutTies(WindowOrder window) {

@@ -39,7 +39,7 @@ class FunctionsAgainstDuckDbTest {
             hour(ts), minute(ts), second(ts), millisecond(ts), microsecond(ts), epoch(ts), epoch_ms(ts), epoch_us(ts), dayname(day), monthname(day), last_day(day), hour(zoned)
             date_part('year', ts), datepart('epoch', day), extract(dow FROM day), date_trunc('month', day), datetrunc('hour', zoned), date_diff('day', day, ts), datediff('month', day, ts), date_sub('day', day, ts)
             make_date(2027, 1, a + 2), make_timestamp(b), to_timestamp(b), strftime(ts, '%d.%m.%Y %H'), strptime(day::VARCHAR, list_value('%d.%m.%Y', '%Y-%m-%d')), try_strptime(s, '%Y')
-            day + to_years(a) + to_months(a) + to_weeks(a) + to_days(a) + to_hours(a) + to_minutes(a) + to_seconds(a), date_add(day, INTERVAL '1 month -2 days 3 seconds'), day + a, (ts - day)::VARCHAR
+            day + to_years(a) + to_months(a) + to_weeks(a) + to_days(a) + to_hours(a) + to_minutes(a) + to_seconds(a), date_add(day, INTERVAL '1 month -2 days 3 seconds'), day + a, (ts - day)::VARCHAR, normalized_interval(ts - day)::VARCHAR
             day, ts, zoned, nanos, clock, id, bytes, small, unsigned, single, flag, b::HUGEINT * 10000000000000000000000 // 3 || '', TRY_CAST(s AS INTEGER), NULL
             DATE '0044-03-15 (BC)', DATE 'infinity'::VARCHAR, day < DATE 'infinity', ts > TIMESTAMP '-infinity', TIMESTAMP '1969-12-31 23:59:59.999999', TIMESTAMPTZ '2027-01-04 10:00:00+05', '2027-01-04 01:02:03.123456789'::TIMESTAMP_NS, TIME '23:01:02.5'
             'ffa47d06-b5e1-0c7d-8a96-f3b83f2b8c1e'::UUID, '00000000-0000-0000-0000-000000000001'::UUID, hex(bytes || 'a\\x00\\xFF'::BLOB), -12345678901234567890.123456789, -0.001, 18446744073709551615::UBIGINT

@@ -3,6 +3,7 @@ package io.quorate.sql.job;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.quorate.sql.ChainLayout;
 import io.quorate.sql.DuckDb;
 import io.quorate.sql.RefusedQueryException;
 import io.quorate.sql.ResultFormat;
@@ -70,13 +71,16 @@ class RefusalsTest {
     }
 
     @Test
-    void aPlanWithTooManyRoundsGivesMoreToSingleTasksAndIsRefusedOnlyIfThatFails() throws Exception {
+    void aPlanWithTooManyRoundsGivesMoreToSingleTasks() throws Exception {
         String regrouped =
                 "SELECT max(a) AS a FROM (SELECT max(b) AS a, min(b) AS b FROM (SELECT max(b) AS a, min(b) AS b FROM t GROUP BY a) GROUP BY a) GROUP BY b ORDER BY 1";
         assertThat(warehouse.cutRows(regrouped, new Cutting(2, 1 << 30, 0))).isEqualTo(warehouse.plainRows(regrouped));
         String shared =
                 "WITH u AS MATERIALIZED (FROM t), v AS MATERIALIZED (FROM u), w AS MATERIALIZED (FROM v) FROM w";
-        assertThatThrownBy(() -> warehouse.csv(shared, Cutting.USUAL)).hasMessageContaining("needs 3 rounds");
+        assertThat(new ChainLayout(warehouse.plan(shared, Cutting.USUAL, ResultFormat.CSV)).lastRound())
+                .isLessThanOrEqualTo(2);
+        assertThat(warehouse.cutRows(shared, Cutting.USUAL))
+                .containsExactlyInAnyOrderElementsOf(warehouse.plainRows(shared));
     }
 
     @Test
