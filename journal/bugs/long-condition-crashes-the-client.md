@@ -21,3 +21,4 @@ The planner reads any depth, on a thread with a large stack, and writes a chain 
 ## What it costs
 
 Each call gets a cast in a fragment, so calls nest only half as deep as in plain DuckDB.
+DuckDB's own time to plan an `OR` grows with the square of its terms: 1 s for 250 and 19 s for 1,000, on a busy machine.

@@ -15,6 +15,9 @@ import java.util.stream.Collectors;
  * @param datasets those that were bound before it, and that only jobs have read which ended before it
  */
 public record Expired(List<String> outputs, List<String> datasets) {
+    /** Its output describes a table's columns. The repeat of a query is planned from that, also once the table is gone. */
+    private static final String SCHEMA_JOB = "io.quorate.sql.job.SchemaJob";
+
     static Expired before(
             Instant cutoff, List<JobSummary> jobs, Predicate<String> isOutputRemoved, Map<String, Instant> datasets) {
         Predicate<JobSummary> isOld =
@@ -26,6 +29,8 @@ public record Expired(List<String> outputs, List<String> datasets) {
         return new Expired(
                 jobs.stream()
                         .filter(isOld.and(job -> job.state() == JobState.COMMITTED))
+                        .filter(job ->
+                                !job.job().getSpecification().getClassName().equals(SCHEMA_JOB))
                         .map(job -> job.job().getId())
                         .filter(isOutputRemoved.negate())
                         .toList(),

@@ -38,6 +38,17 @@ class ExpiredTest {
                 .isEqualTo(new Expired(List.of("old"), List.of("done", "unused")));
     }
 
+    @Test
+    void theColumnsOfATableOutlastItsRowsSoThatAQueryCanBeRepeated() {
+        SubmitJob.Builder schema = job("columns", JobState.COMMITTED, OLD, "rates").job().toBuilder();
+        schema.getSpecificationBuilder().setClassName("io.quorate.sql.job.SchemaJob");
+        JobSummary found = new JobSummary(
+                schema.build(), JobState.COMMITTED, Optional.empty(), Optional.of(OLD), Optional.of(OLD));
+
+        assertThat(Expired.before(CUTOFF, List.of(found), id -> false, Map.of("night", OLD)))
+                .isEqualTo(new Expired(List.of(), List.of("night")));
+    }
+
     private static JobSummary job(String id, JobState state, Instant endedAt, String secondInput) {
         Specification.Builder specification = Specification.newBuilder()
                 .setDataset("night")

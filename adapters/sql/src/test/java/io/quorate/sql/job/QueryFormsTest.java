@@ -116,7 +116,7 @@ class QueryFormsTest {
 
     @Test
     void longExpressionsRun() throws Exception {
-        assertPlainDuckDbsRows("SELECT n FROM t WHERE " + repeated("(k = # AND n = #)", " OR ", 1000) + " ORDER BY n");
+        assertPlainDuckDbsRows("SELECT n FROM t WHERE " + repeated("(k = # AND n = #)", " OR ", 300) + " ORDER BY n");
         assertPlainDuckDbsRows("SELECT " + repeated("n", " + ", 400) + " FROM t ORDER BY n");
     }
 
