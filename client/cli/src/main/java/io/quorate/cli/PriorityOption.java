@@ -1,7 +1,10 @@
 package io.quorate.cli;
 
+import io.quorate.client.JobState;
 import io.quorate.protocol.model.Priority;
+import io.quorate.protocol.wire.SubmitJob;
 import java.util.Arrays;
+import java.util.function.Supplier;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.TypeConversionException;
@@ -15,6 +18,11 @@ final class PriorityOption {
             description =
                     "low, normal or high. Lower work pauses meanwhile. high takes the role operate. Default: normal.")
     Priority level = Priority.NORMAL;
+
+    /** Whether waiting for this job would hold the command back to a lower priority than its own. */
+    boolean isHeldBackBy(SubmitJob job, Supplier<JobState> state) {
+        return level.isAbove(Priority.of(job.getPriority())) && !state.get().hasEnded();
+    }
 
     static final class Level implements ITypeConverter<Priority> {
         @Override

@@ -3,6 +3,7 @@ package io.quorate.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import io.quorate.client.Accepted;
 import io.quorate.client.Client;
 import io.quorate.client.JobCode;
 import io.quorate.client.JobRequest;
@@ -26,7 +27,7 @@ import java.util.function.Supplier;
  */
 record SiteCatalog(Client client, SiteOptions sites, Terminal terminal, Supplier<Optional<Duration>> timeLeft)
         implements QueryOptions.Catalog {
-    /** An ID is spoilt if its job was cancelled, its output removed, or another job bound to it. After these, a random one serves. */
+    /** An ID is spoilt if its job was cancelled or runs at a lower priority, its output was removed, or another job has it. After these, a random one serves. */
     private static final int FIXED_IDS = 4;
 
     private static final int ID_DIGITS = 16;
@@ -78,15 +79,19 @@ record SiteCatalog(Client client, SiteOptions sites, Terminal terminal, Supplier
     }
 
     private boolean commits(String table, String id, JobRequest request) {
-        boolean ranBefore;
+        Accepted accepted;
         try {
-            ranBefore = SubmitCommand.bind(client, request, timeLeft.get()).repeated();
+            accepted = SubmitCommand.bind(client, request, timeLeft.get());
         } catch (QuorateException e) {
             if (e.kind() != QuorateException.Kind.CONFLICT) {
                 throw e;
             }
             return false;
         }
+        if (sites.priority.isHeldBackBy(accepted.job(), () -> client.status(id).state())) {
+            return false;
+        }
+        boolean ranBefore = accepted.repeated();
         if (!ranBefore) {
             terminal.note("job " + id + " finds the columns of table " + table);
         }
