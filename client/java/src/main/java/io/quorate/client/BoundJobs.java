@@ -232,10 +232,13 @@ final class BoundJobs {
                         Names.OUTPUT_REMOVAL + id,
                         Patience.after(sites.patience().answer()))
                 .ifPresent(proof -> {
-                    throw QuorateException.refused("the output of job " + id + " was removed by "
-                            + proof.value().getOutputRemoval().getSigner()
-                            + "; submit the job under another ID to compute it again");
+                    throw removed(proof.value());
                 });
+    }
+
+    static QuorateException removed(Proposal removal) {
+        return QuorateException.refused("the output of job " + Names.subjectOf(removal.getName()) + " was removed by "
+                + removal.getOutputRemoval().getSigner() + "; submit the job under another ID to compute it again");
     }
 
     /** @param timeout when to give up on the download, though it makes progress */

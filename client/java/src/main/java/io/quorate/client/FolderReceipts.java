@@ -7,8 +7,10 @@ import com.google.common.io.RecursiveDeleteOption;
 import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
 import io.grpc.Status;
+import io.quorate.protocol.evidence.Decisions;
 import io.quorate.protocol.evidence.Receipts;
 import io.quorate.protocol.model.FolderTree;
+import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.FolderProof;
 import io.quorate.protocol.wire.Receipt;
 import io.quorate.transport.GuardedParser;
@@ -81,26 +83,38 @@ final class FolderReceipts {
         return believed;
     }
 
-    /** One proven result is enough. That there is none takes the word of f+1 sites. */
+    /**
+     * One site's proof shows a result, or its removal. That there is no result takes the word of f+1 sites. A quorum is
+     * heard while one is up, since it includes a correct site that knows of any acknowledged removal.
+     */
     private FolderView describe(FolderOfJob wanted) {
         String id = wanted.getJobId();
         Deadline soon = Patience.after(sites.patience().answer());
         try (QuorumCall<FolderView> quorumCall = sites.quorumCall(site -> {
             FolderView view = site.files().withDeadline(soon).describeFolder(wanted);
+            if (view.hasRemoval()) {
+                // This ends the whole call, whatever the other sites say.
+                throw BoundJobs.removed(Decisions.open(sites.verifier(), view.getRemoval())
+                        .filter(removal -> removal.getName().equals(Names.OUTPUT_REMOVAL + id))
+                        .orElseThrow(() -> SiteFailure.unverifiable(Status.UNAVAILABLE)));
+            }
             if (view.hasOutcome() && outcomeIn(view, id).isEmpty()) {
                 throw SiteFailure.unverifiable(Status.UNAVAILABLE);
             }
             return view;
         })) {
+            int quorum = sites.federation().quorum();
             Predicate<Replies<FolderView>> proven =
                     so -> so.answers().values().stream().anyMatch(FolderView::hasOutcome);
             quorumCall.await(proven.or(so -> so.answers().size() + so.refusals().size() >= sites.allButFaulty()), soon);
             Replies<FolderView> replies = quorumCall.await(
                     proven.or(Replies::allHeard), quorumCall.grace().minimum(soon));
-            return replies.answers().values().stream()
+            FolderView result = replies.answers().values().stream()
                     .filter(FolderView::hasOutcome)
                     .findFirst()
                     .orElseThrow(() -> noResult(id, replies));
+            quorumCall.await(so -> so.answers().size() >= quorum || so.allThatAreUpAnswered(), soon);
+            return result;
         }
     }
 

@@ -73,7 +73,7 @@ final class RegisterClient {
 
     /** As {@link #lookupOnce} while a quorum is up. Otherwise it goes by the sites that are, and does not fail. */
     Optional<Proof> lookupAtThoseUp(String name, Deadline deadline) {
-        return look(name, Replies::allHeard, deadline);
+        return look(name, Replies::allThatAreUpAnswered, deadline);
     }
 
     private Optional<Proof> look(String name, Predicate<Replies<Optional<Proof>>> isEnough, Deadline deadline) {

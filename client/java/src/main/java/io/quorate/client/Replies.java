@@ -49,6 +49,11 @@ record Replies<T>(
         return asked.stream().allMatch(this::isHeard);
     }
 
+    /** Whether each site has had its say, or cannot. One that is only busy, or is catching up, may still answer. */
+    boolean allThatAreUpAnswered() {
+        return allHeard() && troubles.values().stream().noneMatch(failure -> failure.kind() == SiteFailure.Kind.OTHER);
+    }
+
     /** What is wrong with each site that has not answered. */
     SortedMap<String, SiteFailure> failures() {
         SortedMap<String, SiteFailure> failures = new TreeMap<>();

@@ -19,6 +19,9 @@ public final class ExampleJob implements Job {
         if (parameters.find("regroupable").isPresent()) {
             plan = plan.regroupable();
         }
+        if (parameters.find("folders").isPresent()) {
+            plan = plan.inFolders();
+        }
         return parameters.find("striped").isPresent() ? plan.stripedBy(StripeKey.ITSELF) : plan;
     }
 }

@@ -2,6 +2,7 @@ package io.quorate.client;
 
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.protobuf.ByteString;
+import io.grpc.ClientInterceptor;
 import io.grpc.Server;
 import io.grpc.inprocess.InProcessChannelBuilder;
 import io.grpc.inprocess.InProcessServerBuilder;
@@ -10,15 +11,18 @@ import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Ed25519;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.model.PartArchive;
 import io.quorate.protocol.model.SignatureVerifier;
 import io.quorate.protocol.model.Signer;
 import io.quorate.protocol.wire.Committed;
 import io.quorate.protocol.wire.Counter;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.JobResult;
+import io.quorate.protocol.wire.Part;
 import io.quorate.protocol.wire.Precommit;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.ResultStatement;
+import io.quorate.protocol.wire.Specification;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -29,6 +33,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Supplier;
 
 /** Four sites in this process, f = 1. Their register is one map; each is honest until a test says otherwise. */
 final class FakeFederation implements AutoCloseable {
@@ -44,6 +49,7 @@ final class FakeFederation implements AutoCloseable {
             new Federation(digest("federation"), 1, keys("a", "b", "c", "d"), keys("client")), new Ed25519());
     final Map<String, Proposal> register = new ConcurrentSkipListMap<>();
     final SortedMap<String, FakeSite> sites = new TreeMap<>();
+    final Map<String, PartArchive> archives = new ConcurrentSkipListMap<>();
     List<Counter> signedCounters = List.of();
 
     private final String address = InProcessServerBuilder.generateName();
@@ -70,15 +76,23 @@ final class FakeFederation implements AutoCloseable {
     }
 
     Client client(Patience patience) {
-        Client client = new Client(
-                new Sites(
-                        verifier,
-                        patience,
-                        name -> InProcessChannelBuilder.forName(address + name).build()),
-                signer("client"),
-                () -> {});
+        return client(patience, List::of);
+    }
+
+    /** @param link gives the interceptors of each new connection */
+    Client client(Patience patience, Supplier<List<ClientInterceptor>> link) {
+        Client client = new Client(connect(patience, link), signer("client"), () -> {});
         clients.add(client);
         return client;
+    }
+
+    Sites connect(Patience patience, Supplier<List<ClientInterceptor>> link) {
+        return new Sites(
+                verifier,
+                patience,
+                name -> InProcessChannelBuilder.forName(address + name)
+                        .intercept(link.get())
+                        .build());
     }
 
     FakeSite site(String name) {
@@ -112,16 +126,43 @@ final class FakeFederation implements AutoCloseable {
         }
     }
 
+    /** Commits a bound job in folders, whose one part has one file. Sites a and b store it. */
+    void commitInFolder(String id, String folder, String text) throws IOException {
+        ByteString content = ByteString.copyFromUtf8(text);
+        ByteString.Output stored = ByteString.newOutput();
+        PartArchive.Writer writer = new PartArchive.Writer(stored);
+        writer.write(folder, content.toByteArray(), 0, content.size());
+        Part part = writer.finish(specificationOf(id), 0);
+        archives.put(
+                id,
+                PartArchive.open(part, (at, length) -> stored.toByteString().substring((int) at, (int) at + length))
+                        .orElseThrow());
+        register.put(Names.OUTCOME + id, committed(id, List.of(part)));
+        List.of("a", "b").forEach(holder -> site(holder).parts.put(id + folder, content));
+    }
+
+    Specification specificationOf(String id) {
+        return Requests.submitOf(register.get(Names.JOB + id).getJob()).getSpecification();
+    }
+
     Proposal committed(String id, String... parts) {
+        return committed(
+                id,
+                Arrays.stream(parts)
+                        .map(part -> Part.newBuilder()
+                                .setSha256(digest(part))
+                                .setLengthBytes(part.length())
+                                .build())
+                        .toList());
+    }
+
+    private Proposal committed(String id, List<Part> parts) {
         JobResult.Builder result = JobResult.newBuilder()
                 .setJobId(id)
-                .setSpecificationDigest(Digests.of(
-                        Requests.submitOf(register.get(Names.JOB + id).getJob()).getSpecification()))
-                .addAllRoundDigests(List.of(digest("maps"), digest("reduces")));
-        Arrays.stream(parts)
-                .forEach(
-                        part -> result.addPartsBuilder().setSha256(digest(part)).setLengthBytes(part.length()));
-        ByteString all = ByteString.copyFrom(new byte[] {(byte) ((1 << parts.length) - 1)});
+                .setSpecificationDigest(Digests.of(specificationOf(id)))
+                .addAllRoundDigests(List.of(digest("maps"), digest("reduces")))
+                .addAllParts(parts);
+        ByteString all = ByteString.copyFrom(new byte[] {(byte) ((1 << parts.size()) - 1)});
         ResultStatement statement = ResultStatement.newBuilder()
                 .setJobId(id)
                 .setJobResultDigest(Digests.of(result.build()))

@@ -7,6 +7,7 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.quorate.protocol.evidence.Evidence;
@@ -16,6 +17,8 @@ import io.quorate.protocol.evidence.Validity;
 import io.quorate.protocol.model.ClientRole;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.model.Outlines;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.model.Unpadded;
 import io.quorate.protocol.wire.Decision;
@@ -35,6 +38,8 @@ import io.quorate.transport.wire.DescribeJobRequest;
 import io.quorate.transport.wire.DownloadPiece;
 import io.quorate.transport.wire.DownloadRequest;
 import io.quorate.transport.wire.FileServiceGrpc;
+import io.quorate.transport.wire.FolderOfJob;
+import io.quorate.transport.wire.FolderView;
 import io.quorate.transport.wire.ListRequest;
 import io.quorate.transport.wire.LookupReply;
 import io.quorate.transport.wire.LookupRequest;
@@ -100,6 +105,7 @@ final class FakeSite {
             (bytes, out) -> stream(List.of(piece(bytes)), out);
     volatile UnaryOperator<SurveyReply> survey = UnaryOperator.identity();
     volatile Optional<Status> surveyFailure = Optional.empty();
+    volatile UnaryOperator<FolderView.Builder> folderView = UnaryOperator.identity();
     volatile JobView view = JobView.getDefaultInstance();
     volatile Optional<Status> viewFailure = Optional.empty();
     volatile Kept kept = Kept.getDefaultInstance();
@@ -386,13 +392,46 @@ final class FakeSite {
         }
 
         @Override
-        public void download(DownloadRequest request, StreamObserver<DownloadPiece> out) {
-            ByteString bytes = request.hasBoundFile()
+        public void describeFolder(FolderOfJob request, StreamObserver<FolderView> out) {
+            String id = request.getJobId();
+            FolderView.Builder reply = FolderView.newBuilder();
+            lookup.apply(Names.OUTPUT_REMOVAL + id)
+                    .ifPresentOrElse(
+                            reply::setRemoval,
+                            () -> reply.setOutcome(
+                                            honestLookup(Names.OUTCOME + id).orElseThrow())
+                                    .setOutline(Outlines.of(federation.specificationOf(id))));
+            try {
+                stream(List.of(folderView.apply(reply).build()), out);
+            } catch (StatusRuntimeException failure) {
+                out.onError(failure);
+            }
+        }
+
+        private ByteString contentOf(DownloadRequest request) {
+            if (request.hasFolderProof()) {
+                FolderOfJob wanted = request.getFolderProof();
+                return federation
+                        .archives
+                        .get(wanted.getJobId())
+                        .prove(wanted.getFolder())
+                        .toByteString();
+            }
+            if (request.hasFolderFile()) {
+                return parts.get(request.getFolderFile().getJobId()
+                        + request.getFolderFile().getFolder());
+            }
+            return request.hasBoundFile()
                     ? contentOf(request.getBoundFile())
                     : request.hasBlob()
                             ? blobs.get(request.getBlob())
                             : parts.get(request.getPart().getJobId()
                                     + request.getPart().getIndex());
+        }
+
+        @Override
+        public void download(DownloadRequest request, StreamObserver<DownloadPiece> out) {
+            ByteString bytes = contentOf(request);
             if (bytes == null) {
                 out.onError(Status.NOT_FOUND.withDescription("not here").asException());
             } else {

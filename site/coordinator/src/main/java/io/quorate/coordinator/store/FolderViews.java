@@ -36,8 +36,9 @@ final class FolderViews {
                         Proposal.parseFrom(binding.getProposal()).getJob())
                 .getSpecification();
         checkArgument(Folders.areUsedBy(job), "job %s has no folders", id);
-        if (host.decision(Names.OUTPUT_REMOVAL + id).join().isPresent()) {
-            throw Statuses.notFound("the output of job " + id + " was removed");
+        Optional<Decision> removal = host.decision(Names.OUTPUT_REMOVAL + id).join();
+        if (removal.isPresent()) {
+            return FolderView.newBuilder().setRemoval(removal.get()).build();
         }
         Optional<Decision> outcome = host.decision(Names.OUTCOME + id).join();
         if (outcome.isEmpty()) {
