@@ -3,6 +3,7 @@ package io.quorate.cli;
 import com.google.gson.JsonObject;
 import io.quorate.client.JobLog;
 import io.quorate.client.JobStatus;
+import io.quorate.client.Untrusted;
 import io.quorate.transport.Units;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,7 +39,7 @@ final class ExplainCommand extends LogsCommand {
         lines.addAll(StatusReport.failureLines(status));
         if (!status.counters().isEmpty()) {
             lines.add("Its counters, which the receipt covers:");
-            status.counters().forEach((name, value) -> lines.add("  " + name + " = " + value));
+            status.counters().forEach((name, value) -> lines.add("  " + Untrusted.escaped(name) + " = " + value));
         }
         status.warnings().forEach(warning -> lines.add("Warning: " + warning));
         return lines;

@@ -5,6 +5,7 @@ import com.google.gson.JsonObject;
 import io.quorate.client.Failure;
 import io.quorate.client.JobStatus;
 import io.quorate.client.Outcome;
+import io.quorate.client.Untrusted;
 import io.quorate.transport.Units;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,7 +57,7 @@ final class StatusReport {
                         Units.describeBytes(status.crossSiteBytes()) + " between sites, for "
                                 + Units.describeBytes(status.intermediateBytes()) + " of intermediate data");
         stripeLines(status).forEach(line -> table.row("stripe", line));
-        status.counters().forEach((name, value) -> table.row("counter", name + " = " + value));
+        status.counters().forEach((name, value) -> table.row("counter", Untrusted.escaped(name) + " = " + value));
         status.warnings().forEach(warning -> table.row("warning", warning));
         return table;
     }

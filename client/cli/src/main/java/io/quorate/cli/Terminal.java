@@ -4,6 +4,7 @@ import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonPrimitive;
+import io.quorate.client.Untrusted;
 import java.io.PrintStream;
 import java.util.List;
 
@@ -16,7 +17,8 @@ record Terminal(PrintStream out, PrintStream err, boolean json, List<String> war
 
     void result(JsonElement document, List<String> lines) {
         if (json) {
-            out.println(withWarnings(document.getAsJsonObject()));
+            out.println(
+                    Untrusted.escaped(withWarnings(document.getAsJsonObject()).toString()));
         } else {
             lines.forEach(out::println);
         }

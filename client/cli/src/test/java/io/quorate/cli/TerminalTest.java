@@ -28,4 +28,10 @@ class TerminalTest {
         terminal.error("refused", 2);
         assertThat(printed.toString(UTF_8)).endsWith("\"exitCode\":2,\"warnings\":[\"a file is hidden\"]}\n");
     }
+
+    @Test
+    void aNameThatCouldRewriteATerminalIsEscapedAndStaysWhole() {
+        terminal.result(Json.object("a\n" + (char) 0x9b + (char) 0x202e + "ü", 1), List.of());
+        assertThat(printed.toString(UTF_8)).isEqualTo("{\"a\\n\\u009b\\u202eü\":1}\n");
+    }
 }

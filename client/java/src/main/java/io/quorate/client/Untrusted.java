@@ -1,6 +1,7 @@
 package io.quorate.client;
 
 import io.quorate.protocol.evidence.Limits;
+import java.util.HexFormat;
 import java.util.List;
 
 /** Makes a site's words fit to print. Control characters could rewrite a terminal, or forge a line of a log. */
@@ -16,6 +17,21 @@ public final class Untrusted {
     /** Keeps line breaks and tabs, as a stack trace needs. */
     public static String block(String text) {
         return clean(text, Limits.MAX_FAILURE_TEXT_BYTES);
+    }
+
+    /** For text that must stay whole, such as a certified name: what a line cannot safely hold is escaped as in JSON. */
+    public static String escaped(String text) {
+        StringBuilder escaped = new StringBuilder();
+        text.codePoints().forEach(each -> {
+            if (isHarmless(each) && !Character.isISOControl(each)) {
+                escaped.appendCodePoint(each);
+            } else {
+                for (char unit : Character.toChars(each)) {
+                    escaped.append("\\u").append(HexFormat.of().toHexDigits(unit));
+                }
+            }
+        });
+        return escaped.toString();
     }
 
     private static String clean(String text, int maxCharacters) {

@@ -82,7 +82,7 @@ final class ViewMerger {
                         .mapToLong(JobView::getSentBytes)
                         .filter(bytes -> bytes >= 0 && bytes < MAX_SENT_BYTES)
                         .sum(),
-                withPrintableNames(counters.orElseGet(TreeMap::new)),
+                counters.orElseGet(TreeMap::new),
                 List.copyOf(warnings));
     }
 
@@ -161,12 +161,6 @@ final class ViewMerger {
                     site, views.containsKey(site) ? Math.max(0, claim.applyAsLong(views.get(site))) : backed(claim));
         }
         return figures;
-    }
-
-    private static SortedMap<String, Long> withPrintableNames(SortedMap<String, Long> totals) {
-        SortedMap<String, Long> counters = new TreeMap<>();
-        totals.forEach((name, total) -> counters.put(Untrusted.line(name), total));
-        return counters;
     }
 
     private List<String> warnings() {

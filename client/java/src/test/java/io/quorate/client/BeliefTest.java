@@ -234,6 +234,18 @@ class BeliefTest extends WithFakeSites {
     }
 
     @Test
+    void countersKeepTheNamesThatWereCertified() {
+        federation.signedCounters = List.of(
+                Counter.newBuilder().setName("late\nfee").setValue(200).build(),
+                Counter.newBuilder().setName("late fee").setValue(2).build());
+        Proposal.Builder outcome = federation.committed("job", "x", "y").toBuilder();
+        outcome.getCommittedBuilder().addCounters(StripeCounters.newBuilder().addAllTotals(federation.signedCounters));
+        federation.register.put(outcome.getName(), outcome.build());
+
+        assertThat(federation.client().status("job").counters()).isEqualTo(Map.of("late\nfee", 200L, "late fee", 2L));
+    }
+
+    @Test
     void theTotalsInAnOutcomeNeedNoSitesView() {
         federation.signedCounters =
                 List.of(Counter.newBuilder().setName("lines").setValue(2).build());
