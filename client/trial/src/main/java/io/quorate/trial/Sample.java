@@ -6,6 +6,7 @@ import io.quorate.kernel.Split;
 import io.quorate.kernel.input.DatasetFile;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,14 +43,23 @@ final class Sample implements InputFiles {
         }
     }
 
-    /** By their paths in a dataset. */
+    /** By their paths in a dataset. It fails rather than leave one out, such as a link whose target is away. */
     static SortedMap<String, Path> filesUnder(Path input) throws IOException {
         Path root = Files.isDirectory(input) ? input : input.toAbsolutePath().getParent();
         SortedMap<String, Path> files = new TreeMap<>();
         try (Stream<Path> all = Files.walk(input.toAbsolutePath(), FileVisitOption.FOLLOW_LINKS)) {
-            all.filter(Files::isRegularFile)
-                    .forEach(file ->
-                            files.put(root.toAbsolutePath().relativize(file).toString(), file));
+            for (Path file : all.filter(entry -> !Files.isDirectory(entry)).toList()) {
+                if (!Files.isRegularFile(file)) {
+                    throw new IOException(
+                            file + " is neither a file nor a folder, nor a link to one; mend it or remove it");
+                }
+                if (files.put(root.toAbsolutePath().relativize(file).toString(), file) != null) {
+                    throw new IOException(
+                            "the name of " + file + " is not text in this locale; rename it, or set LC_ALL");
+                }
+            }
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
         }
         return files;
     }
