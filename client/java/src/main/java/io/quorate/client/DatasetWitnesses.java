@@ -11,8 +11,6 @@ import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.wire.HoldingStatement;
 import io.quorate.protocol.wire.Signed;
-import io.quorate.protocol.wire.SiteView;
-import io.quorate.transport.wire.Nothing;
 import io.quorate.transport.wire.SurveyReply;
 import io.quorate.transport.wire.SurveyRequest;
 import java.time.Duration;
@@ -67,6 +65,8 @@ final class DatasetWitnesses {
     private final Set<String> hopeless = ConcurrentHashMap.newKeySet();
     private final Set<String> lacking = ConcurrentHashMap.newKeySet();
     private final Map<String, Survey> lastSurveys = new ConcurrentHashMap<>();
+    /** The sites that have taken in bytes of an upload during the current {@link #watch}. */
+    private final Set<String> receiving = ConcurrentHashMap.newKeySet();
     /** The sites that were up when enough others had answered. */
     private Set<String> upAtTheEnd = Set.of();
 
@@ -82,6 +82,11 @@ final class DatasetWitnesses {
         this.sites = sites;
         this.root = root;
         this.needed = sites.federation().correctMajority();
+    }
+
+    /** A site that takes in bytes is alive, though a crowded link may hold up every question to it. */
+    void noteReceiving(SiteConnection site) {
+        receiving.add(site.name());
     }
 
     /** Has the site hash its files. */
@@ -228,10 +233,10 @@ final class DatasetWitnesses {
             Predicate<Replies<Survey>> hopeful,
             LongSupplier sentBytes,
             Deadline deadline) {
-        try (QuorumCall<SiteView> pings =
-                sites.quorumCall(site -> site.ask().describeSite(Nothing.getDefaultInstance()))) {
-            Supplier<Stream<String>> atWork =
-                    () -> pings.replies().answers().keySet().stream().filter(site -> !hopeless.contains(site));
+        receiving.clear();
+        try (SignsOfLife pings = new SignsOfLife(sites)) {
+            Supplier<Set<String>> up = () -> Sets.union(pings.up(), Set.copyOf(receiving));
+            Supplier<Stream<String>> atWork = () -> up.get().stream().filter(site -> !hopeless.contains(site));
             Replies<Survey> replies = quorumCall.await(
                     enough.or(hopeful.negate()),
                     Patience.after(sites.patience().answer()).minimum(deadline));
@@ -243,8 +248,8 @@ final class DatasetWitnesses {
                 quorumCall.await(Replies::allHeard, quorumCall.grace().minimum(deadline));
                 return true;
             }
-            pings.await(Replies::allHeard, quorumCall.grace().minimum(deadline));
-            upAtTheEnd = pings.replies().answers().keySet();
+            pings.awaitTheLast(quorumCall.grace().minimum(deadline));
+            upAtTheEnd = up.get();
             awaitStragglers(quorumCall, so -> atWork.get().allMatch(so::isHeard), sentBytes, deadline);
             return true;
         }

@@ -20,6 +20,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 
 /**
@@ -38,6 +39,7 @@ final class Delivery {
     private final Optional<String> jobId;
     private final DatasetWitnesses surveys;
     private final AtomicLong sentBytes = new AtomicLong();
+    private final SharedCopies relayed = SharedCopies.inTemporaryFolder();
     private volatile boolean hasUploaded;
 
     /** @param jobId the job whose parts these files are; a site copies those that it holds from its own store */
@@ -69,7 +71,7 @@ final class Delivery {
         if (inherited.isEmpty()) {
             return to(site);
         }
-        Relay relay = new Relay(sites, site, dataset, local.manifest(), sentBytes::addAndGet);
+        Relay relay = new Relay(sites, site, dataset, local.manifest(), relayed, sentBytes::addAndGet);
         BitSet missing = missingAt(site);
         missing.and(inherited);
         relay.carry(missing);
@@ -183,7 +185,7 @@ final class Delivery {
     private boolean trySendingApart(SiteConnection site, Queue<Integer> unsent) {
         ManagedChannel channel = site.dial().get();
         try {
-            send(channel, unsent);
+            send(site, channel, unsent);
             return true;
         } catch (StatusRuntimeException leftToTheUsualConnection) {
             return false;
@@ -194,7 +196,7 @@ final class Delivery {
 
     private void send(SiteConnection site, BitSet files) {
         if (!files.isEmpty()) {
-            send(site.channel(), queueOf(files));
+            send(site, site.channel(), queueOf(files));
         }
     }
 
@@ -202,9 +204,13 @@ final class Delivery {
         return new ConcurrentLinkedQueue<>(files.stream().boxed().toList());
     }
 
-    private void send(Channel channel, Queue<Integer> unsent) {
+    private void send(SiteConnection site, Channel channel, Queue<Integer> unsent) {
         hasUploaded = true;
-        try (UploadStream upload = new UploadStream(channel, sentBytes::addAndGet)) {
+        LongConsumer onSent = bytes -> {
+            sentBytes.addAndGet(bytes);
+            surveys.noteReceiving(site);
+        };
+        try (UploadStream upload = new UploadStream(channel, onSent)) {
             for (Integer index = unsent.poll(); index != null; index = unsent.poll()) {
                 DatasetFile.Builder target = DatasetFile.newBuilder()
                         .setManifestDigest(local.manifestDigest())

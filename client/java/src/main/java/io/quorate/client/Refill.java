@@ -58,7 +58,8 @@ record Refill(Sites sites, BindDataset dataset, Manifest manifest) {
         }
         Map<String, Integer> positions = new HashMap<>();
         manifest.getFilesList().forEach(file -> positions.put(file.getPath(), positions.size()));
-        Relay relay = new Relay(sites, site, dataset.getName(), manifest, bytes -> {});
+        Relay relay =
+                new Relay(sites, site, dataset.getName(), manifest, SharedCopies.inTemporaryFolder(), bytes -> {});
         LocalDataset borrowed = new LocalDataset(
                 Path.of(""),
                 manifest,

@@ -1,7 +1,5 @@
 package io.quorate.client;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import io.grpc.Status;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
@@ -9,7 +7,6 @@ import io.quorate.transport.wire.BoundFile;
 import io.quorate.transport.wire.DownloadRequest;
 import io.quorate.transport.wire.UploadPiece;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -31,16 +28,24 @@ final class Relay {
     private final SiteConnection target;
     private final String dataset;
     private final Manifest manifest;
+    private final SharedCopies copies;
     private final LongConsumer progress;
     private final SiteSpeeds speeds = new SiteSpeeds();
     private final Set<String> passedOver = new HashSet<>();
 
     /** @param progress is told of the bytes that move either way */
-    Relay(Sites sites, SiteConnection target, String dataset, Manifest manifest, LongConsumer progress) {
+    Relay(
+            Sites sites,
+            SiteConnection target,
+            String dataset,
+            Manifest manifest,
+            SharedCopies copies,
+            LongConsumer progress) {
         this.sites = sites;
         this.target = target;
         this.dataset = dataset;
         this.manifest = manifest;
+        this.copies = copies;
         this.progress = progress;
         passedOver.add(target.name());
     }
@@ -60,14 +65,12 @@ final class Relay {
     /** The file is on the disk until {@code use} returns. Fails as a site's call does, so that the other sites still count. */
     void lend(int index, Consumer<Path> use) {
         try {
-            Path folder = Files.createTempDirectory("quorate-refill");
-            try {
-                fetch(index, folder.resolve("file"));
-                use.accept(folder.resolve("file"));
-                progress.accept(BYTES_PER_TURN);
-            } finally {
-                MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
-            }
+            copies.lend(
+                    "file-" + index,
+                    manifest.getFiles(index).getLengthBytes(),
+                    copy -> fetch(index, copy),
+                    use::accept);
+            progress.accept(BYTES_PER_TURN);
         } catch (IOException | QuorateException failure) {
             throw Status.NOT_FOUND
                     .withDescription("lacks files which could not be fetched: " + failure.getMessage())

@@ -1,15 +1,12 @@
 package io.quorate.client;
 
 import com.google.common.collect.Maps;
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import io.grpc.Deadline;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,17 +16,19 @@ import java.util.function.Consumer;
 
 /**
  * Makes a dataset of a result that this machine has no room for. A part is kept only while it is used, so it is fetched
- * once for the manifest, and again for each site that lacks it.
+ * once for the manifest, and again for the sites that lack it.
  */
 final class ResultRelay implements LocalDataset.FileSource {
 
     private final Path folder;
+    private final SharedCopies copies;
     private final PartFetcher fetcher;
     private final Map<String, ResultFile> partsByName;
 
     ResultRelay(Sites sites, Outcome outcome, Path folder, Deadline deadline) {
 
         this.folder = folder;
+        copies = new SharedCopies(folder);
         fetcher = new PartFetcher(sites, outcome, Optional.of(deadline));
         partsByName = Maps.uniqueIndex(outcome.files(), ResultFile::path);
     }
@@ -50,20 +49,15 @@ final class ResultRelay implements LocalDataset.FileSource {
 
     @Override
     public void lend(String path, Consumer<Path> use) {
+        ResultFile part = partsByName.get(path);
         try {
-            Path own = Files.createTempDirectory(folder, "part");
-            try {
-                ResultFile part = partsByName.get(path);
-                Path file = own.resolve(path);
-                fetcher.fetchOne(part, file);
+            copies.lend(path, part.lengthBytes(), file -> fetcher.fetchOne(part, file), file -> {
                 use.accept(file);
                 // Checked afterwards, so that the receipt vouches for the bytes that were used.
                 if (!Content.of(file).equals(part.content())) {
                     throw new IOException("it has changed on this machine's disk");
                 }
-            } finally {
-                MoreFiles.deleteRecursively(own, RecursiveDeleteOption.ALLOW_INSECURE);
-            }
+            });
         } catch (IOException e) {
             throw QuorateException.refused("keep " + path + " in " + folder, e);
         }

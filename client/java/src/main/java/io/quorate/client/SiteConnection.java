@@ -1,5 +1,6 @@
 package io.quorate.client;
 
+import io.grpc.Context;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -44,6 +45,13 @@ record SiteConnection(String name, ManagedChannel channel, Supplier<ManagedChann
         var unused = FileServiceGrpc.newFutureStub(channel)
                 .withDeadline(Patience.after(patience))
                 .missingBlobs(BlobDigests.getDefaultInstance());
+    }
+
+    /** Ends an errand whose {@link QuorumCall} was closed while it waited. */
+    static void requireStillWanted() {
+        if (Context.current().isCancelled()) {
+            throw Status.CANCELLED.asRuntimeException();
+        }
     }
 
     /** Ends an errand with something that the site did wrong, or cannot do yet. It will be asked again. */

@@ -10,6 +10,8 @@ import io.quorate.protocol.wire.Request;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,6 +48,21 @@ class FromJobTest extends WithFakeSites {
 
         assertThat(relayed.dataset().manifestDigest()).isEqualTo(whole.manifestDigest());
         assertThat(relayed.holders()).containsExactly("a", "b", "c");
+        assertThat(through).isEmptyDirectory();
+    }
+
+    @Test
+    void sitesThatNeedAPartAtTheSameTimeShareOneCopy() throws IOException {
+        Path through = Files.createDirectory(folder.resolve("small-disk"));
+        Outcome outcome = federation.client().await("job", AMPLE).orElseThrow();
+        try (Sites sites = federation.connect(FakeFederation.PATIENT, List::of)) {
+            ResultRelay relay = new ResultRelay(sites, outcome, through, Patience.after(AMPLE));
+            List<Path> lent = new ArrayList<>();
+
+            relay.lend("part-r-00000", one -> relay.lend("part-r-00000", other -> lent.addAll(List.of(one, other))));
+
+            assertThat(lent.get(0)).isEqualTo(lent.get(1));
+        }
         assertThat(through).isEmptyDirectory();
     }
 
