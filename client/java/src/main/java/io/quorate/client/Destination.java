@@ -65,7 +65,8 @@ record Destination(Path folder, Naming naming, Optional<WithheldReceipts> withhe
             for (ResultFile file : outcome.files()) {
                 files.put(
                         file,
-                        folder.resolve(
+                        FileTree.resolve(
+                                folder,
                                 ofMaps && !outcome.hasFolders()
                                         ? ResultFolder.nameOfMapsPart(file.part())
                                         : file.path()));

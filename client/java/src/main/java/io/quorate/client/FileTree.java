@@ -1,8 +1,11 @@
 package io.quorate.client;
 
 import com.google.common.collect.Iterables;
+import com.google.common.net.PercentEscaper;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -10,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** The files that belong under a folder, and the folders between. */
 final class FileTree {
@@ -32,6 +36,19 @@ final class FileTree {
         }
     }
 
+    /**
+     * The place of a result's file or folder. A JVM in the C locale cannot spell a name outside ASCII, but takes its bytes
+     * from a URI, so the name is then written in UTF-8, as the {@code quorate} command writes it.
+     */
+    static Path resolve(Path top, String path) {
+        try {
+            return top.resolve(path);
+        } catch (InvalidPathException notInThisLocale) {
+            Path fromRoot = Path.of(URI.create("file:///" + new PercentEscaper("/", false).escape(path)));
+            return top.resolve(fromRoot.subpath(0, fromRoot.getNameCount()));
+        }
+    }
+
     SortedSet<Path> innerFolders() {
         return innerFolders;
     }
@@ -41,10 +58,11 @@ final class FileTree {
         List<Path> strangers = new ArrayList<>();
         for (Path folder : Iterables.concat(List.of(top), innerFolders)) {
             if (Files.exists(folder)) {
-                ResultFolder.names(folder).stream()
-                        .map(folder::resolve)
-                        .filter(entry -> !files.contains(entry) && !innerFolders.contains(entry))
-                        .forEach(strangers::add);
+                try (Stream<Path> entries = Files.list(folder)) {
+                    entries.filter(entry -> !files.contains(entry) && !innerFolders.contains(entry))
+                            .sorted()
+                            .forEach(strangers::add);
+                }
             }
         }
         return strangers;

@@ -116,15 +116,17 @@ public final class ResultFolder {
             boolean ofMaps = hasPartsOfMaps(names(folder), outcome);
             for (ResultFile file : outcome.files()) {
                 String path = ofMaps ? nameOfMapsPart(file.part()) : file.path();
-                if (!Files.isRegularFile(folder.resolve(path))) {
+                if (!Files.isRegularFile(FileTree.resolve(folder, path))) {
                     throw unverified(folder, path + " is missing");
                 }
                 expected.put(path, file.content());
             }
             requireContents(folder, expected);
             for (Path stranger : new FileTree(
-                            folder.resolve(only),
-                            expected.keySet().stream().map(folder::resolve).toList())
+                            FileTree.resolve(folder, only),
+                            expected.keySet().stream()
+                                    .map(path -> FileTree.resolve(folder, path))
+                                    .toList())
                     .strangers()) {
                 String name = stranger.getFileName().toString();
                 if (!(outcome.hasFolders()
@@ -203,7 +205,7 @@ public final class ResultFolder {
 
     private static Optional<QuorateException> check(Path folder, String name, Content expected) {
         try {
-            return Optional.of(Content.of(folder.resolve(name)))
+            return Optional.of(Content.of(FileTree.resolve(folder, name)))
                     .filter(found -> !found.equals(expected))
                     .map(found -> unverified(
                             folder, name + " has " + describe(found) + ", and the receipt says " + describe(expected)));
