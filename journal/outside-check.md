@@ -186,7 +186,7 @@ stopped tasks out, so the record cannot show that the low job's map had begun. T
 **The first run found a bug**, through an old rule. A prepared night and its audit with `--no-reuse` had the same joined bytes, but two parts were cut 62 bytes apart, and so the result digests differed.
 The audit chose its own stripes. The documents told an auditor to use that option, and to compare those digests.
 The documents were changed, and the code was not: the release ignores kept layouts under that option, and layouts expire, so the digests could differ anyway.
-An audit compares the joined parts. The rule is now looser in that one case, and both jobs must still have the oracle's bytes.
+The rule was loosened for that case. That was a mistake: [the client has since been mended](bugs/audit-had-another-result-digest.md), and the rule restored.
 
 **The second run found a bug in the lab.** With one site dead, nothing was acknowledged for twelve minutes, since another's store saved no decision. HDFS was the first suspect, and was sound.
 That site had told the lie `false-store` before, which gave its own store command the number -1 and hid the answer. The register's writer had since taken the same number, and waited for ever.

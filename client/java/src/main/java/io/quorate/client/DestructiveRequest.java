@@ -2,14 +2,11 @@ package io.quorate.client;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.Deadline;
-import io.grpc.Status;
 import io.quorate.protocol.model.ClientRole;
 import io.quorate.protocol.model.Signer;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Request;
 import io.quorate.protocol.wire.Signed;
-import io.quorate.transport.wire.Nothing;
-import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.BiFunction;
 
@@ -36,17 +33,14 @@ record DestructiveRequest(
         ClientRole needed = own ? ClientRole.SUBMIT : ClientRole.OPERATE;
         int quorum = sites.federation().quorum();
         int witnesses = sites.federation().witnesses();
-        try (QuorumCall<ClientRole> roles = sites.quorumCall(site -> requireRole(site, plain.getSigner(), needed));
-                WaitReporter unused = WaitReporter.start(sites, subject, roles, "is up, but has not answered yet")) {
-            Replies<ClientRole> replies = roles.await(
-                    so -> so.answers().size() >= quorum || so.refusals().size() >= witnesses, deadline);
-            if (replies.answers().size() < quorum) {
-                // One site is enough to show that there is nothing left to ask for.
-                return Optional.of(name)
-                        .filter(any -> replies.refusals().size() < witnesses)
-                        .flatMap(any -> register.await(name, roles.grace()))
-                        .orElseThrow(() -> replies.shortfall(subject, quorum, sites.federation()));
-            }
+        Replies<ClientRole> replies = RoleCheck.ask(sites, plain.getSigner(), needed, subject, deadline);
+        if (replies.answers().size() < quorum) {
+            // One site is enough to show that there is nothing left to ask for.
+            return Optional.of(name)
+                    .filter(any -> replies.refusals().size() < witnesses)
+                    .flatMap(any ->
+                            register.await(name, Patience.after(sites.patience().report())))
+                    .orElseThrow(() -> replies.shortfall(subject, quorum, sites.federation()));
         }
         Signed signed = own
                 ? plain
@@ -58,19 +52,5 @@ record DestructiveRequest(
                 sites.federation().sites(),
                 subject,
                 Patience.after(sites.patience().decision()));
-    }
-
-    private static ClientRole requireRole(SiteConnection site, String client, ClientRole needed) {
-        String said = site.ask().describeSite(Nothing.getDefaultInstance()).getCallerRole();
-        ClientRole role = Arrays.stream(ClientRole.values())
-                .filter(each -> each.toString().equals(said))
-                .findFirst()
-                .orElseThrow(() -> SiteConnection.trouble("names no role for this client"));
-        if (!role.includes(needed)) {
-            throw Status.PERMISSION_DENIED
-                    .withDescription(role.refusal(client, needed))
-                    .asRuntimeException();
-        }
-        return role;
     }
 }

@@ -7,6 +7,7 @@ import io.quorate.api.HiddenFiles;
 import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.protocol.evidence.Requests;
+import io.quorate.protocol.model.ClientRole;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.model.JobInputs;
@@ -162,7 +163,8 @@ final class Submission {
                     .ifPresent(warnings::add);
             UnreadFiles.refuseIfPayments(request.code.className(), lengths);
         }
-        SubmitJob job = reusing(program, views, soon, input)
+        SubmitJob job = auditing(program, input)
+                .or(() -> reusing(program, views, soon, input))
                 .orElseGet(() -> describe(program, program.layoutFor(input.totalBytes(), input.files()), input))
                 .build();
         RequestRules.objectionTo(job, sites.federation()).ifPresent(reason -> {
@@ -189,10 +191,24 @@ final class Submission {
         return plain;
     }
 
-    /** The job with the layout that map outputs are kept for, and at the sites that keep them, if the options allow it. */
+    /** A job that is to reuse nothing, in the layout of the earlier job that it computes again, if there is one. */
+    private Optional<SubmitJob.Builder> auditing(JobProgram program, JoinedInput input) {
+        if (!request.options.getNoReuse()) {
+            return Optional.empty();
+        }
+        Specification unprepared = describe(program, program.layoutFor(input.totalBytes(), input.files()), input)
+                .getSpecification();
+        return AuditedJobs.findAmong(register.list(Names.JOB, deadline).values(), program, unprepared)
+                .map(audited -> request.options.clone().setId(request.id).setSpecification(audited));
+    }
+
+    /**
+     * The job with the layout that map outputs are kept for, and at the sites that keep them, if the options allow it. A job
+     * that is to reuse nothing takes only the layout, so that its parts are those of a job that does.
+     */
     private Optional<SubmitJob.Builder> reusing(
             JobProgram program, QuorumCall<SiteView> views, Deadline soon, JoinedInput input) {
-        if (request.options.getNoReuse() || input.datasets().size() > 1) {
+        if (input.datasets().size() > 1) {
             return Optional.empty();
         }
         Optional<KeptLayouts.Layout> found = KeptLayouts.await(
@@ -200,7 +216,7 @@ final class Submission {
                         sites.federation(),
                         KeptLayouts.isFor(input.datasets().get(0)),
                         soon)
-                .choose(program, KeptLayouts.Layout::hasOutputs, warnings::add);
+                .choose(program, KeptLayouts.Layout::hasOutputs, this::warnOfUnusedMaps);
         if (found.isEmpty()) {
             return Optional.empty();
         }
@@ -208,12 +224,13 @@ final class Submission {
         if (program.hasOutgrown(layout, input.totalBytes())
                 || input.totalBytes() / layout.getSplitBytes() > Limits.MAX_TASKS
                 || MapPacking.countMaps(input.files(), layout) > RequestRules.mostMaps(layout)) {
-            warnings.add("the kept maps are not used, because they were laid out for far less input; next time, give"
-                    + " `quorate prepare` the option --expect-size");
+            warnOfUnusedMaps(
+                    "the kept maps are not used, because they were laid out for far less input; next time, give"
+                            + " `quorate prepare` the option --expect-size");
             return Optional.empty();
         }
         SubmitJob.Builder job = describe(program, layout, input);
-        found.get().assignment().ifPresent(kept -> {
+        found.get().assignment().filter(any -> !request.options.getNoReuse()).ifPresent(kept -> {
             if (Assignments.agrees(kept, request.options)) {
                 job.setAssignment(kept);
             } else {
@@ -223,6 +240,12 @@ final class Submission {
             }
         });
         return Optional.of(job);
+    }
+
+    private void warnOfUnusedMaps(String warning) {
+        if (!request.options.getNoReuse()) {
+            warnings.add(warning);
+        }
     }
 
     private SubmitJob.Builder describe(JobProgram program, Specification layout, JoinedInput input) {
@@ -260,8 +283,9 @@ final class Submission {
             List<String> through,
             QuorumCall<Set<ByteString>> missing,
             OfferCheck early) {
+        boolean asOperator = Priority.of(job.getPriority()).role() == ClientRole.OPERATE;
         Signed signed = signer.sign(Request.newBuilder()
-                .setAsOperator(Priority.of(job.getPriority()) == Priority.HIGH)
+                .setAsOperator(asOperator)
                 .setSubmitJob(job.toBuilder().setSubmittedAtMillis(System.currentTimeMillis()))
                 .build());
         Proposal proposal = Proposal.newBuilder()
@@ -269,6 +293,13 @@ final class Submission {
                 .setJob(JobBinding.newBuilder().setRequest(signed))
                 .build();
         int quorum = sites.federation().quorum();
+        if (asOperator) {
+            Replies<ClientRole> roles =
+                    RoleCheck.ask(sites, signed.getSigner(), ClientRole.OPERATE, "job " + request.id, deadline);
+            if (roles.answers().size() < quorum) {
+                throw roles.shortfall("job " + request.id, quorum, sites.federation());
+            }
+        }
         try (QuorumCall<Boolean> uploads = sites.quorumCall(site -> uploadMissingBlobs(site, program, missing));
                 WaitReporter unused =
                         WaitReporter.start(sites, "the code of job " + request.id, uploads, "still receiving it")) {

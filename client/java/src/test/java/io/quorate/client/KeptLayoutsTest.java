@@ -67,8 +67,40 @@ class KeptLayoutsTest extends WithFakeSites {
                     assertThat(accepted.warnings()).singleElement().asString().contains(words);
                     assertThat(accepted.job().hasAssignment()).isFalse();
                 });
-        assertThat(submit(striped("audit").noReuse()).getSpecification().getStripes())
-                .isZero();
+    }
+
+    @Test
+    void anAuditHasThePreparedNightsLayoutAfterTheSitesHaveForgottenIt() {
+        keep("m", 5, "a", "b", "c", "d");
+        SubmitJob night = submit(striped("settled"));
+        federation.sites.values().forEach(site -> site.kept = Kept.getDefaultInstance());
+
+        SubmitJob audit = submit(striped("audit").noReuse());
+
+        assertThat(audit.getSpecification()).isEqualTo(night.getSpecification());
+        assertThat(audit.getNoReuse()).isTrue();
+        assertThat(submit(striped("other").stripes(3).noReuse())
+                        .getSpecification()
+                        .getStripeStartsList())
+                .isEmpty();
+    }
+
+    @Test
+    void soHasOneThatRunsBeforeTheNight() {
+        keep("m", 5, "a", "b", "c", "d");
+        SubmitJob audit = submit(striped("audit").noReuse());
+
+        assertThat(audit.getSpecification())
+                .isEqualTo(submit(striped("settled")).getSpecification());
+        assertThat(audit.hasAssignment()).isFalse();
+    }
+
+    @Test
+    void theAuditOfANightThatTookNoKeptLayoutTakesNone() {
+        SubmitJob night = submit(striped("settled"));
+        keep("m", 5, "a", "b", "c", "d");
+
+        assertThat(submit(striped("audit").noReuse()).getSpecification()).isEqualTo(night.getSpecification());
     }
 
     @Test
@@ -84,13 +116,13 @@ class KeptLayoutsTest extends WithFakeSites {
 
     @Test
     void aLayoutThatTheSitesHaveNoMemoryForIsNotUsed() {
+        Specification plain = submit(striped("plain")).getSpecification();
         keep("m", 5, "a", "b", "c", "d");
         int keptTasks = new Stripes(submit(striped("roomy")).getSpecification()).tasks();
         federation.sites.values().forEach(site -> site.mostTasks = keptTasks - 1);
 
         Accepted accepted = federation.client().submit(striped("tight"), AMPLE);
-        assertThat(accepted.job().getSpecification())
-                .isEqualTo(submit(striped("plain").noReuse()).getSpecification());
+        assertThat(accepted.job().getSpecification()).isEqualTo(plain);
         assertThat(accepted.warnings()).singleElement().asString().contains("kept maps are not used", "too many tasks");
 
         federation.sites.values().forEach(site -> site.mostTasks = 0);

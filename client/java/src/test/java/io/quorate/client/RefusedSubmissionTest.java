@@ -5,6 +5,8 @@ import static io.quorate.client.QuorateException.Kind.REFUSED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.Status;
+import io.quorate.protocol.model.ClientRole;
+import io.quorate.protocol.model.Priority;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
@@ -39,6 +41,17 @@ class RefusedSubmissionTest extends WithFakeSites {
 
         assertFails(REFUSED, "no memory", () -> federation.client().put("day", input, AMPLE));
         assertThat(liar.offers).hasValue(0);
+    }
+
+    @Test
+    void norAfterAPriorityWasRefused() {
+        List.of("b", "c", "d").forEach(site -> federation.site(site).role = ClientRole.SUBMIT);
+
+        assertFails(
+                REFUSED,
+                "operate",
+                () -> federation.client().submit(request("urgent").priority(Priority.HIGH), AMPLE));
+        assertThat(federation.register).doesNotContainKey("job/urgent");
     }
 
     @Test

@@ -92,6 +92,7 @@ class PreparedIT {
 
         Finished.Status audit = lab.commit("evening-audit", "--input evening --no-reuse" + JOB);
         assertThat(audit.reusedMaps().values()).containsOnly(0);
+        assertThat(audit.resultDigest()).isEqualTo(status.resultDigest());
         assertThat(audit.counters()).isEqualTo(status.counters());
         assertThat(lab.run("submit evening-other --input evening --partitions 6" + JOB)
                         .expect(0)

@@ -65,10 +65,7 @@ final class ResultRules {
                 verdict.expect(
                         isOraclesAnswer(history, asked, call),
                         () -> "not the oracle's answer to " + asked.key() + ": " + call.describe());
-                // A prepared layout fixes where the stripes begin, and such a job works that out for itself.
-                boolean isAudit = history.calls(Verb.SUBMIT, call.name())
-                        .anyMatch(submit -> submit.arguments().contains("--no-reuse"));
-                Call first = firstOfSpecification.computeIfAbsent(asked.key() + (isAudit ? " anew" : ""), key -> call);
+                Call first = firstOfSpecification.computeIfAbsent(asked.key(), key -> call);
                 if (!first.name().equals(call.name())) {
                     verdict.expect(
                             first.download().parts().equals(download.parts()),

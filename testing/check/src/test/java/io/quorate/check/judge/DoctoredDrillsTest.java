@@ -67,18 +67,14 @@ class DoctoredDrillsTest extends Doctoring {
     }
 
     @Test
-    void anAuditMayCutItsPartsElsewhereButMustHaveTheSameBytes() {
-        assertThat(judge().on(Promise.RIGHT_BYTES).word()).isEqualTo("held");
+    void anAuditWithOtherBytes() {
         spoil(call("GET", "prepared-anew"));
         assertBroken(Promise.RIGHT_BYTES, "not the oracle's answer");
     }
 
+    /** This needs no doctoring: the record is of a build whose audits cut their own stripes. */
     @Test
-    void otherPartsWithoutAnAudit() {
-        call("SUBMIT", "prepared-anew")
-                .getAsJsonArray("arguments")
-                .asList()
-                .removeIf(word -> word.getAsString().equals("--no-reuse"));
+    void anAuditThatCutsItsPartsElsewhere() {
         assertBroken(Promise.RIGHT_BYTES, "differ, though both are");
     }
 
