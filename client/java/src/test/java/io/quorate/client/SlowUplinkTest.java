@@ -9,7 +9,6 @@ import io.grpc.ClientInterceptor;
 import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
 import io.grpc.MethodDescriptor;
 import io.quorate.transport.wire.ClientServiceGrpc;
-import io.quorate.transport.wire.FileServiceGrpc;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -32,14 +31,15 @@ class SlowUplinkTest extends WithFakeSites {
         assertThat(client.put("day", input, Duration.ofSeconds(100)).holders()).hasSizeGreaterThanOrEqualTo(3);
     }
 
-    /** Once it has carried an upload, it holds up every ping. The upload takes longer than a ping may. */
+    /** Once it has carried any other call, it holds up every ping. The upload takes longer than a ping may. */
     private final class CloggedConnection implements ClientInterceptor {
         private final AtomicBoolean clogged = new AtomicBoolean();
 
         @Override
         public <Q, R> ClientCall<Q, R> interceptCall(MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
-            clogged.compareAndSet(false, method.equals(FileServiceGrpc.getUploadMethod()));
-            if (!clogged.get() || !method.equals(ClientServiceGrpc.getDescribeSiteMethod())) {
+            boolean isPing = method.equals(ClientServiceGrpc.getDescribeSiteMethod());
+            clogged.compareAndSet(false, !isPing);
+            if (!isPing || !clogged.get()) {
                 return next.newCall(method, options);
             }
             var unused = drained.completeOnTimeout(
