@@ -56,15 +56,12 @@ final class GetCommand extends Subcommand {
     private int getOnly(Client client, Terminal terminal, String name) {
         Outcome outcome = client.getOnly(id, name, mayBeEmpty, folder);
         JsonObject document = VerifyCommand.document(outcome);
-        try {
-            List<String> later = client.supersededBy(id, name);
-            document.add("supersededBy", Json.of(later));
-            if (!later.isEmpty()) {
-                terminal.err().println("warning: job " + id + ": superseded by " + String.join(", ", later));
-            }
-        } catch (QuorateException noAnswer) {
-            terminal.err().println("warning: " + StandingReport.doubtAfter(noAnswer));
+        StandingReport report = StandingReport.ask(id, () -> client.standing(id, name));
+        if (report.doubt().isEmpty()) {
+            document.add("supersededBy", Json.of(report.standing().supersededBy()));
+            document.add("current", Json.of(report.standing().current()));
         }
+        report.warnUnlessCurrent(terminal);
         terminal.result(document, List.of(VerifyCommand.line(folder, outcome)));
         return DONE;
     }

@@ -6,6 +6,7 @@ import io.quorate.client.QuorateException;
 import io.quorate.protocol.model.Corrections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * Whether a job's result is still the current one. Every command that hands out a result says so.
@@ -16,8 +17,12 @@ record StandingReport(String id, Corrections.Standing standing, Optional<String>
     private static final Corrections.Standing UNKNOWN = new Corrections.Standing(List.of(), List.of(), List.of());
 
     static StandingReport ask(Client client, String id) {
+        return ask(id, () -> client.standing(id));
+    }
+
+    static StandingReport ask(String id, Supplier<Corrections.Standing> question) {
         try {
-            return new StandingReport(id, client.standing(id), Optional.empty());
+            return new StandingReport(id, question.get(), Optional.empty());
         } catch (QuorateException noAnswer) {
             return new StandingReport(id, UNKNOWN, Optional.of(doubtAfter(noAnswer)));
         }

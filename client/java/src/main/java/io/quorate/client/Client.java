@@ -335,9 +335,17 @@ public final class Client implements AutoCloseable {
         return jobs.standing(jobId(id));
     }
 
-    /** For a client that may see only this folder of the job: the current results that replace the job's, by the word of f+1 sites. */
+    /**
+     * The same for a client that may see only this folder of a committed job. It goes by the word of f+1 sites, and leaves
+     * out what the job supersedes.
+     */
+    public Corrections.Standing standing(String id, String only) {
+        return new FolderReceipts(sites, Optional.empty()).standing(jobId(id), ResultFolder.folderName(only));
+    }
+
+    /** The current results that replace the job's, as {@link #standing(String, String)} finds them. */
     public List<String> supersededBy(String id, String only) {
-        return new FolderReceipts(sites, Optional.empty()).supersededBy(jobId(id), ResultFolder.folderName(only));
+        return standing(id, only).supersededBy();
     }
 
     /** What went wrong during the job, and what was done about it, oldest first. */

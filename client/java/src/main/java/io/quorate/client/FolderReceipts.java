@@ -1,6 +1,7 @@
 package io.quorate.client;
 
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import com.google.common.collect.TreeMultiset;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -9,6 +10,7 @@ import io.grpc.Deadline;
 import io.grpc.Status;
 import io.quorate.protocol.evidence.Decisions;
 import io.quorate.protocol.evidence.Receipts;
+import io.quorate.protocol.model.Corrections;
 import io.quorate.protocol.model.FolderTree;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.FolderProof;
@@ -25,6 +27,8 @@ import java.security.MessageDigest;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 
 /** Puts together the receipt of a job in folders, which lists the files that are then fetched. */
@@ -58,7 +62,7 @@ final class FolderReceipts {
     }
 
     /** Only bindings could prove a correction, so this goes by the word of f+1 sites, and throws if it is in doubt. */
-    List<String> supersededBy(String id, String folder) {
+    Corrections.Standing standing(String id, String folder) {
         FolderOfJob wanted =
                 FolderOfJob.newBuilder().setJobId(id).setFolder(folder).build();
         Deadline soon = Patience.after(sites.patience().answer());
@@ -67,20 +71,34 @@ final class FolderReceipts {
                 sites.quorumCall(site -> site.files().withDeadline(soon).describeFolder(wanted))) {
             views = quorumCall.gather(sites.allButFaulty(), soon);
         }
-        Multiset<String> named = TreeMultiset.create();
-        views.answers().values().forEach(view -> named.addAll(Set.copyOf(view.getSupersededByList())));
-        List<String> believed = named.elementSet().stream()
-                .filter(later -> named.count(later) >= sites.federation().witnesses())
-                .toList();
-        if (believed.isEmpty() && !named.isEmpty()) {
-            throw QuorateException.noAnswer("fewer than f+1 sites say that job "
-                    + Untrusted.line(named.iterator().next()) + " has superseded it");
+        Multiset<String> namedLater = TreeMultiset.create();
+        Multiset<String> namedCurrent = TreeMultiset.create();
+        for (FolderView view : views.answers().values()) {
+            Set<String> later = Set.copyOf(view.getSupersededByList());
+            namedLater.addAll(later);
+            namedCurrent.addAll(Sets.union(later, Set.copyOf(view.getCurrentList())));
         }
-        if (believed.isEmpty() && views.answers().size() < sites.allButFaulty()) {
+        namedCurrent.setCount(id, 0);
+        SortedSet<String> current = believed(namedCurrent);
+        if (current.isEmpty() && !namedCurrent.isEmpty()) {
+            throw QuorateException.noAnswer("fewer than f+1 sites say that job "
+                    + Untrusted.line(namedCurrent.iterator().next()) + " has superseded it, or is its rival");
+        }
+        if (current.isEmpty() && views.answers().size() < sites.allButFaulty()) {
             throw views.unproven(
                     "the corrections of job " + id, sites.allButFaulty(), sites.federation(), views.missing());
         }
-        return believed;
+        List<String> supersededBy = List.copyOf(believed(namedLater));
+        if (supersededBy.isEmpty()) {
+            current.add(id);
+        }
+        return new Corrections.Standing(List.of(), supersededBy, List.copyOf(current));
+    }
+
+    private SortedSet<String> believed(Multiset<String> named) {
+        return new TreeSet<>(Sets.filter(
+                named.elementSet(),
+                job -> named.count(job) >= sites.federation().witnesses()));
     }
 
     /**

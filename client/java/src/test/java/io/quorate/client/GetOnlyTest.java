@@ -4,6 +4,7 @@ import static io.quorate.client.QuorateException.Kind.REFUSED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.Status;
+import io.quorate.protocol.model.Corrections;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.Proposal;
 import java.io.IOException;
@@ -57,6 +58,27 @@ class GetOnlyTest extends WithFakeSites {
                 .setRemoval(liar.honestLookup(Names.OUTPUT_REMOVAL + "job").orElseThrow());
 
         assertThat(getOnly()).hasContent("owed\n");
+    }
+
+    @Test
+    void aRivalIsNamedThoughALiarHidesIt() {
+        List.of("b", "c", "d")
+                .forEach(site -> federation.site(site).folderView =
+                        view -> view.addCurrent("rival").addCurrent("stated"));
+
+        assertThat(federation.client().standing("stated", "bank"))
+                .isEqualTo(new Corrections.Standing(List.of(), List.of(), List.of("rival", "stated")));
+    }
+
+    @Test
+    void aRivalThatOneSiteNamesLeavesTheStandingInDoubt() {
+        federation.site("d").dark = true;
+        liar.folderView = view -> view.addCurrent("rival");
+
+        assertFails(
+                QuorateException.Kind.NO_ANSWER,
+                "fewer than f+1",
+                () -> federation.client().standing("stated", "bank"));
     }
 
     private Path getOnly() {

@@ -5,6 +5,7 @@ import io.grpc.Status;
 import io.quorate.coordinator.core.CoreLoop;
 import io.quorate.coordinator.store.SiteFiles;
 import io.quorate.protocol.model.ClientRole;
+import io.quorate.protocol.model.Corrections;
 import io.quorate.protocol.model.Layouts;
 import io.quorate.protocol.site.Event;
 import io.quorate.protocol.wire.Decision;
@@ -49,8 +50,8 @@ final class FileHost implements SiteFiles.Host {
     }
 
     @Override
-    public CompletableFuture<List<String>> supersededBy(String jobId) {
-        return loop.readIfCaughtUp(CoreLoop.OWN_CALLS, core -> core.supersededBy(jobId));
+    public CompletableFuture<Corrections.Standing> standingOf(String jobId) {
+        return loop.readIfCaughtUp(CoreLoop.OWN_CALLS, core -> core.standingOf(jobId));
     }
 
     @Override

@@ -277,6 +277,11 @@ class StatementsIT {
                         .expect(0)
                         .err())
                 .contains("superseded by foldered-2");
+        lab.commit("foldered-3", "--supersedes foldered --input foldered" + job);
+        assertThat(lab.run("get foldered-2 %s --only a", lab.file("foldered-rival"))
+                        .expect(0)
+                        .err())
+                .contains("foldered-2, foldered-3 are rivals");
         assertThat(lab.run("dataset from-job foldered-again foldered").expect(2).err())
                 .contains("dataset put");
         lab.run("output rm foldered").expect(0);

@@ -341,14 +341,12 @@ public final class Site implements SiteCore {
     }
 
     @Override
-    public List<String> supersededBy(String jobId) {
-        return corrections
-                .standingOf(
-                        jobId,
-                        id -> register.value(Names.OUTCOME + id)
-                                .filter(Proposal::hasCommitted)
-                                .isPresent())
-                .supersededBy();
+    public Corrections.Standing standingOf(String jobId) {
+        return corrections.standingOf(
+                jobId,
+                id -> register.value(Names.OUTCOME + id)
+                        .filter(Proposal::hasCommitted)
+                        .isPresent());
     }
 
     @Override

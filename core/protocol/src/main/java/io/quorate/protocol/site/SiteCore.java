@@ -2,6 +2,7 @@ package io.quorate.protocol.site;
 
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Effects;
+import io.quorate.protocol.model.Corrections;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.JobChart;
 import io.quorate.protocol.wire.JobView;
@@ -62,8 +63,8 @@ public interface SiteCore {
 
     Optional<JobView> jobView(String jobId, boolean withIncidents);
 
-    /** The current results that replace this job's, as far as this site knows. */
-    List<String> supersededBy(String jobId);
+    /** Where the job stands among its corrections, as far as this site knows. */
+    Corrections.Standing standingOf(String jobId);
 
     /** Empty also for a job that began and ended while this site was away. */
     Optional<JobChart> jobChart(String jobId);

@@ -3,6 +3,7 @@ package io.quorate.coordinator.store;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.quorate.protocol.evidence.Requests;
+import io.quorate.protocol.model.Corrections;
 import io.quorate.protocol.model.Folders;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Outlines;
@@ -47,10 +48,12 @@ final class FolderViews {
         if (!Proposal.parseFrom(outcome.get().getProposal()).hasCommitted()) {
             return FolderView.newBuilder().setHasNoResult(true).build();
         }
+        Corrections.Standing standing = host.standingOf(id).join();
         return FolderView.newBuilder()
                 .setOutcome(outcome.get())
                 .setOutline(Outlines.of(job))
-                .addAllSupersededBy(host.supersededBy(id).join())
+                .addAllSupersededBy(standing.supersededBy())
+                .addAllCurrent(standing.current())
                 .build();
     }
 }

@@ -8,6 +8,7 @@ import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.quorate.protocol.model.ClientRole;
+import io.quorate.protocol.model.Corrections;
 import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.model.Signer;
 import io.quorate.protocol.wire.ChecksumFiles;
@@ -39,7 +40,6 @@ import io.quorate.transport.wire.UploadPiece;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -64,7 +64,7 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
     public interface Host {
         CompletableFuture<Optional<Decision>> decision(String name);
 
-        CompletableFuture<List<String>> supersededBy(String jobId);
+        CompletableFuture<Corrections.Standing> standingOf(String jobId);
 
         /** Of the client whose call is being handled on this thread. */
         ClientRole callerRole();

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.quorate.protocol.core.Effects;
 import io.quorate.protocol.core.Outbox;
+import io.quorate.protocol.model.Corrections;
 import io.quorate.protocol.site.Event;
 import io.quorate.protocol.site.SiteCore;
 import io.quorate.protocol.wire.Decision;
@@ -221,8 +222,8 @@ class CoreLoopTest {
         }
 
         @Override
-        public List<String> supersededBy(String jobId) {
-            return List.of();
+        public Corrections.Standing standingOf(String jobId) {
+            return new Corrections.Standing(List.of(), List.of(), List.of());
         }
 
         @Override

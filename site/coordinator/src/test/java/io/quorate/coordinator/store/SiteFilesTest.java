@@ -14,6 +14,7 @@ import io.grpc.StatusException;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
 import io.quorate.protocol.model.ClientRole;
+import io.quorate.protocol.model.Corrections;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Ed25519;
 import io.quorate.protocol.model.Federation;
@@ -597,8 +598,8 @@ class SiteFilesTest implements SiteFiles.Host {
     }
 
     @Override
-    public CompletableFuture<List<String>> supersededBy(String jobId) {
-        return CompletableFuture.completedFuture(List.of());
+    public CompletableFuture<Corrections.Standing> standingOf(String jobId) {
+        return CompletableFuture.completedFuture(new Corrections.Standing(List.of(), List.of(), List.of()));
     }
 
     @Override

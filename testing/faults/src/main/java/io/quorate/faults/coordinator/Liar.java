@@ -6,6 +6,7 @@ import io.quorate.faults.control.FaultFolder.Order;
 import io.quorate.faults.control.Node;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Effects;
+import io.quorate.protocol.model.Corrections;
 import io.quorate.protocol.site.Event;
 import io.quorate.protocol.site.SiteCore;
 import io.quorate.protocol.wire.Decision;
@@ -135,8 +136,8 @@ final class Liar implements SiteCore {
     }
 
     @Override
-    public List<String> supersededBy(String jobId) {
-        return core.supersededBy(jobId);
+    public Corrections.Standing standingOf(String jobId) {
+        return core.standingOf(jobId);
     }
 
     @Override
