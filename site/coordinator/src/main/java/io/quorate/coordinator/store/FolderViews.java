@@ -3,6 +3,7 @@ package io.quorate.coordinator.store;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.quorate.protocol.evidence.Requests;
+import io.quorate.protocol.model.Corrections;
 import io.quorate.protocol.model.Folders;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Outlines;
@@ -36,8 +37,9 @@ final class FolderViews {
                         Proposal.parseFrom(binding.getProposal()).getJob())
                 .getSpecification();
         checkArgument(Folders.areUsedBy(job), "job %s has no folders", id);
-        if (host.decision(Names.OUTPUT_REMOVAL + id).join().isPresent()) {
-            throw Statuses.notFound("the output of job " + id + " was removed");
+        Optional<Decision> removal = host.decision(Names.OUTPUT_REMOVAL + id).join();
+        if (removal.isPresent()) {
+            return FolderView.newBuilder().setRemoval(removal.get()).build();
         }
         Optional<Decision> outcome = host.decision(Names.OUTCOME + id).join();
         if (outcome.isEmpty()) {
@@ -46,10 +48,12 @@ final class FolderViews {
         if (!Proposal.parseFrom(outcome.get().getProposal()).hasCommitted()) {
             return FolderView.newBuilder().setHasNoResult(true).build();
         }
+        Corrections.Standing standing = host.standingOf(id).join();
         return FolderView.newBuilder()
                 .setOutcome(outcome.get())
                 .setOutline(Outlines.of(job))
-                .addAllSupersededBy(host.supersededBy(id).join())
+                .addAllSupersededBy(standing.supersededBy())
+                .addAllCurrent(standing.current())
                 .build();
     }
 }
