@@ -1,5 +1,5 @@
 <?xml version="1.0"?>
-<!-- Defaults for a task. Hadoop's cache of file systems adds a shutdown hook, which would keep a job's classes alive. -->
+<!-- Defaults for a task. Its file systems judge the URI that they are made for, so Hadoop's cache must not answer in their place. -->
 <configuration>
   <property><name>fs.defaultFS</name><value>quorate:///</value></property>
   <property><name>fs.quorate.impl.disable.cache</name><value>true</value></property>

@@ -4,6 +4,7 @@ import static org.objectweb.asm.Opcodes.ASM9;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -22,8 +23,12 @@ import org.objectweb.asm.ClassVisitor;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.MethodVisitor;
 
-/** Copies a job's code with some of its calls changed, to vary what a JVM fixes when it starts. */
-record Rewriter(Function<MethodVisitor, Calls> rule) {
+/**
+ * Copies a job's code with some of its calls changed, to vary what a JVM fixes when it starts.
+ *
+ * @param called the classes of ours that the new calls go to. They are added to the copy, which may run in a JVM without our jars
+ */
+record Rewriter(Function<MethodVisitor, Calls> rule, List<Class<?>> called) {
     /** Passes one method on. */
     abstract static class Calls extends MethodVisitor {
         boolean changed;
@@ -87,6 +92,14 @@ record Rewriter(Function<MethodVisitor, Calls> rule) {
                 new ClassReader(Files.readAllBytes(root.resolve(name))).accept(visitor, 0);
                 if (methods.stream().anyMatch(method -> method.changed)) {
                     rewritten.put(name, writer.toByteArray());
+                }
+            }
+        }
+        if (!rewritten.isEmpty()) {
+            for (Class<?> type : called) {
+                String name = type.getName().replace('.', '/') + ".class";
+                try (InputStream code = type.getResourceAsStream("/" + name)) {
+                    rewritten.put(name, code.readAllBytes());
                 }
             }
         }

@@ -379,9 +379,9 @@ public final class Trial {
         private Ending once(Variation variation) throws IOException, InvalidJobException {
             TrialProgram program = new TrialProgram(classPath, shipped);
             if (variation == Variation.CLOCK) {
-                program = program.rewrittenBy(new Rewriter(ShiftedClock::new), scratch);
+                program = program.rewrittenBy(new Rewriter(ShiftedClock::new, List.of()), scratch);
             } else if (variation == Variation.SETS) {
-                program = program.rewrittenBy(new Rewriter(ReversedSets::new), scratch);
+                program = program.rewrittenBy(new Rewriter(ReversedSets::new, List.of(Backwards.class)), scratch);
             }
             try (URLClassLoader loader = program.newLoader()) {
                 TrialEnvironment surroundings = new TrialEnvironment(loader, variation == Variation.LOCALE);

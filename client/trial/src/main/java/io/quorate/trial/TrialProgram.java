@@ -30,8 +30,8 @@ record TrialProgram(List<Path> classPath, NavigableMap<String, Path> files) {
         return new URLClassLoader(urls, ClassLoader.getPlatformClassLoader()) {
             @Override
             protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
-                return name.startsWith(Job.class.getPackageName() + ".") || name.equals(Backwards.class.getName())
-                        ? Backwards.class.getClassLoader().loadClass(name)
+                return name.startsWith(Job.class.getPackageName() + ".")
+                        ? Job.class.getClassLoader().loadClass(name)
                         : super.loadClass(name, resolve);
             }
         };

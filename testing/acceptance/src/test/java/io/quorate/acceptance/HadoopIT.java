@@ -777,13 +777,54 @@ class HadoopIT {
 
     @Test
     @Execution(CONCURRENT)
-    void aCommandRepeatsFromAnotherFolderAndSaysWhichPathsItsTasksSaw() {
+    void aRepeatFromAnotherFolderConflictsSinceItsTasksWouldSeeOtherPaths() {
         String command = "hadoop --timeout 4m moved";
         assertThat(balance(command, "moved-from", "plain due,owed").expect(0).out())
                 .isEqualTo("100\n");
-        Finished repeat = balance(command, "moved-to", "plain due,owed").expect(0);
-        assertThat(repeat.out()).isEqualTo("100\n");
-        assertThat(repeat.err()).contains("first submitted with working-folder " + lab.file("moved-from"));
+        assertThat(balance(command, "moved-to", "plain due,owed").expect(3).err())
+                .contains("working-folder");
+        assertThat(lab.file("moved-to/sum")).doesNotExist();
+        assertThat(balance(command, "moved-from", "plain due,owed").expect(0).out())
+                .isEqualTo("100\n");
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aRepeatWhoseSecondJobWouldSeeAnotherFolderConflictsToo() {
+        String command = "hadoop --timeout 4m dated";
+        assertThat(balance(command, "dated", "dated due staged/owed").expect(0).out())
+                .isEqualTo("-700\n");
+        assertThat(balance(command, "dated", "dated due staged/due").expect(3).out())
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @Execution(CONCURRENT)
+    @CsvSource({"robbed-folder, /", "robbed-glob, /part-*"})
+    void aJobIsNotBoundToWhatAnotherProcessHasLeftOfItsInput(String id, String ending) {
+        assertThat(balance("hadoop --timeout 4m " + id, id, "robbed due " + ending)
+                        .expect(2)
+                        .err())
+                .contains("input lacks", "between/part-r-00000");
+        lab.run("status %s.2", id).expect(2);
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aDriverMayLeaveOutAPartItself() {
+        assertThat(balance("hadoop --timeout 4m pruned", "pruned", "pruned due /")
+                        .expect(0)
+                        .out())
+                .isEqualTo("700\n");
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aLazyPartMayHaveOnlyRecordsWithoutBytes() {
+        assertThat(balance("hadoop --timeout 4m blank", "blank", "blank due")
+                        .expect(0)
+                        .out())
+                .isEqualTo("700\n");
     }
 
     @Test

@@ -53,6 +53,9 @@ final class InputSearch {
     private final List<Step.Input> all = new ArrayList<>();
     private final boolean hasSeveral;
 
+    /** The input paths as the driver has named them, made absolute. */
+    private final List<java.nio.file.Path> patterns = new ArrayList<>();
+
     /**
      * @param settings those that tasks get, to which the input format may add
      * @param upload the name of the dataset that local files become
@@ -82,6 +85,7 @@ final class InputSearch {
         found = Stream.concat(listing.files.stream(), listing.splits.stream().flatMap(split -> split.files().stream()))
                 .distinct()
                 .toList();
+        session.disk.jobReads(patterns, paths());
         found.forEach(file -> placeOf(file).ifPresent(place -> stored.put(file, place)));
         List<String> datasets = stored.values().stream()
                 .map(DatasetFileSystem.Place::dataset)
@@ -175,6 +179,7 @@ final class InputSearch {
                 path = new Path(path.toUri().getScheme(), null, local.toString());
             }
             located[index] = path.getFileSystem(job).makeQualified(path);
+            patterns.add(java.nio.file.Path.of(located[index].toUri().getPath()));
         }
         refuseAmbiguous(located);
         return located;

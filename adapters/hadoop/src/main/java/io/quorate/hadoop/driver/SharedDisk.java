@@ -5,13 +5,18 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.Collection;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.apache.hadoop.fs.GlobPattern;
 
 /**
  * Keeps a driver's two file systems from destroying each other's files. On a cluster, the local disk and HDFS are apart,
@@ -43,6 +48,9 @@ final class SharedDisk {
     private final Map<Path, Set<Side>> owners = new HashMap<>();
     private final Map<Path, Side> madeFolders = new HashMap<>();
 
+    /** The files with records that the driver's jobs have written and it has not removed, and when each was written. */
+    private final Map<Path, FileTime> parts = new TreeMap<>();
+
     SharedDisk(Trash trash, Function<String, IOException> refusal) {
         this.trash = trash;
         this.refusal = refusal;
@@ -66,9 +74,49 @@ final class SharedDisk {
     /** What the driver had deleted at the place of a job's output was an earlier output, which a cluster deletes too. */
     synchronized void jobWrote(Side side, Path folder) throws IOException {
         trash.empty(side, canonical(folder));
-        for (Path file : filesUnder(canonical(folder))) {
+        Path written = canonical(folder);
+        parts.keySet().removeIf(part -> part.startsWith(written));
+        for (Path file : filesUnder(written)) {
             creates(side, file);
+            if (file.getFileName().toString().startsWith("part-") && Files.size(file) > 0) {
+                parts.put(file, Files.getLastModifiedTime(file));
+            }
         }
+    }
+
+    /**
+     * Refuses an input that lacks a part of an earlier job's output, unless the driver has removed that part or filtered it out.
+     * Another copy of the command may be clearing the folder, and the job would be bound to the remaining parts for good.
+     *
+     * @param patterns the input paths that the driver has named, which may have wildcards
+     * @param listed the files that were found there
+     */
+    synchronized void jobReads(Collection<Path> patterns, Collection<Path> listed) throws IOException {
+        Set<Path> found = new HashSet<>();
+        for (Path file : parts.isEmpty() ? List.<Path>of() : listed) {
+            found.add(canonical(file));
+        }
+        for (Map.Entry<Path, FileTime> each : parts.entrySet()) {
+            Path part = each.getKey();
+            boolean isUntouched =
+                    Files.exists(part) && Files.getLastModifiedTime(part).equals(each.getValue());
+            if (!isUntouched && !found.contains(part) && isCovered(part, patterns)) {
+                throw refusal.apply(
+                        "the job's input lacks " + part + ", which an earlier job wrote. If another command uses"
+                                + " that folder, repeat this one when it has ended. If the driver removes or renames the part itself, have"
+                                + " it do so through Hadoop's FileSystem");
+            }
+        }
+    }
+
+    private static boolean isCovered(Path file, Collection<Path> patterns) throws IOException {
+        for (Path pattern : patterns) {
+            Path whole = canonical(pattern);
+            if (file.startsWith(whole) || new GlobPattern(whole + "{,/*}").matches(file.toString())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     synchronized boolean ownsAlone(Side side, Path file) throws IOException {
@@ -119,6 +167,7 @@ final class SharedDisk {
     /** Call before a file or a whole folder is deleted or replaced. */
     synchronized void removes(Side side, Path path) throws IOException {
         for (Path file : ownFiles("deleting or overwriting", side, entry(path))) {
+            parts.remove(file);
             if (owners.remove(file) == null) {
                 trash.put(side, file);
             }
@@ -148,6 +197,8 @@ final class SharedDisk {
         for (Path file : files) {
             Set<Side> sides = owners.remove(file);
             owners.compute(to.resolve(from.relativize(file)), (unused, earlier) -> sides);
+            FileTime written = parts.remove(file);
+            parts.compute(to.resolve(from.relativize(file)), (unused, earlier) -> written);
         }
         return true;
     }

@@ -37,7 +37,8 @@ final class SubmitCheck {
 
     private static final String SPLITS = ".*\\.getInputSplit|.*/FileSplit\\.getPath";
 
-    private static final String READS_PATHS = SPLITS + "|(mapreduce\\.)?map\\.input\\.file";
+    /** The calls and settings by which a task learns the path of its input. */
+    static final String READS_PATHS = SPLITS + "|(mapreduce\\.)?map\\.input\\.file";
 
     /** Every site has these, and libraries look at them. */
     private static final Pattern SYSTEM = Pattern.compile("/(usr|s?bin|lib\\w*|dev|proc|sys)/.*|/etc/[^/]*release");
@@ -52,9 +53,11 @@ final class SubmitCheck {
      *
      * @param folder the one that the relative paths of inputs start from
      * @param cached by each name that a task's working directory has for them
+     * @param typed the relative paths by which the driver has named cached files, where those are not their links
      * @param jars the job's own
      */
-    record Shipped(Path folder, Collection<Path> inputs, Map<Path, Path> cached, Collection<Path> jars) {}
+    record Shipped(
+            Path folder, Collection<Path> inputs, Map<Path, Path> cached, Set<Path> typed, Collection<Path> jars) {}
 
     private final Session session;
     private final ClassLoader loader;
@@ -64,6 +67,8 @@ final class SubmitCheck {
 
     /** The values of the settings that tasks ask for, whole and as lists. */
     private final Set<String> values = new TreeSet<>();
+
+    private final Set<Path> openedAsTyped = new HashSet<>();
 
     SubmitCheck(Session session, ClassLoader loader, TaskCode code, Map<String, String> settings, Shipped shipped) {
         this.session = session;
@@ -90,11 +95,16 @@ final class SubmitCheck {
         });
     }
 
-    void run() throws IOException {
+    /**
+     * Returns those of the {@linkplain Shipped#typed typed paths} that tasks name. Hadoop's local runner finds a cached file
+     * there, so tasks get a second link to it. Code that lists folders would then meet the file twice, and is refused instead.
+     */
+    Set<Path> run() throws IOException {
         if (!Boolean.parseBoolean(settings.get(StreamingJob.ALLOW_UNSHIPPED))) {
             refuseAbsoluteInput();
             refuseUnshippedFiles();
         }
+        return openedAsTyped;
     }
 
     private void refuseUnshippedFiles() throws IOException {
@@ -132,7 +142,9 @@ final class SubmitCheck {
         Set<Path> inputs = new HashSet<>(shipped.inputs());
         for (Path name : words.stream().flatMap(SubmitCheck::asPath).toList()) {
             Path file = ShownPaths.HERE.resolve(name).normalize();
-            if ((Files.isRegularFile(file) || (listsFolders && isSubmittersFolder(name)))
+            if (!listsFolders && shipped.typed().contains(name.normalize())) {
+                openedAsTyped.add(name.normalize());
+            } else if ((Files.isRegularFile(file) || (listsFolders && isSubmittersFolder(name)))
                     && !SYSTEM.matcher(file.toString()).matches()
                     && !inputs.contains(file)
                     && !shipped.jars().contains(file)

@@ -130,14 +130,16 @@ public final class Launcher {
     }
 
     private static Path adapterJar() {
+        return jarOf(Launcher.class);
+    }
+
+    /** The jar, or the folder, that a class was loaded from. */
+    public static Path jarOf(Class<?> type) {
         try {
-            return Path.of(Launcher.class
-                    .getProtectionDomain()
-                    .getCodeSource()
-                    .getLocation()
-                    .toURI());
+            return Path.of(
+                    type.getProtectionDomain().getCodeSource().getLocation().toURI());
         } catch (URISyntaxException e) {
-            throw new IllegalStateException("the adapter's jar has no path", e);
+            throw new IllegalStateException("the jar of " + type + " has no path", e);
         }
     }
 

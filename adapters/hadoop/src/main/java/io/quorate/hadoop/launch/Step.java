@@ -10,7 +10,7 @@ import java.util.SortedMap;
  * One of a driver's jobs, as a job of ours.
  *
  * @param number from 1, in the order of submission
- * @param places the parameters that name folders of the submitter's, and so may differ in a repeat
+ * @param places the parameters that name folders which no task looks at, and so may differ in a repeat
  * @param files to ship, by name
  * @param output empty if the job writes nothing
  * @param lazyOutput whether an empty part is left out

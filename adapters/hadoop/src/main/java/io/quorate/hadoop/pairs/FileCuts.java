@@ -2,6 +2,7 @@ package io.quorate.hadoop.pairs;
 
 import io.quorate.api.AdapterContext;
 import io.quorate.api.RawSplit;
+import java.io.Serializable;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -9,12 +10,13 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Cuts a file into maps as Hadoop does: at every multiple of the size, except that the last map may be a tenth longer.
  * The size is at least that of the job's splits. Each map runs in the split where it starts, and other splits do nothing.
  */
-public record FileCuts(long fileBytes, long mapBytes) {
+public record FileCuts(long fileBytes, long mapBytes) implements Serializable {
     /** The names of the files that the kernel decodes. Hadoop, too, goes by the name when it makes its splits. */
     private static final Pattern COMPRESSED =
             Pattern.compile("(?i)\\.(gz|gzip|bz2|bzip2|zst|zstd|xz|lzma|lz4|zip|deflate)\\z");
@@ -31,7 +33,7 @@ public record FileCuts(long fileBytes, long mapBytes) {
 
     /**
      * The paths of the files that would be cut, but are compressed though their names do not say so. If many files would be
-     * cut, it asks about none, and {@link #startingIn} fails the job on such a file.
+     * cut, it asks about none, and such a file keeps all of its maps, as in Hadoop: the first reads its content, and the others nothing.
      *
      * @param isRead says which of the dataset's files the job reads, by their paths
      */
@@ -64,15 +66,20 @@ public record FileCuts(long fileBytes, long mapBytes) {
         return new Stretch(number, offsetBytes, number == maps() - 1 ? fileBytes - offsetBytes : mapBytes);
     }
 
+    /** For a job that gets only the first split of a compressed file: the map that starts in the split, and any empty ones of that file. */
+    public List<Stretch> runningIn(RawSplit split) {
+        Stream<Stretch> empty = IntStream.range(1, isWhole(split) ? maps() : 1)
+                .mapToObj(number -> new Stretch(number, split.lengthBytes(), 0));
+        return Stream.concat(startingIn(split).stream(), empty).toList();
+    }
+
+    private static boolean isWhole(RawSplit split) {
+        return split.offsetBytes() == 0 && split.lengthBytes() == split.fileLengthBytes();
+    }
+
     /** The map that starts in this split of the file, if any does. A decoded split spans all of the content. */
     public Optional<Stretch> startingIn(RawSplit split) {
-        if (split.offsetBytes() == 0 && split.lengthBytes() == split.fileLengthBytes()) {
-            if (maps() > 1) {
-                throw new UnsupportedOperationException(
-                        split.path() + " is compressed and its name does not say so, so the"
-                                + " job's maps would be numbered with gaps. Give it its suffix, or set"
-                                + " mapreduce.input.fileinputformat.split.minsize to at least " + fileBytes);
-            }
+        if (isWhole(split)) {
             return Optional.of(new Stretch(0, 0, split.lengthBytes()));
         }
         if (split.offsetBytes() == 0) {

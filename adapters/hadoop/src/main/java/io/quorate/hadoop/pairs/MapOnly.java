@@ -4,6 +4,7 @@ import io.quorate.api.AdapterContext;
 import io.quorate.api.Bytes;
 import io.quorate.api.BytesBuilder;
 import io.quorate.api.Partitioner;
+import java.util.function.BiConsumer;
 
 /**
  * Carries the finished records of a job without reducers through the one round that every job has. Each is the value
@@ -15,7 +16,7 @@ public final class MapOnly {
 
     public static final Partitioner PARTITIONER = (key, partitions) -> (int) ((key.longAt(0) >>> 40) % partitions);
 
-    private final AdapterContext context;
+    private final BiConsumer<Bytes, Bytes> sink;
     private final BytesBuilder key = new BytesBuilder();
     private final boolean keepOrder;
 
@@ -23,12 +24,16 @@ public final class MapOnly {
     private long place;
 
     public MapOnly(AdapterContext context, int map, boolean keepOrder) {
-        this.context = context;
+        this(context::emit, map, keepOrder);
+    }
+
+    public MapOnly(BiConsumer<Bytes, Bytes> sink, int map, boolean keepOrder) {
+        this.sink = sink;
         this.keepOrder = keepOrder;
         this.place = (long) map << 40;
     }
 
     public void emit(Bytes record) {
-        context.emit(key.clear().appendLong(keepOrder ? place++ : place), record);
+        sink.accept(key.clear().appendLong(keepOrder ? place++ : place), record);
     }
 }

@@ -14,7 +14,7 @@ public final class Sorter implements AutoCloseable {
     /** Fixed, so that even a comparator that contradicts itself gives the same order on every machine. */
     private static final long BATCH_BYTES = 32 << 20;
 
-    private final AdapterContext context;
+    private final SortHost context;
     private final KeyOrder order;
     private final long batchBytes;
     private final Batch batch;
@@ -25,7 +25,15 @@ public final class Sorter implements AutoCloseable {
         this(context, order, BATCH_BYTES);
     }
 
+    public Sorter(SortHost context, KeyOrder order) {
+        this(context, order, BATCH_BYTES);
+    }
+
     Sorter(AdapterContext context, KeyOrder order, long batchBytes) {
+        this(SortHost.of(context), order, batchBytes);
+    }
+
+    private Sorter(SortHost context, KeyOrder order, long batchBytes) {
         this.context = context;
         this.order = order;
         this.batchBytes = batchBytes;

@@ -1,6 +1,5 @@
 package io.quorate.hadoop.pairs;
 
-import io.quorate.api.AdapterContext;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -22,11 +21,11 @@ final class SpillFile implements AutoCloseable {
 
     private record Block(long position, int length, int checksum) {}
 
-    private final AdapterContext context;
+    private final SortHost context;
     private final RandomAccessFile file;
     private long length;
 
-    SpillFile(AdapterContext context) {
+    SpillFile(SortHost context) {
         this.context = context;
         try {
             file = new RandomAccessFile(

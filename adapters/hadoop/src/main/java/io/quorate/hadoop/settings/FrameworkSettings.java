@@ -37,7 +37,7 @@ public final class FrameworkSettings {
             "name|tags|user\\.name|acl-.*|am-access-disabled|redacted-properties|emit-timeline-data|hdfs-servers.*",
             "log\\..*|log4j-.*|userlog\\..*|debug.*|profile.*|progress-report\\..*|files\\.preserve\\..*",
             "complete\\.cancel\\.delegation\\.tokens|send-token-conf|token\\.tracking\\..*|sharedcache\\.mode",
-            // The job's own classes always come first.
+            // A Java task's class path honours these, and a streaming task has none.
             "classloader.*|user\\.classpath\\.first");
 
     private static final Pattern SCOPE = Pattern.compile("^mapred(uce)?\\.((job|task|child|map|reduce)\\.)*");

@@ -5,8 +5,8 @@ import io.quorate.api.HiddenFiles;
 import io.quorate.api.RawSplit;
 import io.quorate.hadoop.pairs.FileCuts;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -37,16 +37,16 @@ record MapInput(RawSplit split, FileCuts.Stretch stretch, long storedBytes, int 
         }
 
         /** Empty if a map that starts in an earlier split reads this one's lines. */
-        Optional<MapInput> of(RawSplit split) {
+        List<MapInput> of(RawSplit split) {
             File file = files.get(split.path());
-            return file.cuts()
-                    .startingIn(split)
+            return file.cuts().runningIn(split).stream()
                     .map(stretch -> new MapInput(
                             split,
                             stretch,
                             file.cuts().stretch(stretch.number()).lengthBytes(),
                             file.firstMap() + stretch.number(),
-                            maps));
+                            maps))
+                    .toList();
         }
     }
 

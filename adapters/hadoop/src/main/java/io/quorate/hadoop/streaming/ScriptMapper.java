@@ -9,7 +9,6 @@ import io.quorate.hadoop.pairs.MapOnly;
 import io.quorate.hadoop.pairs.Pairs;
 import io.quorate.hadoop.pairs.Sorter;
 import java.io.IOException;
-import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -27,9 +26,8 @@ final class ScriptMapper implements SplitMapper {
         if (numbering == null) {
             numbering = new MapInput.Numbering(context, settings.leastSplitBytes);
         }
-        Optional<MapInput> input = numbering.of(split);
-        if (input.isPresent()) {
-            run(input.get(), context);
+        for (MapInput input : numbering.of(split)) {
+            run(input, context);
         }
     }
 

@@ -26,7 +26,7 @@ final class CountedWriter extends RecordWriter<Object, Object> {
     public void write(Object key, Object value) throws IOException {
         synchronized (task) {
             task.requireOpen();
-            task.context.progress();
+            task.kernel.progress();
             sink.write(key, value);
             written.increment(1);
         }

@@ -17,7 +17,8 @@ final class MapNumbers {
     /** One reading of a file, and the number of each of its maps. A file that is named twice is read twice. */
     record Reading(Description.Source source, FileCuts cuts, List<Integer> numbers) {}
 
-    record OwnMap(Description.OwnSplit split, int number) {}
+    /** @param index that of the split among the description's */
+    record OwnMap(Description.OwnSplit split, int index, int number) {}
 
     private record Entry(long lengthBytes, Path path, IntConsumer numbering) {}
 
@@ -42,11 +43,15 @@ final class MapNumbers {
                 numbers.add(0);
             }
         }
-        for (Description.OwnSplit split : job.ownSplits()) {
+        for (int next = 0; next < job.ownSplits().size(); next++) {
+            int index = next;
+            Description.OwnSplit split = job.ownSplits().get(index);
             Description.Source first = split.files().get(0);
             List<OwnMap> ofFile = ownMaps.computeIfAbsent(first.path(), path -> new ArrayList<>());
             maps.add(new Entry(
-                    split.lengthBytes(), places.of(first.shown()), number -> ofFile.add(new OwnMap(split, number))));
+                    split.lengthBytes(),
+                    places.of(first.shown()),
+                    number -> ofFile.add(new OwnMap(split, index, number))));
         }
         maps.sort(Comparator.comparingLong((Entry map) -> -map.lengthBytes()).thenComparing(Entry::path));
         for (int number = 0; number < maps.size(); number++) {

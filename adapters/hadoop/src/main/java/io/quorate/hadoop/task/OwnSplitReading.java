@@ -10,7 +10,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.function.ToIntFunction;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.io.compress.CompressionCodec;
 import org.apache.hadoop.io.compress.CompressionCodecFactory;
@@ -49,12 +48,12 @@ final class OwnSplitReading {
     }
 
     /** Shows the task the split's files, and makes the split refer to them. */
-    void show(InputSplit split, List<Description.Source> files, ToIntFunction<Description.Source> indexes) {
+    void show(InputSplit split, List<Description.Source> files, List<Integer> indexes) {
         CompressionCodecFactory codecs = new CompressionCodecFactory(task.configuration);
         List<Path> paths = new ArrayList<>();
         for (int piece = 0; piece < files.size(); piece++) {
             Description.Source file = files.get(piece);
-            int index = indexes.applyAsInt(file);
+            int index = indexes.get(piece);
             CompressionCodec codec = codecs.getCodec(HadoopTask.shown(file.scheme(), task.places.of(file.shown())));
             boolean isFirstPiece = SplitPaths.offsetOf(split, piece) == 0;
             // A file is opened at each use, since that takes a buffer, and a split may have thousands.
@@ -66,7 +65,7 @@ final class OwnSplitReading {
                         && SplitReading.SUFFIXES_THE_KERNEL_DECODES.contains(codec.getDefaultExtension())) {
                     decodedByHadoop.add(index);
                 }
-            } else if (HADOOPS_FORMATS_OF_LINES.contains(file.format()) && task.context.isCompressed(index)) {
+            } else if (HADOOPS_FORMATS_OF_LINES.contains(file.format()) && task.kernel.isCompressed(index)) {
                 content = () -> checked(decoded(index));
                 long lengthBytes = decoded(index).fileLengthBytes();
                 SplitPaths.move(split, piece, isFirstPiece ? 0 : lengthBytes, isFirstPiece ? lengthBytes : 0);

@@ -22,8 +22,10 @@ import org.apache.hadoop.util.LineReader;
  * Finds out whether a record reader of the job's own wants a compressed file as it is stored, by opening the file with it.
  * It does, as in Hadoop, unless it reads text and can do so when the file is decoded already. Each split of the file gets
  * the same answer. Run it as a task of its own, so that it leaves nothing in the job's classes.
+ *
+ * @param index that of the source's file in the dataset
  */
-final class ReaderTrial implements HadoopTask.Body {
+record ReaderTrial(Description.Source source, int index) implements HadoopTask.Body {
     /** How far readers that wrap other readers are followed. It has a limit since they may refer to each other. */
     private static final int MAX_WRAPPERS = 4;
 
@@ -35,40 +37,24 @@ final class ReaderTrial implements HadoopTask.Body {
         THROWS
     }
 
-    private final Description.Source source;
-    private final RawSplit file;
-    private boolean wantsStored;
-
-    /** @param file all of it, as stored */
-    ReaderTrial(Description.Source source, RawSplit file) {
-        this.source = source;
-        this.file = file;
-    }
-
-    boolean wantsStored() {
-        return wantsStored;
-    }
-
     @Override
     public void run(HadoopTask task) {
+        RawSplit file = task.openInput(index);
         Finding finding = open(task, file, false);
         if (finding == Finding.OWN_TEXT || finding == Finding.THROWS) {
             // An archive may hold many files, which the kernel would refuse.
             SplitStream start = new SplitStream(file);
             boolean isZip = start.read() == 'P' && start.read() == 'K';
-            finding = isZip
-                    ? Finding.NO_TEXT
-                    : open(
-                            task,
-                            new SplitReading(source, file, false).open(task).orElseThrow(),
-                            true);
+            finding = isZip ? Finding.NO_TEXT : open(task, new SplitReading(source, file, false).open(task), true);
         }
         if (finding == Finding.NO_RECORD) {
             throw task.refuse(file.path() + " is compressed, and Quorate cannot tell which bytes " + source.format()
                     + " wants. Set " + SplitReading.RAW_INPUT
                     + " to true for the stored ones, as in Hadoop, or to false for the decoded ones");
         }
-        wantsStored = finding == Finding.NO_TEXT || finding == Finding.THROWS;
+        if (finding == Finding.NO_TEXT || finding == Finding.THROWS) {
+            task.kernel.tell(Message.WANTS_STORED);
+        }
     }
 
     /** @param readsRecord whether to read the first, since a decoder may look at no byte until then */

@@ -30,7 +30,7 @@ final class Shuffle {
 
     Shuffle(HadoopTask task) throws IOException {
         this.task = task;
-        prefixBytes = HadoopJob.prefixBytes(task.context.partitions());
+        prefixBytes = HadoopJob.prefixBytes(task.partitions);
         comparator = task.configuration.getOutputKeyComparator();
         form = KeyForm.of(task.configuration.getMapOutputKeyClass(), comparator);
         keys = new Encoder(task.configuration, task.configuration.getMapOutputKeyClass(), "map's key");

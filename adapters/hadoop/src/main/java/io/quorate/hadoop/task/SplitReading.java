@@ -37,7 +37,10 @@ final class SplitReading {
     private final Description.Source source;
     private final RawSplit stored;
     private final boolean wantsStored;
-    private Optional<RawSplit> decoded = Optional.empty();
+
+    /** Null unless {@link #open} has asked the kernel to decode the file. */
+    private RawSplit decoded;
+
     private boolean raw;
     private boolean isNamedAsBlocks;
     private boolean isDecodedInHadoopsPlace;
@@ -51,9 +54,9 @@ final class SplitReading {
 
     /**
      * Changes the configuration, until {@link #afterInitialising}, so that Hadoop does not decode again what the kernel
-     * has decoded. Returns empty if another split reads this one's bytes.
+     * has decoded. Returns a split without content if another reads this one's bytes.
      */
-    Optional<RawSplit> open(HadoopTask task) {
+    RawSplit open(HadoopTask task) {
         Configuration configuration = task.configuration;
         jobsCodecs = configuration.get(CommonConfigurationKeys.IO_COMPRESSION_CODECS_KEY, "");
         CompressionCodec codec = new CompressionCodecFactory(configuration)
@@ -64,9 +67,10 @@ final class SplitReading {
                 || (isNamedAsBlocks && startsWithLengthOfBlock())
                 || configuration.getBoolean(RAW_INPUT, wantsStored);
         if (raw) {
-            return Optional.of(stored);
+            return stored;
         }
-        decoded = stored.decoded();
+        decoded = stored.decoded()
+                .orElseGet(() -> new NoContent(stored.path(), stored.offsetBytes(), stored.lengthBytes()));
         isDecodedInHadoopsPlace = SUFFIXES_THE_KERNEL_DECODES.contains(suffix) || isNamedAsBlocks;
         if (isDecodedInHadoopsPlace) {
             // Hadoop uses the last codec that is named for a suffix.
@@ -92,8 +96,8 @@ final class SplitReading {
             throws IllegalAccessException {
         task.configuration.set(CommonConfigurationKeys.IO_COMPRESSION_CODECS_KEY, jobsCodecs);
         if (!raw && ReaderTrial.readsText(reader)) {
-            decoded.orElseThrow().requireText();
-            if (isNamedAsBlocks && decoded.equals(Optional.of(stored))) {
+            decoded.requireText();
+            if (isNamedAsBlocks && decoded.equals(stored)) {
                 throw new UnsupportedOperationException(
                         stored.path()
                                 + " holds text, but Hadoop would decode it because of its suffix. Rename it, and make a new dataset");
@@ -108,6 +112,29 @@ final class SplitReading {
     /** True of Hadoop's codec for {@code .deflate}, and of any codec that the job brings. */
     private static boolean isDecodedByJob(CompressionCodec codec) {
         return codec.getDefaultExtension().equals(".deflate")
-                || codec.getClass().getClassLoader() != CompressionCodec.class.getClassLoader();
+                || !CompressionCodec.class
+                        .getProtectionDomain()
+                        .equals(codec.getClass().getProtectionDomain());
+    }
+
+    /** Stands for a later split of a compressed file, all of whose content the first split reads. */
+    private record NoContent(String path, long offsetBytes, long lengthBytes) implements RawSplit {
+        @Override
+        public long fileLengthBytes() {
+            return 0;
+        }
+
+        @Override
+        public int read(long positionBytes, byte[] target, int offset, int length) {
+            return -1;
+        }
+
+        @Override
+        public Optional<RawSplit> decoded() {
+            return Optional.of(this);
+        }
+
+        @Override
+        public void requireText() {}
     }
 }

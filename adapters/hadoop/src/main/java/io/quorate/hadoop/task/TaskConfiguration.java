@@ -24,6 +24,14 @@ final class TaskConfiguration extends JobConf {
         super(shared);
     }
 
+    /** Whether a task lacks this setting unless the job's description has it. */
+    static boolean isWithheld(String name) {
+        // Jobs ask for settings record by record, so the pattern is tried only on names that could match.
+        return WITHHELD.contains(name)
+                || ((name.startsWith("fs.") || name.startsWith("hadoop."))
+                        && FrameworkSettings.mayHoldCredentials(name));
+    }
+
     /** A copy of a configuration clones these, so the copies that chains and libraries make are guarded too. */
     @Override
     protected synchronized Properties getProps() {
@@ -42,10 +50,7 @@ final class TaskConfiguration extends JobConf {
 
         @Override
         public String getProperty(String name) {
-            // Jobs ask for settings record by record, so the pattern is tried only on names that could match.
-            if (WITHHELD.contains(name)
-                    || ((name.startsWith("fs.") || name.startsWith("hadoop."))
-                            && FrameworkSettings.mayHoldCredentials(name))) {
+            if (isWithheld(name)) {
                 HadoopTask task = HadoopTask.current();
                 if (!task.setup.description.settings().containsKey(name)) {
                     throw task.refuse("a task cannot ask for " + name + ", which tasks are not given. Have the driver"

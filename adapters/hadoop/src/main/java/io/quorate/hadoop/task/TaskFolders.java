@@ -1,6 +1,5 @@
 package io.quorate.hadoop.task;
 
-import io.quorate.api.AdapterContext;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -13,69 +12,39 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
-import org.apache.hadoop.fs.FileUtil;
 import org.apache.hadoop.mapreduce.MRJobConfig;
 
-/**
- * The local disk as YARN prepares it for a container: a working directory with links to the cached
- * files, and a temporary folder. They are the JVM's own, since a child JVM runs one task at a time.
- */
+/** Tells a task's file systems which files of its {@link Container} are cached ones, and which are the task's own. */
 final class TaskFolders {
-    static final Path WORKING = Path.of("").toAbsolutePath();
-
-    private static final Path TEMPORARY = Path.of(System.getProperty("java.io.tmpdir"));
-
+    private final Container container;
     private final Path cache;
-    private final List<Path> before;
 
-    /** A link to each cached file, which ends in its path at the submitter, and when the file was last changed. */
+    /** The copy of each cached file, and when it was last changed. */
     private final Map<Path, FileTime> localised = new LinkedHashMap<>();
 
     /** By each path that the driver's file system would find them by. */
     private final Map<Path, Path> cached = new HashMap<>();
 
-    /** @param cache a new folder of the task's own */
-    TaskFolders(Path cache) throws IOException {
-        this.cache = cache;
-        // What appears in these folders is deleted, so they must be nobody else's.
-        if (!WORKING.endsWith("work") || !Files.isSameFile(WORKING.resolveSibling("tmp"), TEMPORARY)) {
-            throw new IOException("a Hadoop task needs a child JVM, and this one runs in " + WORKING);
-        }
-        before = entries();
+    TaskFolders(Container container) {
+        this.container = container;
+        this.cache = container.cache();
     }
 
-    void linkCachedFiles(
-            List<Description.CachedFile> files, Places places, AdapterContext context, Configuration configuration)
+    /** Notes where the cached files are, and says so in the configuration. */
+    void announceCachedFiles(List<Description.CachedFile> files, Places places, Configuration configuration)
             throws IOException {
-        Map<Path, Path> links = new HashMap<>();
         List<String> uris = new ArrayList<>();
+        Map<Path, Path> byLink = new HashMap<>();
         for (Description.CachedFile file : files) {
-            String shipped = Description.nameOfCached(localised.size());
             Path whole = places.of(file.shown());
-            Path local = Path.of(cache.resolve(shipped).toString(), whole.toString());
-            Files.createDirectories(local.getParent());
-            Files.createSymbolicLink(local, context.pathOfFile(shipped).toAbsolutePath());
+            Path local = container.cachedFile(localised.size(), whole);
             localised.put(local, Files.getLastModifiedTime(local));
             cached.put(whole, local);
-            // A file also opens by its own name and by a relative path as typed, unless that is another's link.
-            links.put(Path.of(file.link()), local);
-            links.putIfAbsent(whole.getFileName(), local);
-            if (file.shown().folder().equals(Description.WORKING_FOLDER)
-                    && WORKING.resolve(file.shown().path()).normalize().startsWith(WORKING)) {
-                links.putIfAbsent(Path.of(file.shown().path()), local);
-            }
+            byLink.put(places.workingFolder().resolve(file.link()), local);
             uris.add(uri(local, whole.endsWith(file.link()) ? null : file.link()));
         }
-        for (Map.Entry<Path, Path> link : links.entrySet()) {
-            Path name = link.getKey();
-            if (name.getNameCount() == 1 || !links.containsKey(name.getName(0))) {
-                Files.createDirectories(WORKING.resolve(name).getParent());
-                Files.createSymbolicLink(WORKING.resolve(name), link.getValue());
-                cached.putIfAbsent(places.workingFolder().resolve(name), link.getValue());
-            }
-        }
+        byLink.forEach(cached::putIfAbsent);
         if (!files.isEmpty()) {
             configuration.set(MRJobConfig.CACHE_FILES, String.join(",", uris));
             configuration.setStrings(
@@ -115,22 +84,10 @@ final class TaskFolders {
     }
 
     boolean isOwn(Path path) {
-        return (path.startsWith(WORKING) || path.startsWith(TEMPORARY)) && !path.startsWith(cache);
+        return path.startsWith(container.working()) || path.startsWith(container.local());
     }
 
-    /** Deletes what has been added, since one split may hold several maps. */
-    void clear() throws IOException {
-        for (Path entry : entries()) {
-            if (!before.contains(entry) && !FileUtil.fullyDelete(entry.toFile(), true)) {
-                throw new IOException("cannot delete " + entry);
-            }
-        }
-    }
-
-    private static List<Path> entries() throws IOException {
-        try (Stream<Path> working = Files.list(WORKING);
-                Stream<Path> temporary = Files.list(TEMPORARY)) {
-            return Stream.concat(working, temporary).toList();
-        }
+    boolean isInContainer(Path path) {
+        return path.startsWith(container.root());
     }
 }

@@ -85,7 +85,7 @@ public final class TaskLocalFileSystem extends LocalFileSystem {
             if (!isChecksumFile(path)) {
                 task.folders.refuseBesideCached(file);
                 // To make a file, Hadoop looks at the folder above its folder.
-                if (isOfAPath && !found.startsWith(TaskFolders.WORKING.getParent())) {
+                if (isOfAPath && !task.folders.isInContainer(found)) {
                     throw task.refuseUse(file);
                 }
             }

@@ -84,7 +84,7 @@ class StreamingMapsTest {
     }
 
     @Test
-    void amongTooManyLongFilesToAskAboutItFailsTheJob() throws Exception {
+    void amongTooManyLongFilesToAskAboutItIsReadOnceAndLeavesNoGap() throws Exception {
         run.input("a", "").splitBytes = 8;
         for (int file = 0; file < 16; file++) {
             run.input("bank" + file, "x\n".repeat(8));
@@ -93,7 +93,12 @@ class StreamingMapsTest {
             out.write("packed\n".getBytes(UTF_8));
         }
         String mapper = "cat > /dev/null; echo $mapreduce_task_partition $mapreduce_job_maps";
-        assertThatThrownBy(() -> run.result(mapper, "NONE")).hasMessageContainingAll("a is compressed", LEAST_SIZE);
+        // Its 27 bytes make four maps, and each other file makes two.
+        assertThat(run.result("echo $mapreduce_task_partition $mapreduce_job_maps $(cat)", "NONE")
+                        .lines())
+                .hasSize(36)
+                .startsWith("0 36 packed", "1 36", "2 36", "3 36", "4 36 x x x x")
+                .endsWith("35 36 x x x x");
         assertThat(run.with(LEAST_SIZE, "100").result(mapper, "NONE").lines())
                 .hasSize(17)
                 .contains("0 17", "16 17");

@@ -27,7 +27,7 @@ class MapNumbersTest {
                     .toList();
             for (long splitBytes = 1; splitBytes <= 13; splitBytes++) {
                 MapNumbers numbers = new MapNumbers(
-                        new Description(new TreeMap<>(), "quorate", List.of(), own, List.of(), 0),
+                        new Description(new TreeMap<>(), "quorate", List.of(), own, List.of(), List.of(), List.of()),
                         new Places(Map.of(Description.WORKING_FOLDER, "/")),
                         List.of(new AdapterContext.InputFile("a", fileBytes)),
                         Set.of(),

@@ -59,6 +59,13 @@ public final class Balance extends Mapper<LongWritable, Text, NullWritable, Long
         protected void map(LongWritable offset, Text line, Context context) {}
     }
 
+    public static final class Blank extends Mapper<LongWritable, Text, NullWritable, NullWritable> {
+        @Override
+        protected void map(LongWritable offset, Text line, Context context) throws IOException, InterruptedException {
+            context.write(NullWritable.get(), NullWritable.get());
+        }
+    }
+
     public interface Rule {
         boolean isDebit(MapContext<?, ?, ?, ?> context) throws IOException;
     }
@@ -252,6 +259,25 @@ public final class Balance extends Mapper<LongWritable, Text, NullWritable, Long
             case "random" -> {
                 mapper = Credits.class;
                 inputs += "," + sum(settings, mapper, inputs, "between-" + UUID.randomUUID());
+            }
+            case "dated" -> inputs = sum(settings, Credits.class, inputs, arguments[2]);
+            case "robbed", "pruned" -> {
+                settings.setInt(MRJobConfig.NUM_REDUCES, 2);
+                inputs += "," + sum(settings, Credits.class, inputs, "between");
+                if (arguments[0].equals("pruned")) {
+                    FileSystem.get(settings).delete(new Path("between/part-r-00000"), false);
+                } else {
+                    // As a second copy of the command does when it clears the folder.
+                    new ProcessBuilder("rm", "between/part-r-00000").start().waitFor();
+                }
+                inputs += arguments[2];
+            }
+            case "blank" -> {
+                Configuration lazy = new Configuration();
+                lazy.setClass(MRJobConfig.OUTPUT_FORMAT_CLASS_ATTR, LazyOutputFormat.class, OutputFormat.class);
+                lazy.setClass(LazyOutputFormat.OUTPUT_FORMAT, TextOutputFormat.class, OutputFormat.class);
+                lazy.setInt(MRJobConfig.NUM_REDUCES, 0);
+                inputs += "," + sum(lazy, Blank.class, inputs, "blank");
             }
             case "raced" -> {
                 // As two threads would, in one order and then in the other.

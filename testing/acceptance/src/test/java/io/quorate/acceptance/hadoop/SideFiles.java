@@ -145,7 +145,10 @@ public final class SideFiles extends Mapper<LongWritable, Text, Text, Text> {
                     || (task.files().createNewFile(rates) && task.files().delete(rates, false));
         });
         unserved("create", "/side behind", task -> task.files().createNewFile(new Path("side")));
-        unserved("change-cached", "changed a cached file", task -> Files.writeString(Paths.get("link"), "x"));
+        unserved(
+                "change-cached",
+                "changed a cached file",
+                task -> List.of(new File("link").setWritable(true), Files.writeString(Paths.get("link"), "x")));
         unserved("mkdirs", "/rates.d", task -> task.files().mkdirs(task.rates().suffix(".d")));
         unserved("rename", "/link", task -> task.files().rename(new Path("link"), task.rates()));
         unserved(

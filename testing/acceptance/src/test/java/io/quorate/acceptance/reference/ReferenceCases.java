@@ -34,6 +34,7 @@ public final class ReferenceCases {
                         optionalParts(),
                         paths(),
                         DriverFileCases.all(),
+                        SurroundingsCases.all(),
                         ordinaryJobs(),
                         services(),
                         unshippedFiles(),

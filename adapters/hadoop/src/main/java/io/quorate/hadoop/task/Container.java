@@ -1,0 +1,116 @@
+package io.quorate.hadoop.task;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.apache.hadoop.mapreduce.MRJobConfig;
+
+/**
+ * One task's folder, laid out as YARN lays out a container's. Its working directory has a link to each cached file and library,
+ * the folders {@code job.jar} and {@code tmp}, and the {@code job.xml} that the task writes. All else lies beside that directory.
+ */
+record Container(Path root) {
+    Path working() {
+        return root.resolve("work");
+    }
+
+    Path temporary() {
+        return working().resolve("tmp");
+    }
+
+    /** The value of {@code mapreduce.cluster.local.dir}. */
+    Path local() {
+        return root.resolve("local");
+    }
+
+    /** Holds what the task makes in the default file system. */
+    Path shared() {
+        return root.resolve("shared");
+    }
+
+    /** Holds the cached files. */
+    Path cache() {
+        return root.resolve("cached");
+    }
+
+    /** The copy of the cached file with this index. Its path ends in the one that it has at the submitter. */
+    Path cachedFile(int index, Path atSubmitter) {
+        return Path.of(cache().resolve(Description.nameOfCached(index)).toString(), atSubmitter.toString());
+    }
+
+    Path assignment() {
+        return root.resolve("assignment");
+    }
+
+    /** The task's JVM creates this file when its heap is full, and then exits. */
+    Path outOfMemoryMark() {
+        return root.resolve("out-of-memory");
+    }
+
+    /**
+     * Fills the folder.
+     *
+     * @param shipped finds a file of the job by its name
+     */
+    void localise(Description job, Places places, Function<String, Path> shipped) throws IOException {
+        Files.createDirectories(temporary());
+        Files.createDirectory(shared());
+        for (int index = 0; index < job.cached().size(); index++) {
+            Description.CachedFile file = job.cached().get(index);
+            Path copy = cachedFile(index, places.of(file.shown()));
+            Files.createDirectories(copy.getParent());
+            // A link would have the mode of the site's download, which a task may not change.
+            Files.copy(shipped.apply(Description.nameOfCached(index)), copy);
+            Files.setPosixFilePermissions(copy, PosixFilePermissions.fromString("r-x------"));
+            link(file.link(), copy);
+            if (file.opensAsTyped()) {
+                link(file.shown().path(), copy);
+            }
+        }
+        for (int index = 0; index < job.jars().size(); index++) {
+            link(job.jars().get(index), shipped.apply(Description.nameOfJar(index)));
+        }
+    }
+
+    /** A driver may name one file twice. Two files with one name are refused at submit. */
+    private void link(String name, Path target) throws IOException {
+        Path link = working().resolve(name);
+        if (!Files.exists(link, LinkOption.NOFOLLOW_LINKS)) {
+            Files.createDirectories(link.getParent());
+            Files.createSymbolicLink(link, target.toAbsolutePath());
+        }
+    }
+
+    /**
+     * YARN's class path: the working directory, Hadoop, the job's jar with what it holds, and the jars in the working directory.
+     * YARN leaves the order of those last to the disk. Sites must agree, so here they are sorted by name.
+     *
+     * @param framework Hadoop's jars and the adapter's
+     * @return entries that are absolute, or relative to the working directory
+     */
+    static List<String> classPath(Description job, List<String> framework) {
+        List<String> own = new ArrayList<>();
+        Set<String> inWorking = new TreeSet<>();
+        job.jars().forEach(link -> (link.contains("/") ? own : inWorking).add(link));
+        job.cached().stream()
+                .map(Description.CachedFile::link)
+                .filter(link -> link.endsWith(".jar") || link.endsWith(".JAR"))
+                .forEach(inWorking::add);
+        own.addAll(inWorking);
+        boolean ownFirst = Stream.of(
+                        MRJobConfig.MAPREDUCE_JOB_USER_CLASSPATH_FIRST, MRJobConfig.MAPREDUCE_JOB_CLASSLOADER)
+                .anyMatch(name -> Boolean.parseBoolean(
+                        job.settings().getOrDefault(name, "").strip()));
+        return Stream.of(List.of("."), ownFirst ? own : framework, ownFirst ? framework : own)
+                .flatMap(List::stream)
+                .toList();
+    }
+}

@@ -1,0 +1,61 @@
+package io.quorate.hadoop.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A task's class path and working directory are YARN's. */
+class ContainerTest {
+    private static final List<String> HADOOP = List.of("/hadoop");
+
+    @Test
+    void theWorkingDirectoryComesFirstAndItsJarsLast() {
+        assertThat(Container.classPath(job(Map.of()), HADOOP))
+                .containsExactly(
+                        ".", "/hadoop", "job.jar/job.jar", "job.jar/lib/inner.jar", "cached.jar", "library.jar");
+    }
+
+    @Test
+    void aJobMayPutItsJarsBeforeHadoops() {
+        assertThat(Container.classPath(job(Map.of("mapreduce.job.user.classpath.first", "true")), HADOOP))
+                .containsExactly(
+                        ".", "job.jar/job.jar", "job.jar/lib/inner.jar", "cached.jar", "library.jar", "/hadoop");
+    }
+
+    @Test
+    void aCachedFileCanBeRunAndHasASecondNameOnlyIfTasksUseThat(@TempDir Path folder) throws IOException {
+        Path download = Files.writeString(folder.resolve("download"), "7");
+        Container container = new Container(folder.resolve("container"));
+        container.localise(job(Map.of()), new Places(Map.of(Description.WORKING_FOLDER, "/home")), name -> download);
+        assertThat(container.working().toFile().list())
+                .containsExactlyInAnyOrder("eur.csv", "cached.jar", "fees", "tables", "library.jar", "job.jar", "tmp");
+        assertThat(container.working().resolve("eur.csv")).isExecutable().hasContent("7");
+        assertThat(container.working().resolve("tables/fees")).hasContent("7");
+        assertThat(Files.isExecutable(download)).isFalse();
+    }
+
+    private static Description job(Map<String, String> settings) {
+        return new Description(
+                new TreeMap<>(settings),
+                "quorate",
+                List.of(),
+                List.of(),
+                List.of(
+                        cached("rates.csv", "eur.csv", false),
+                        cached("rules", "cached.jar", false),
+                        cached("tables/fees", "fees", true)),
+                List.of("job.jar/job.jar", "job.jar/lib/inner.jar", "library.jar"),
+                List.of());
+    }
+
+    private static Description.CachedFile cached(String path, String link, boolean opensAsTyped) {
+        return new Description.CachedFile(new Description.Shown(Description.WORKING_FOLDER, path), link, opensAsTyped);
+    }
+}
