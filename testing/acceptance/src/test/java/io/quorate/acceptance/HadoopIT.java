@@ -782,7 +782,7 @@ class HadoopIT {
         assertThat(balance(command, "moved-from", "plain due,owed").expect(0).out())
                 .isEqualTo("100\n");
         assertThat(balance(command, "moved-to", "plain due,owed").expect(3).err())
-                .contains("working-folder");
+                .contains("differs in: parameters");
         assertThat(lab.file("moved-to/sum")).doesNotExist();
         assertThat(balance(command, "moved-from", "plain due,owed").expect(0).out())
                 .isEqualTo("100\n");
