@@ -9,3 +9,5 @@
 **The fix.** `Terminal` keeps every warning, and adds it to whatever document it prints, an error's too. It costs nothing.
 
 **Test.** `TerminalTest`.
+
+A model that tried to break the fix found one warning that went past `Terminal`: that a result is superseded. It is in the document now too.

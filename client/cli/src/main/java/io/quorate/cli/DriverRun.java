@@ -46,9 +46,9 @@ abstract class DriverRun implements Backend {
         this.terminal = terminal;
         String now = DateTimeFormatter.ofPattern("uuuuMMdd-HHmmss")
                 .format(Instant.now().atOffset(ZoneOffset.UTC));
-        trash = home.toAbsolutePath()
-                .resolve("trash")
-                .resolve(now + "-" + ProcessHandle.current().pid());
+        String run = now + "-" + ProcessHandle.current().pid();
+        trash = (Files.isWritable(home) ? home.resolve("trash").resolve(run) : Path.of(".quorate-trash-" + run))
+                .toAbsolutePath();
     }
 
     /** Throws {@link QuorateException} if the job has no outcome. */

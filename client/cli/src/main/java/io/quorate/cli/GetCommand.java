@@ -48,8 +48,8 @@ final class GetCommand extends Subcommand {
         Outcome outcome = client.get(id, folder);
         // Asked last, since a correction can be committed during a long download.
         StandingReport standing = StandingReport.ask(client, id);
-        terminal.result(standing.addTo(VerifyCommand.document(outcome)), List.of(VerifyCommand.line(folder, outcome)));
         standing.warnUnlessCurrent(terminal);
+        terminal.result(standing.addTo(VerifyCommand.document(outcome)), List.of(VerifyCommand.line(folder, outcome)));
         return DONE;
     }
 

@@ -37,7 +37,7 @@ record StandingReport(String id, Corrections.Standing standing, Optional<String>
         doubt.or(() -> describe(id, standing)
                         .filter(words -> !standing.current().equals(List.of(id)))
                         .map(words -> "job " + id + ": " + words))
-                .ifPresent(words -> terminal.err().println("warning: " + words));
+                .ifPresent(terminal::warnAloud);
     }
 
     JsonObject addTo(JsonObject document) {

@@ -42,10 +42,10 @@ final class StatusCommand extends Subcommand {
             table.row("supersedes", String.join(", ", report.standing().supersedes()));
         }
         StandingReport.describe(id, report.standing()).ifPresent(words -> table.row("standing", words));
-        terminal.result(report.addTo(StatusReport.document(shown)), table.lines());
         if (status.state() == JobState.COMMITTED) {
             report.warnUnlessCurrent(terminal);
         }
+        terminal.result(report.addTo(StatusReport.document(shown)), table.lines());
         return status;
     }
 }

@@ -46,6 +46,12 @@ record Terminal(PrintStream out, PrintStream err, boolean json, List<String> war
         note("warning: " + warning);
     }
 
+    /** Also goes to {@code err} beside a document. */
+    void warnAloud(String warning) {
+        warnings.add(warning);
+        err.println("warning: " + warning);
+    }
+
     /** For an error that leaves nothing else to report. */
     void error(String message, int exitCode) {
         complain(message);

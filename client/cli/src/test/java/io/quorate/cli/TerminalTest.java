@@ -3,6 +3,7 @@ package io.quorate.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.client.QuorateException;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.util.ArrayList;
@@ -20,6 +21,15 @@ class TerminalTest {
         terminal.warn("of both");
         terminal.result(Json.object("warnings", List.of("of a site", "of both")), List.of());
         assertThat(printed.toString(UTF_8)).isEqualTo("{\"warnings\":[\"of a site\",\"of both\",\"of the client\"]}\n");
+    }
+
+    @Test
+    void thatIncludesADoubtWhetherTheResultIsCurrent() {
+        StandingReport.ask("night", () -> {
+                    throw QuorateException.noAnswer("silence");
+                })
+                .warnUnlessCurrent(terminal);
+        assertThat(terminal.warnings()).singleElement().asString().endsWith("silence");
     }
 
     @Test

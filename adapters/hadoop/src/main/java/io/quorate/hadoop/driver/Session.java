@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.mapred.FileInputFormat;
 import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.apache.hadoop.mapreduce.counters.Limits;
@@ -91,6 +92,9 @@ public final class Session {
 
     /** One at a time, so that a repeated command gives its jobs the same numbers. */
     synchronized Backend.Result run(JobConf job) throws IOException {
+        for (org.apache.hadoop.fs.Path input : FileInputFormat.getInputPaths(job)) {
+            disk.jobReads(Path.of(input.toUri().getPath()));
+        }
         try {
             Step step = new Translation(this, job).step(++steps);
             Backend.Result result = backend.run(step);

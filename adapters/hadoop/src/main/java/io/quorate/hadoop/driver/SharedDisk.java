@@ -22,8 +22,8 @@ import org.apache.hadoop.fs.GlobPattern;
  * Keeps a driver's two file systems from destroying each other's files. On a cluster, the local disk and HDFS are apart,
  * and one path can name a file in each. Here both are the submitter's disk.
  *
- * <p>A file belongs to the file systems through which the driver has read or written it. One of them may destroy a file
- * that belongs to it alone, and is refused one that belongs to the other. A file that belongs to neither goes to the
+ * <p>A file belongs to the file systems through which the driver has read or written it. Neither may destroy a file
+ * that belongs to the other. Any other file that this run of the driver has not made goes to the
  * {@link Trash}, and comes back if the other file system looks for it. Thread-safe.
  */
 final class SharedDisk {
@@ -46,6 +46,7 @@ final class SharedDisk {
     private final Trash trash;
     private final Function<String, IOException> refusal;
     private final Map<Path, Set<Side>> owners = new HashMap<>();
+    private final Set<Path> madeFiles = new HashSet<>();
     private final Map<Path, Side> madeFolders = new HashMap<>();
 
     /** The files with records that the driver's jobs have written and it has not removed, and when each was written. */
@@ -63,6 +64,7 @@ final class SharedDisk {
 
     synchronized void creates(Side side, Path file) throws IOException {
         owners.put(canonical(file), EnumSet.of(side));
+        madeFiles.add(canonical(file));
     }
 
     synchronized void makesFolder(Side side, Path folder) throws IOException {
@@ -71,9 +73,9 @@ final class SharedDisk {
         }
     }
 
-    /** What the driver had deleted at the place of a job's output was an earlier output, which a cluster deletes too. */
+    /** An earlier output that the driver had deleted at this place is gone on a cluster too. */
     synchronized void jobWrote(Side side, Path folder) throws IOException {
-        trash.empty(side, canonical(folder));
+        trash.deleteOutput(side, canonical(folder));
         Path written = canonical(folder);
         parts.keySet().removeIf(part -> part.startsWith(written));
         for (Path file : filesUnder(written)) {
@@ -120,7 +122,7 @@ final class SharedDisk {
     }
 
     synchronized boolean ownsAlone(Side side, Path file) throws IOException {
-        return ownersOf(canonical(file)).equals(Set.of(side));
+        return madeFiles.contains(canonical(file)) && ownersOf(canonical(file)).equals(Set.of(side));
     }
 
     /** Refuses to show a gap that the other side has made, and closes it. */
@@ -140,6 +142,13 @@ final class SharedDisk {
         }
     }
 
+    /** A driver that clears a folder, and then lists it with {@code java.io} to upload its files, has found none. */
+    synchronized void jobReads(Path input) throws IOException {
+        if (trash.holds(Side.DEFAULT) && filesUnder(canonical(input)).isEmpty()) {
+            refuseIfRemoved(Side.LOCAL, canonical(input));
+        }
+    }
+
     private void refuseIfRemoved(Side side, Path path) throws IOException {
         if (trash.restore(side.other(), path)) {
             throw conflict("deleting or overwriting", side.other(), path);
@@ -152,6 +161,13 @@ final class SharedDisk {
         boolean isIntoItsFolder = Files.isDirectory(target)
                 && canonical(target).equals(entry(source).getParent());
         if (!from.equals(canonical(target)) && !isIntoItsFolder) {
+            // The copy would overwrite what the other side has removed there, so it need not come back.
+            trash.forget(
+                    to.other(),
+                    canonical(
+                            Files.isDirectory(target)
+                                    ? target.resolve(from.toFile().getName())
+                                    : target));
             return false;
         }
         // A driver often clears the target first.
@@ -168,7 +184,8 @@ final class SharedDisk {
     synchronized void removes(Side side, Path path) throws IOException {
         for (Path file : ownFiles("deleting or overwriting", side, entry(path))) {
             parts.remove(file);
-            if (owners.remove(file) == null) {
+            owners.remove(file);
+            if (!madeFiles.remove(file)) {
                 trash.put(side, file);
             }
         }
@@ -196,7 +213,11 @@ final class SharedDisk {
         }
         for (Path file : files) {
             Set<Side> sides = owners.remove(file);
-            owners.compute(to.resolve(from.relativize(file)), (unused, earlier) -> sides);
+            Path moved = to.resolve(from.relativize(file));
+            owners.compute(moved, (unused, earlier) -> sides);
+            if (madeFiles.remove(file)) {
+                madeFiles.add(moved);
+            }
             FileTime written = parts.remove(file);
             parts.compute(to.resolve(from.relativize(file)), (unused, earlier) -> written);
         }

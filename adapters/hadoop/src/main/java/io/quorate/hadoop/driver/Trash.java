@@ -47,11 +47,18 @@ final class Trash {
         return !names.isEmpty();
     }
 
-    /** Deletes for good what this side has removed at or under the path. */
-    void empty(Side side, Path path) throws IOException {
-        for (String name : keptUnder(side, path)) {
-            Files.delete(kept.get(side).remove(name));
+    /** Deletes for good the files of a job's output that this side has removed from the folder. */
+    void deleteOutput(Side side, Path output) throws IOException {
+        for (String name : keptUnder(side, output)) {
+            if (output.relativize(Path.of(name)).toString().matches("part-[rm]-\\d+|_SUCCESS|_RECEIPT")) {
+                Files.delete(kept.get(side).remove(name));
+            }
         }
+    }
+
+    /** What this side has removed at or under the path stays here, and is never put back. */
+    void forget(Side side, Path path) {
+        keptUnder(side, path).forEach(kept.get(side)::remove);
     }
 
     private List<String> keptUnder(Side side, Path path) {

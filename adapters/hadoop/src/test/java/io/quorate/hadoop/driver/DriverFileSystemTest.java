@@ -19,12 +19,15 @@ import java.util.SortedMap;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.FileUtil;
+import org.apache.hadoop.mapred.JobConf;
+import org.apache.hadoop.mapreduce.lib.input.FileInputFormat;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DriverFileSystemTest implements Backend {
     private final List<String> refusals = new ArrayList<>();
@@ -139,10 +142,52 @@ class DriverFileSystemTest implements Backend {
 
     @Test
     void anEarlierOutputLeavesTheTrashOnceAJobHasReplacedIt() throws IOException {
+        Path part = Files.writeString(input.resolveSibling("part-r-00000"), "1");
         cluster.delete(at("in"), true);
-        assertThat(inTrash(input)).exists();
+        assertThat(inTrash(part)).exists();
         Session.current().disk.jobWrote(SharedDisk.Side.DEFAULT, input.getParent());
-        assertThat(inTrash(input)).doesNotExist();
+        assertThat(inTrash(part)).doesNotExist();
+        assertThat(inTrash(input)).hasContent("700");
+    }
+
+    @Test
+    void readingOrRewritingAFileGivesNoRightToDestroyIt() throws IOException {
+        for (int upload = 0; upload < 2; upload++) {
+            try (OutputStream out = cluster.create(at("in/amounts"))) {
+                Files.copy(input, out);
+            }
+            cluster.open(at("in/amounts")).close();
+        }
+        assertInputIsUntouched();
+        cluster.delete(at("in"), true);
+        assertThat(inTrash(input)).hasContent("700");
+    }
+
+    @Test
+    void aDownloadMayTakeThePlaceOfWhatTheOtherFileSystemHasDeleted() throws IOException {
+        cluster.delete(at("in"), true);
+        write(cluster, "total", "1");
+        cluster.copyToLocalFile(at("total"), at("in/amounts"));
+        assertThat(input).hasContent("1");
+    }
+
+    @Test
+    void aJobIsRefusedIfClearingItsFolderHasLeftNothingToUpload() throws IOException {
+        cluster.delete(at("in"), true);
+        cluster.mkdirs(at("in"));
+        JobConf job = new JobConf();
+        job.set(FileInputFormat.INPUT_DIR, cluster.makeQualified(at("in")).toString());
+        assertRefused(() -> Session.current().run(job));
+        assertInputIsUntouched();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the target is truncated through java.io, which nothing here sees",
+            withExceptions = AssertionError.class)
+    void aDownloadToAJavaFileOfTheSameNameChangesNothing() throws IOException {
+        FileUtil.copy(cluster, at("in/amounts"), input.toFile(), false, cluster.getConf());
+        assertInputIsUntouched();
     }
 
     private void assertInputIsUntouched() {
