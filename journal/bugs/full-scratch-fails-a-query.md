@@ -10,14 +10,15 @@ A model that tested the engine from outside found it.
 
 DuckDB limits its spills to 90% of the free space, and reports that limit as a lack of memory, on which sites vote.
 
-## The fix
+## The attempt
 
-The limit is above any disk's size. So DuckDB meets the disk's own error, which is the machine's trouble and is retried. A failed commit, which hides the class of its cause, is the machine's trouble too.
+The bug is open. A limit above any disk's size was given as a property of the connection. DuckDB shows that setting, but on small disks it still stopped at 90% of the free space.
+The next thing to try is `SET`, once the database is open. A failed commit, which hides the class of its cause, now counts as the machine's trouble.
 
 ## The test
 
-`TaskResourcesTest.onlyTheDiskLimitsWhatDuckDbSpills` checks the limit. It fills no disk, since that takes a mount.
+`TaskResourcesTest.onlyTheDiskLimitsWhatDuckDbSpills` checks only the setting, and so passes although the bug is there. Filling a disk takes a mount.
 
 ## What it costs
 
-A query can fill the scratch disk to its last byte, as other jobs can.
+Without the limit, a query could fill the scratch disk to its last byte, as other jobs can.
