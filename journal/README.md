@@ -186,6 +186,12 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [voting-on-ranges](voting-on-ranges.md) | How can voting stop growing with maps times stripes, without giving a liar more guesses? |
 | [the-night-after-one-scan](the-night-after-one-scan.md) | What do the one scan, the new kernel and ranges give together? |
 | [a-readable-core](a-readable-core.md) | How is the protocol's code laid out, and which invariants does a site check? |
+| [temporary-names](temporary-names.md) | Which delivered files are data, if a name is only a hint? |
+| [what-was-joined-to-a-text](what-was-joined-to-a-text.md) | How is compressed data among text found, without refusing valid lines? |
+| [sql-one-reader](sql-one-reader.md) | Who parses a table's CSV, and how are a job's parts read? |
+| [a-jvm-for-each-hadoop-task](a-jvm-for-each-hadoop-task.md) | What does it cost to give each Hadoop task what YARN gives it? |
+| [watching-each-stage](watching-each-stage.md) | In which streaming commands is every stage seen? |
+| [checking-the-fixes](checking-the-fixes.md) | What did the fixes after the second release cost, and what did outside testers find in them? |
 
 ## Bugs
 

@@ -12,7 +12,7 @@ Every fragment sorts its output by all columns. DuckDB's sort runs out of memory
 
 ## The fix
 
-If a fragment runs out of memory, `SlicedSort` runs it again unsorted, and divides its rows around pivots until DuckDB can sort each slice. The order and the bytes are the same, so sites with different heaps still agree.
+If a fragment runs out of memory, `WideRowSort` runs it again unsorted, and divides its rows around pivots until DuckDB can sort each slice. The order and the bytes are the same, so sites with different heaps still agree.
 A row group has as many rows as hold 16 MiB of the longest texts.
 
 Sorting by a hash of the long text was tried first. With 190 MiB it passed on rows of 1,280 bytes, and failed on rows of 6,400.

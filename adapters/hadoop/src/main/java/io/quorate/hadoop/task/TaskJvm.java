@@ -44,7 +44,7 @@ final class TaskJvm {
             String description =
                     context.pathOfFile(Description.FILE).toAbsolutePath().toString();
             String spills = context.spillFolder().toString();
-            new Assignment(type, number, body, places, context.partitions(), description, spills)
+            new ContainerTask(type, number, body, places, context.partitions(), description, spills)
                     .write(container.assignment());
             context.progress();
             Process jvm = start(job, container);

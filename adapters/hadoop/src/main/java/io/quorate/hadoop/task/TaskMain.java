@@ -20,7 +20,7 @@ final class TaskMain {
     /** The argument is the root of the task's {@link Container}. */
     public static void main(String[] arguments) throws IOException, ClassNotFoundException {
         Container container = new Container(Path.of(arguments[0]));
-        Assignment assignment = Assignment.read(container.assignment());
+        ContainerTask assignment = ContainerTask.read(container.assignment());
         byte[] description = Files.readAllBytes(Path.of(assignment.descriptionFile()));
         InputStream fromKernel = new FileInputStream("/dev/fd/3");
         Umbilical kernel =

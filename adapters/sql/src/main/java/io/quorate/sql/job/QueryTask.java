@@ -157,7 +157,7 @@ final class QueryTask {
             if (!TaskDatabase.lacksMemory(e)) {
                 throw e;
             }
-            new SlicedSort(db, "output").run(fragment);
+            new WideRowSort(db, "output").run(fragment);
         }
     }
 

@@ -2,6 +2,7 @@ package io.quorate.protocol.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
@@ -50,6 +51,16 @@ class SpreadGuessesScenarioTest {
     @Test
     void norCanItTellWhetherThatVoteWasRight() {
         assertThat(messagesAfterVotes(guess -> guess >= MOST_GUESSES)).isEqualTo(messagesAfterVotes(guess -> false));
+    }
+
+    /** Pins the reason for which the next test fails. */
+    @Test
+    void aFirstGuessThatHitsLooksLikeACorrectPeersVote() {
+        spoilManyTasks(1);
+
+        assertThatThrownBy(() -> voteOnEachError(guess -> guess == 0))
+                .hasMessageContaining(
+                        "holds a wrong result of task " + errors.get(0).getTask());
     }
 
     /** No vote of f+1 can pass this, as docs/internals/protocol.md proves. */

@@ -15,7 +15,7 @@ import org.apache.hadoop.mapreduce.TaskType;
  * @param partitions how many the job's pairs are divided into
  * @param descriptionFile the path of the job's {@link Description} on this machine
  */
-record Assignment(
+record ContainerTask(
         TaskType type,
         int number,
         HadoopTask.Body body,
@@ -31,9 +31,9 @@ record Assignment(
         }
     }
 
-    static Assignment read(Path file) throws IOException, ClassNotFoundException {
+    static ContainerTask read(Path file) throws IOException, ClassNotFoundException {
         try (ObjectInputStream in = new ObjectInputStream(Files.newInputStream(file))) {
-            return (Assignment) in.readObject();
+            return (ContainerTask) in.readObject();
         }
     }
 }

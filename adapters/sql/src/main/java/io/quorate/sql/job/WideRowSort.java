@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
  *
  * @param target the table to create
  */
-record SlicedSort(DuckDb db, String target) {
+record WideRowSort(DuckDb db, String target) {
     /** A sort holds each row as its key and as its values, and copies both. */
     private static final int SLICES_IN_MEMORY = 16;
 

@@ -1,0 +1,35 @@
+# Checking the fixes after the second release
+
+Models that had not written the code tested `a76fefc3` from outside, and others then tried to break each group of fixes. Each bug has its file in [bugs/](bugs/README.md).
+
+## What the fixes cost the main job
+
+`testing/bench/run sweep --nights ordinary --assignments four-sites --runs 1`, three times in turn on 32 AMD EPYC cores with JDK 25, seeds 4701 and 4702. Every answer was right.
+`df876b5b` has the fixes of the reader of lines, the engine, the stores and the protocol, but not the later ones of the clients and adapters, nor the mending of the testers' finds below.
+
+| Seconds | `a76fefc3` | `df876b5b` |
+|---|---|---|
+| 16 GiB, no fault | 7.05, 6.98, 7.31 | 7.03, 6.82, 7.16 |
+| 16 GiB, a site dark at its first statement | 11.3, 11.1, 11.1 | 12.0, 10.8, 11.0 |
+| 256 MiB, no fault | 1.37, 1.33, 1.29 | 1.33, 1.30, 1.38 |
+
+No cost in time shows. With a site dark, the core-seconds a GB were 11.2 to 11.8 before and 11.4 to 11.9 after. HDFS, Hadoop jobs, streaming and SQL were not timed in this way.
+
+## Checks from outside
+
+| Commit | Check | Seeds | Verdict |
+|---|---|---|---|
+| `a76fefc3` | 1,727 recorded calls under kills, lost stores, HDFS's safe mode and a failing S3 | 920301, 920304, 920305 | No wrong download and no loss. Of 255 promises and clauses, 128 held, 17 were broken by single bugs, and 110 were not tested |
+| `a76fefc3` | 51 settlements and queries under faults, on four, six and seven sites | | All right |
+| `df876b5b` | The four generated nights, 200 MB each, with a site cut off, paused or killed, on local stores and on HDFS | 91101 to 91104, 91201 to 91204 | All right |
+
+## What we learned
+
+The first fix of a kind was seldom the last. Every group of fixes had holes, and most had made some sound work fail: a hard link made a store look like a backup,
+a table with zeros between its fields was taken for UTF-16, and two equal jobs stopped each other's tasks. The authors' own tests had tried what must be refused, and hardly what must still run.
+
+Each existing test that lost lines was read by a model that had not changed it. Three were found weaker:
+
+- `UnreadFilesTest` and `JobsIT` had been given larger hidden files, since small ones had begun to pass.
+- `SpreadGuessesScenarioTest` no longer pinned why the blind guess succeeds. That test is back, beside the one that is expected to fail.
+- `StreamingShellTest` is as strict about dead stages, but six sound commands that ran are now expected to be refused, and two needed `|| return`.
