@@ -17,6 +17,12 @@ final class UnreadFiles {
     /** The shortest valid line has 87 bytes, and zlib packs the most uniform one that we found into 35. */
     private static final int LEAST_PAYMENT_BYTES = 32;
 
+    /** The markers, temporary names and working folders of tools. Any other short file may be a delivery that has just begun. */
+    private static final Pattern OF_A_TOOL =
+            Pattern.compile("(^|/)(_RECEIPT|_SUCCESS|\\.DS_Store|\\.nfs\\p{XDigit}+|\\.[^/]+\\.\\p{Alnum}{6})\\z"
+                    + "|\\.(crc|tmp|part|partial|filepart|swp|_COPYING_)\\z"
+                    + "|(^|/)(\\.[^/]*|_temporary|_logs)/");
+
     /** Hadoop's local file system keeps the checksums of {@code a} in {@code .a.crc}. */
     private static final Pattern CHECKSUMS = Pattern.compile("\\.(.+)\\.crc", Pattern.DOTALL);
 
@@ -44,11 +50,12 @@ final class UnreadFiles {
 
     private static boolean mayHoldPayments(String path, Map<String, Long> lengthsByPath) {
         long lengthBytes = lengthsByPath.get(path);
-        if (lengthBytes < LEAST_PAYMENT_BYTES) {
-            return false;
-        }
         String folder = path.substring(0, path.lastIndexOf('/') + 1);
         String name = path.substring(folder.length());
+        if (lengthBytes == 0
+                || (lengthBytes < LEAST_PAYMENT_BYTES && OF_A_TOOL.matcher(path).find())) {
+            return false;
+        }
         Matcher checksums = CHECKSUMS.matcher(name);
         if (checksums.matches()) {
             Long dataBytes = lengthsByPath.get(folder + checksums.group(1));

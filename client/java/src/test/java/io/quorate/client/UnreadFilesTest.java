@@ -18,7 +18,7 @@ class UnreadFilesTest {
     @Test
     void aSettlementThatWouldPassOverABanksFileIsRefused() {
         for (String path : List.of("_x", ".x", "bank-07/_late.csv", "bank-07/.late.csv", "_bank-07/day.csv")) {
-            assertThatThrownBy(() -> settle(path, 87))
+            assertThatThrownBy(() -> settle(path, 9))
                     .isInstanceOf(QuorateException.class)
                     .hasMessageContaining(path);
         }
@@ -47,7 +47,7 @@ class UnreadFilesTest {
     }
 
     @Test
-    void markersAndFilesTooShortForAPaymentAreNoObstacle() {
+    void emptyFilesAndTheShortFilesOfToolsAreNoObstacle() {
         for (String path : List.of(
                 "_RECEIPT", "a/_SUCCESS", ".a.csv.crc", ".a.csv.Xy12Zq", "_a.tmp", ".drafts/a.csv", "_temporary/0/a")) {
             assertThatCode(() -> settle(path, 9)).as(path).doesNotThrowAnyException();
@@ -72,7 +72,7 @@ class UnreadFilesTest {
 
     @Test
     void anotherJobMayHaveFilesBesideItsInput() {
-        assertThatCode(() -> UnreadFiles.refuseIfPayments("Join", Map.of("_rates", 900L)))
+        assertThatCode(() -> UnreadFiles.refuseIfPayments("Join", Map.of("_rates", 9L)))
                 .doesNotThrowAnyException();
     }
 }

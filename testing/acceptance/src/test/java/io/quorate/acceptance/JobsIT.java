@@ -202,7 +202,7 @@ class JobsIT {
                 .contains("bank 2 is in the format Avro");
         lab.put("unseen", Map.of("_bank", "a line\n"));
         assertRefused("_bank", "submit unseen --input unseen --job settlement");
-        lab.put("half-seen", Map.of("bank 1", "a line\n", "_bank 2", "a line\n".repeat(13)));
+        lab.put("half-seen", Map.of("bank 1", "a line\n", "_bank 2", "a line\n"));
         assertRefused("_bank 2", "submit half-seen --input half-seen --job settlement");
     }
 
