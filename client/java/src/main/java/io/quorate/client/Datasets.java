@@ -157,6 +157,9 @@ final class Datasets {
             throw removed(baseName);
         }
         LocalDataset local = LocalDataset.derive(base, manifestOf(base, deadline), put, without);
+        if (bound.isEmpty()) {
+            TemporaryFiles.refuseToUnmark(name, local, without);
+        }
         bound.ifPresent(dataset -> requireSame(dataset, local.manifestDigest(), local.root()));
         BindDataset.Builder request = BindDataset.newBuilder().setName(name).setBase(baseName);
         request.addAncestorsBuilder().setRoot(base.getRoot()).setManifestDigest(base.getManifestDigest());

@@ -69,8 +69,8 @@ final class ExpectedFiles {
      * @param sha256 gives the checksums of files, in their order
      */
     void requireAmong(Manifest manifest, String subject, Function<List<ManifestFile>, List<ByteString>> sha256) {
-        Map<String, ManifestFile> visible = Maps.filterKeys(
-                Maps.uniqueIndex(manifest.getFilesList(), ManifestFile::getPath), FileNames::countsAsDelivered);
+        Map<String, ManifestFile> all = Maps.uniqueIndex(manifest.getFilesList(), ManifestFile::getPath);
+        Map<String, ManifestFile> visible = Maps.filterKeys(all, FileNames.deliveredAmong(all.keySet())::test);
         Map<String, ManifestFile> filled = Maps.filterValues(visible, file -> file.getLengthBytes() > 0);
         List<String> missing = new ArrayList<>();
         globs.forEach((glob, matcher) -> {

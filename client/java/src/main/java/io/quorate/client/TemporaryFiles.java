@@ -23,9 +23,10 @@ final class TemporaryFiles {
 
     /** A hidden or empty file counts too, since the night would lack the file that it is about to become. */
     static void refuseToAdopt(String dataset, String root, Manifest delivered) {
-        List<String> found = delivered.getFilesList().stream()
-                .map(ManifestFile::getPath)
-                .filter(FileNames::isTemporary)
+        List<String> paths =
+                delivered.getFilesList().stream().map(ManifestFile::getPath).toList();
+        List<String> found = paths.stream()
+                .filter(FileNames.markedUnfinishedBy(paths).or(FileNames::isTemporary))
                 .toList();
         if (!found.isEmpty()) {
             throw QuorateException.refused("dataset " + dataset + " is refused: " + root + describe(found)
@@ -36,14 +37,32 @@ final class TemporaryFiles {
 
     /** Looks only at the files that the client brings, and not at those of a derived dataset's base. */
     static void refuseToUpload(String dataset, LocalDataset local) {
-        List<String> found = local.manifest().getFilesList().stream()
+        List<String> paths = local.manifest().getFilesList().stream()
                 .filter(file -> file.getRoot().isEmpty())
                 .map(ManifestFile::getPath)
-                .filter(path -> !HiddenFiles.isHidden(path) && FileNames.isOfUnfinishedTransfer(path))
+                .toList();
+        List<String> found = paths.stream()
+                .filter(path -> !HiddenFiles.isHidden(path))
+                .filter(FileNames.markedUnfinishedBy(paths).or(FileNames::isOfUnfinishedTransfer))
                 .toList();
         if (!found.isEmpty()) {
             throw QuorateException.refused("dataset " + dataset + " is refused: " + local.folder() + describe(found)
                     + ". Repeat this once each is whole and renamed, or removed");
+        }
+    }
+
+    /** Refuses a correction that drops a transfer's marker but keeps the base's half file, which would then look whole. */
+    static void refuseToUnmark(String dataset, LocalDataset derived, Collection<String> without) {
+        List<String> kept = derived.manifest().getFilesList().stream()
+                .filter(file -> !file.getRoot().isEmpty())
+                .map(ManifestFile::getPath)
+                .filter(FileNames.markedUnfinishedBy(without))
+                .toList();
+        if (!kept.isEmpty()) {
+            throw QuorateException.refused("dataset " + dataset
+                    + " is refused: it would leave out the marker of an unfinished upload, but keep "
+                    + Untrusted.paths(kept)
+                    + ". Leave each out too with --without, or replace it by the whole file with --put");
         }
     }
 
@@ -53,7 +72,8 @@ final class TemporaryFiles {
      */
     static Optional<String> checkInput(String className, String dataset, Collection<String> paths) {
         List<String> found = paths.stream()
-                .filter(path -> !HiddenFiles.isHidden(path) && FileNames.isTemporary(path))
+                .filter(path -> !HiddenFiles.isHidden(path))
+                .filter(FileNames.markedUnfinishedBy(paths).or(FileNames::isTemporary))
                 .toList();
         if (found.isEmpty()) {
             return Optional.empty();

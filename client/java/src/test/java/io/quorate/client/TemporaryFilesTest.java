@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.wire.BindDataset;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
 import java.io.IOException;
@@ -58,6 +59,29 @@ class TemporaryFilesTest extends WithFakeSites {
 
         assertFails(REFUSED, HALF, () -> client.submit(JobRequest.of("count", "second", code), AMPLE));
         assertThat(federation.register).doesNotContainKey("job/count");
+    }
+
+    @Test
+    void theFileBesideAMarkerIsHalfAnUploadToo() throws IOException {
+        deliver(100, "07/a.csv", "b.csv", "b.csv.aria2");
+        Client client = federation.client();
+        assertFails(REFUSED, "b.csv, b.csv.aria2", () -> client.adopt("second", "inbox", AMPLE));
+        assertFails(
+                REFUSED,
+                "lacks b.csv",
+                () -> client.adoptWithTemporaryFiles("second", "inbox", Optional.of(List.of("b.csv")), AMPLE));
+
+        client.adoptWithTemporaryFiles("second", "inbox", Optional.empty(), AMPLE);
+        List<String> marker = List.of("b.csv.aria2");
+        assertFails(REFUSED, "keep b.csv", () -> client.derive("third", "second", Optional.empty(), marker, AMPLE));
+
+        Files.writeString(input.resolve("b.csv"), "whole\n");
+        BindDataset base = BindDataset.newBuilder().setRoot("inbox").build();
+        Manifest delivered = federation.site("a").roots.get("inbox");
+        List<String> both = List.of("b.csv", "b.csv.aria2");
+        TemporaryFiles.refuseToUnmark(
+                "third", LocalDataset.derive(base, delivered, Optional.of(input), marker), marker);
+        TemporaryFiles.refuseToUnmark("third", LocalDataset.derive(base, delivered, Optional.empty(), both), both);
     }
 
     @Test

@@ -2,10 +2,19 @@ package io.quorate.protocol.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FileNamesTest {
+    @Test
+    void aMarkerStandsForTheFileOrFolderBesideIt() {
+        List<String> paths =
+                List.of("07/a", "07/a.aria2", "07/ab", "08/a", "b", "b.lftp-pget-status", "c/d/e", "c.aria2");
+        assertThat(paths).filteredOn(FileNames.markedUnfinishedBy(paths)).containsExactly("07/a", "b", "c/d/e");
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {
@@ -14,6 +23,8 @@ class FileNamesTest {
                 "a.csv.filepart",
                 "A.CSV.FILEPART",
                 "a.csv.part",
+                "a.camt053.part",
+                "day=1/a.csv.upload",
                 "a.csv.gz.tmp",
                 "a.csv.1f3e9b0c.partial",
                 "Unconfirmed 1234.crdownload",
@@ -42,7 +53,19 @@ class FileNamesTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"a.tmp", "a.TMP", "0001.part", "07/tmp/a.csv", "07.tmp/a.csv", ".a.csv.Ab3xQz", "a.csv.6eF1bA2c"
+            strings = {
+                "a.tmp",
+                "a.TMP",
+                "0001.part",
+                "07/tmp/a.csv",
+                "07.tmp/a.csv",
+                ".a.csv.Ab3xQz",
+                "a.csv.6eF1bA2c",
+                "event=user.file.download/part-0",
+                "event=report.csv.upload/part-0",
+                "user.file.part/a",
+                "user.file.download",
+                "sensor.room.temp"
             })
     void aNameThatAPersonMayHaveChosenIsOnlyTemporary(String path) {
         assertThat(FileNames.isOfUnfinishedTransfer(path)).isFalse();

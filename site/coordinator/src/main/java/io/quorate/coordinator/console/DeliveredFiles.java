@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Works out the state of each file under a root, from its listing and the datasets that were made of it. */
 final class DeliveredFiles {
@@ -65,8 +66,9 @@ final class DeliveredFiles {
                 : refused.contains(file.path()) && !hasResult ? State.REFUSED : State.IN;
         State missing =
                 isClosed || now.toEpochMilli() >= told.getExpected().getDueEpochMillis() ? State.LATE : State.AWAITED;
+        Predicate<String> isDelivered = FileNames.deliveredAmong(files.keySet());
         List<StoredFile> counted = files.values().stream()
-                .filter(file -> file.lengthBytes() > 0 && FileNames.countsAsDelivered(file.path()))
+                .filter(file -> file.lengthBytes() > 0 && isDelivered.test(file.path()))
                 .toList();
         Set<StoredFile> unexpected = new LinkedHashSet<>(counted);
         List<Delivery> deliveries = new ArrayList<>();
