@@ -18,4 +18,4 @@ Both readers hand all that they read to `TextScan`. Jobs that find their own rec
 
 ## What it costs
 
-Three fields of one character, each ended by a zero, look like UTF-16 and are refused there. A few ideographs with a bare LF still pass.
+Some [tables with zeros between short fields](zero-separated-table-was-called-utf16.md) look like UTF-16 and are refused there. A few ideographs with a bare LF still pass.

@@ -3,6 +3,7 @@ package io.quorate.kernel;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorate.api.Mapper;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One table of what may have been joined to a text, against mappers of lines and those that find their own records. */
 class JoinedFilesTest extends InputFixture {
@@ -63,6 +65,61 @@ class JoinedFilesTest extends InputFixture {
     @Test
     void deflateThatTheFilesEndCutsShortFailsTheJob() throws IOException {
         assertFails(RECORD + deflate(LINES, 6).substring(0, 200), "compressed data");
+    }
+
+    @Test
+    void deflateWithAnyWindowFailsTheJob() throws IOException {
+        for (int window = 0; window < 7; window++) {
+            for (int level : List.of(0, 3, 6, 9)) {
+                for (String content : List.of("a line\n", LINES.substring(0, 30_000))) {
+                    String packed = deflate(content, level);
+                    // The JDK writes only the largest window, so the header is replaced.
+                    int header = window << 12 | 0x800 | (packed.charAt(1) & 0xC0);
+                    header += 31 - header % 31;
+                    assertFails(
+                            LINES.substring(0, 99_999) + "\n" + (char) (header >> 8) + (char) (header & 0xFF)
+                                    + packed.substring(2),
+                            "compressed data");
+                }
+            }
+        }
+    }
+
+    @Test
+    void paddedTextThatStartsLikeDeflateWithASmallWindowIsRead() throws Exception {
+        for (String name : List.of("(Schön)", "HKB Zürich", "HK2 é", "XGRö", "8OK ä")) {
+            for (String padding : List.of(" ", "0", "-", ",")) {
+                String text = RECORD + name + padding.repeat(200) + "\n";
+                assertThat(read(ofSplits, "a", text)).isEqualTo(text);
+            }
+        }
+    }
+
+    @Test
+    void aTableWithZerosBetweenShortFieldsIsNoWideText() throws Exception {
+        for (String row : List.of("a customer|D|N|7000", "a customer|D|N|7", "a customer|D|N|", "|D|N|a customer")) {
+            String text = LINES.substring(0, 99_999) + "\n" + (row.replace('|', '\0') + "\n").repeat(100);
+            for (String stored : List.of(text, text.substring(0, text.length() - 1))) {
+                assertThat(read(ofSplits, "a", stored)).isEqualTo(stored);
+            }
+        }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aTableOfEvenRowsWithAnEmptyLastFieldIsRead() {
+        assertThatCode(() -> read(ofSplits, "a", "a customer\0D\0N\0\n".repeat(100)))
+                .doesNotThrowAnyException();
+    }
+
+    @Test
+    void oneShortLineOfWideTextFailsTheJob() throws IOException {
+        for (String encoding : List.of("UTF-16LE", "UTF-16BE", "UTF-32LE", "UTF-32BE")) {
+            for (String line : List.of("70\n", "700", "700 €\n")) {
+                assertFails(
+                        LINES.substring(0, 99_999) + "\n" + new String(line.getBytes(encoding), ISO_8859_1), "UTF-16");
+            }
+        }
     }
 
     @Test

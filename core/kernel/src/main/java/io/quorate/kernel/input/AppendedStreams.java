@@ -7,6 +7,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.zip.DataFormatException;
 import java.util.zip.Inflater;
 
@@ -28,21 +29,20 @@ final class AppendedStreams {
 
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-    /** The first two bytes of gzip, bzip2, zstd, pzstd, xz, LZ4, LZMA, legacy LZ4 and zip, and of deflate at each level. */
+    /** The first two bytes of gzip, bzip2, zstd, pzstd, xz, LZ4, LZMA, legacy LZ4 and zip, and of deflate at each level and window. */
     private static final BitSet FIRST_PAIRS = new BitSet();
 
     static {
-        List.of(0x1f8b, 0x425a, 0x28b5, 0x502a, 0xfd37, 0x0422, 0x5d00, 0x0221, 0x504b, 0x7801, 0x785e, 0x789c, 0x78da)
+        List.of(0x1f8b, 0x425a, 0x28b5, 0x502a, 0xfd37, 0x0422, 0x5d00, 0x0221, 0x504b)
                 .forEach(FIRST_PAIRS::set);
+        IntStream.range(0, 0x8000).filter(AppendedStreams::isZlibHeader).forEach(FIRST_PAIRS::set);
     }
 
     private AppendedStreams() {}
 
     /** Asked for every line, so it looks at two bytes of most. */
     static boolean startsAt(byte[] bytes, int start, int limit) {
-        return limit - start >= 2
-                && FIRST_PAIRS.get((bytes[start] & 0xFF) << 8 | (bytes[start + 1] & 0xFF))
-                && isStream(bytes, start, limit);
+        return limit - start >= 2 && FIRST_PAIRS.get(pairAt(bytes, start)) && isStream(bytes, start, limit);
     }
 
     /** Whether compressed data starts anywhere from {@code from} up to {@code to}. */
@@ -92,8 +92,33 @@ final class AppendedStreams {
         return (word | (word - 0x0909090909090909L)) & 0x8080808080808080L;
     }
 
+    private static int pairAt(byte[] bytes, int start) {
+        return (bytes[start] & 0xFF) << 8 | (bytes[start + 1] & 0xFF);
+    }
+
+    /** By RFC 1950: the method deflate, a window of up to 32 KiB, no preset dictionary, and the right check bits. */
+    private static boolean isZlibHeader(int pair) {
+        return (pair & 0x8F20) == 0x0800 && pair % 31 == 0;
+    }
+
+    /**
+     * The headers of the smaller windows, such as {@code HK} and {@code (S}, are everyday text, and padding after them
+     * can decode as fixed codes without end. Of real codes, one byte in 14 is a control above the CR.
+     */
+    private static boolean mayBePaddedText(byte[] bytes, int start, int length) {
+        boolean hasFixedCodes = (bytes[start + 2] & 0b110) == 0b010;
+        return bytes[start] != 'x'
+                && hasFixedCodes
+                && IntStream.range(start, start + length).noneMatch(index -> bytes[index] > '\r' && bytes[index] < ' ');
+    }
+
+    /** An uncompressed block starts with its length and the complement of that, which may happen to be UTF-8. */
+    private static boolean hasStoredBlock(byte[] bytes, int start, int length) {
+        return length >= 7 && (pairAt(bytes, start + 3) ^ pairAt(bytes, start + 5)) == 0xFFFF;
+    }
+
     private static boolean isStream(byte[] bytes, int start, int limit) {
-        return bytes[start] == 'x'
+        return isZlibHeader(pairAt(bytes, start))
                 ? isDeflate(bytes, start, Math.min(LOOKAHEAD_BYTES, limit - start))
                 : CompressionFormat.startingAt(bytes, start, limit).isPresent();
     }
@@ -103,7 +128,9 @@ final class AppendedStreams {
         String first = new String(bytes, start, Math.min(length, TELLING_BYTES), UTF_8);
         // The last character may be one that was cut.
         int lastWhole = first.length() - (length > TELLING_BYTES ? 2 : 1);
-        if (first.indexOf('\0') < 0 && first.lastIndexOf('\ufffd', lastWhole) < 0) {
+        if (first.indexOf('\0') < 0
+                && first.lastIndexOf('\ufffd', lastWhole) < 0
+                && !hasStoredBlock(bytes, start, length)) {
             return false;
         }
         Inflater inflater = new Inflater();
@@ -113,7 +140,10 @@ final class AppendedStreams {
             while (inflater.inflate(content) > 0) {
                 // Only whether it can be decoded matters.
             }
-            return inflater.finished() || (inflater.needsInput() && length >= LEAST_CUT_DEFLATE_BYTES);
+            return inflater.finished()
+                    || (inflater.needsInput()
+                            && length >= LEAST_CUT_DEFLATE_BYTES
+                            && !mayBePaddedText(bytes, start, length));
         } catch (DataFormatException notDeflate) {
             return false;
         } finally {

@@ -99,7 +99,8 @@ final class TextScan {
         if (check == TextCheck.LINES && lineHasZero) {
             throw new UnreadableInputException(path, TextCheck.ZERO_AT_LINE_END);
         }
-        if (check == TextCheck.OWN_RECORDS) {
+        // A last LF that is wide has been judged by the zero before it.
+        if (check == TextCheck.OWN_RECORDS && limit > start && bytes[limit - 1] != '\n') {
             refuseWideTextAround(bytes, start, limit, limit);
         }
     }

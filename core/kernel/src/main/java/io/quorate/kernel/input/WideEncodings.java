@@ -20,6 +20,16 @@ final class WideEncodings {
                     + "|(?:[^\\x00]{2}\\x00\\x00){3}",
             Pattern.DOTALL);
 
+    /** More wide characters in a row than a table's short fields are likely to imitate, or a whole line of them in either byte order. */
+    private static final Pattern WIDE_RUN = Pattern.compile("(?:[^\\x00]\\x00(?:\\x00\\x00)?){6,}|\\r\\x00{1,3}\\n"
+            + "|(?:[^\\x00]{2}\\x00\\x00){3,}(?:\\n\\x00)?"
+            + "|(?<=\\n)(?:[^\\x00]\\x00(?:\\x00\\x00)?){2,}(?:\\n\\x00|\\z)"
+            + "|(?<=\\n)(?:\\x00(?:\\x00\\x00)?[^\\x00]){2,}(?:\\x00{1,3}\\n|\\z)");
+
+    /** A control other than zero and white space, or bytes that are no UTF-8 and were not cut by the stretch's edges. */
+    private static final Pattern NO_FIELD_TEXT =
+            Pattern.compile("[\\x01-\\x08\\x0e-\\x1f]|[^\\ufffd]\\ufffd+[^\\ufffd]");
+
     /** Ideographs show only as bytes that are no UTF-8. So do other alphabets in single bytes, so this counts only at a zero beside a LF. */
     private static final int LEAST_BAD_BYTES = 8;
 
@@ -31,7 +41,16 @@ final class WideEncodings {
                 Arrays.copyOfRange(bytes, Math.max(start, index - NEARBY_BYTES), Math.min(limit, index + NEARBY_BYTES));
         return TextCheck.has(nearby, '\0')
                 && (WIDE_CHARACTERS.matcher(new String(nearby, ISO_8859_1)).find()
-                        || (index < limit && count(new String(nearby, UTF_8), "\ufffd") >= LEAST_BAD_BYTES));
+                        || (index < limit && count(new String(nearby, UTF_8), "\ufffd") >= LEAST_BAD_BYTES))
+                && !mayBeFields(nearby, Math.min(index - start, NEARBY_BYTES));
+    }
+
+    /** Fields of one character between zeros look like wide text. So amid sound UTF-8, only a run that reaches {@code index} counts. */
+    private static boolean mayBeFields(byte[] nearby, int index) {
+        return !NO_FIELD_TEXT.matcher(new String(nearby, UTF_8)).find()
+                && WIDE_RUN.matcher(new String(nearby, ISO_8859_1))
+                        .results()
+                        .noneMatch(run -> run.start() <= index && run.end() >= index - 1);
     }
 
     static Optional<String> ofMark(byte[] head) {

@@ -1,0 +1,24 @@
+# A table with zeros between its fields was called UTF-16
+
+## How it showed
+
+An ASCII table with two adjacent fields of one letter failed Hadoop and streaming jobs. A model that tested the fixes to input from outside found it.
+
+## The cause
+
+Three characters that were each followed by a zero counted as wide text anywhere near the file's end, or near a zero beside a LF.
+
+## The fix
+
+The end of a file is not judged if it is a narrow LF. Amid sound UTF-8, the wide characters must reach the place that is judged, and be six in a row or a whole line.
+
+## The test
+
+`JoinedFilesTest.aTableWithZerosBetweenShortFieldsIsNoWideText`. `oneShortLineOfWideTextFailsTheJob` guards the other side.
+
+## What it costs
+
+Up to five wide ASCII characters that are joined to an unended line pass. Rows with only fields of one character, or six of them, are still refused where a zero touches a LF or the last line is unended.
+
+One case is open, in the separate check of a file's head: rows that all have the same even length and an empty last field are called UTF-16BE, since they are also well-formed lines of ideographs.
+The new test met it, and no fix was tried. `aTableOfEvenRowsWithAnEmptyLastFieldIsRead` shows it, and is expected to fail.
