@@ -9,13 +9,14 @@ It caught up from b and c, and was free to vote on that name again.
 
 A site that has no reason to distrust its journal hears 2f peers, and the only mark that exposes it may be at another.
 
-## The fix
+## The attempt
 
-[A store that was copied is now known as one](rebuild-from-backups.md). Its site hears as many peers as one with a lost disk, which is all three of four, so any correct peer's mark exposes the journal.
+A site whose [store looked like a copy](rebuild-from-backups.md) was made to hear all three peers, so that any correct peer's mark exposed its journal.
+That [stopped sound sites](hard-link-backup-stopped-a-restart.md), and was undone.
 
 ## What stays open
 
-A site that is put back to a snapshot of its whole disk, or that gets back only its journal from a time since the last decision, still passes for one that was restarted.
+A site whose journal and store are put back together, from a backup or a snapshot, or that gets back only its journal from a time since the last decision, passes for one that was restarted.
 
 For a snapshot no rule for catching up can help. Take two runs. In one, a stops at some moment, and restarts while d is dark for good. In the other, a goes on to send a vote that only d receives, is put back to that moment, and d is slow.
 Sites a, b and c have the same disks and messages in both. In the first, a must vote, since one dark site may not stop the others; so it votes in the second too. Writing each vote to the store first would not help, since the snapshot has the store.
@@ -26,8 +27,4 @@ Such a site counts among the f until the names that were open are bound, so a na
 
 ## The tests
 
-`RebuildScenarioTest.aSiteWhoseStoreIsACopyHearsEveryPeerBeforeItTrustsItsJournal`. `soDoesASiteThatWasRolledBackToASnapshot` is expected to fail.
-
-## What it costs
-
-A site whose store was moved to another disk needs all three peers for its first start.
+`RebuildScenarioTest.aSiteThatWasRolledBackWaitsForTheOnlyPeerThatHasItsVote` is expected to fail.

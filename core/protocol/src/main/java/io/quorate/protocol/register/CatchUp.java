@@ -215,9 +215,6 @@ final class CatchUp {
         if (site.disk().isOld()) {
             return "its journal is empty or older than its last vote";
         }
-        if (mayBeFromABackup()) {
-            return "its store is a copy, and its journal may be one too";
-        }
         return site.host().isStoreChecked()
                 ? "it has just started"
                 : "it has just started, and its store has not answered";
@@ -265,7 +262,7 @@ final class CatchUp {
             int sites = restsOnCopies() ? site.federation().size() : site.allButFaulty();
             return sites - (memory() == Memory.UNPROVEN ? 0 : 1);
         }
-        int peers = (site.disk().isOld() || mayBeFromABackup())
+        int peers = site.disk().isOld()
                 ? site.peersAfterLoss()
                 : 2 * site.federation().faults();
         return isJournalUnsuspected() ? peers : Math.max(1, peers);
@@ -282,11 +279,6 @@ final class CatchUp {
                 .toList();
         int tolerated = site.federation().faults() + Math.max(0, memories.size() - site.allButFaulty());
         return !site.disk().acceptsOldStores() && Collections.frequency(memories, Memory.READ_FROM_COPY) > tolerated;
-    }
-
-    /** The journal may have been restored with the store, and any one peer may have the only mark that shows it. */
-    private boolean mayBeFromABackup() {
-        return site.host().isStoreACopy() && !site.disk().acceptsOldStores();
     }
 
     private List<OpenNames> reports() {

@@ -55,9 +55,6 @@ public final class Register {
         /** Whether the journal has been compared with the site's store since the start. */
         boolean isStoreChecked();
 
-        /** Whether the site's store was found to be a copy, such as a backup. */
-        boolean isStoreACopy();
-
         /** What the site's store counts for in a rebuild. */
         StoreVerdict storeVerdict();
 

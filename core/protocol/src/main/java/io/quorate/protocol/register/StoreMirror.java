@@ -156,10 +156,6 @@ public final class StoreMirror {
         return isReconciled;
     }
 
-    public boolean isCopy() {
-        return head.filter(it -> it.getCopied() && !it.getOfEarlierRelease()).isPresent();
-    }
-
     public StoreVerdict verdict() {
         if (!isReconciled || !unread.isEmpty()) {
             return StoreVerdict.UNREAD;

@@ -422,11 +422,6 @@ public final class Site implements SiteCore {
         }
 
         @Override
-        public boolean isStoreACopy() {
-            return mirror.isCopy();
-        }
-
-        @Override
         public StoreVerdict storeVerdict() {
             return mirror.verdict();
         }

@@ -168,11 +168,6 @@ final class Node implements Register.Host {
     }
 
     @Override
-    public boolean isStoreACopy() {
-        return false;
-    }
-
-    @Override
     public StoreVerdict storeVerdict() {
         return StoreVerdict.UNREAD;
     }

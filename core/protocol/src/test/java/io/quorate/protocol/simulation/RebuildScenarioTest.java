@@ -521,24 +521,22 @@ class RebuildScenarioTest {
     }
 
     @Test
-    void aSiteWhoseStoreIsACopyHearsEveryPeerBeforeItTrustsItsJournal() {
-        Node site = restoreWithAVoteThatOnlyDHas(true);
-        assertThat(site.isCaughtUp()).isFalse();
-        assertThat(site.core().registerTrouble().orElseThrow()).contains("its store is a copy", "waits for d");
+    void aSiteWhoseStoreLooksLikeACopyRestartsBesideADarkSite() {
+        Node site = scenario.site("a");
+        scenario.pass(MINUTE);
+        sites("ad").forEach(Node::crash);
+        site.store().decisions.changeHead(head -> head.setCopied(true));
+        site.start();
+        scenario.pass(MINUTE);
 
-        scenario.site("d").start();
-        scenario.await(site::isReady);
+        assertThat(site.isCaughtUp()).isTrue();
     }
 
     @Test
     @ExpectedToFail(
-            value = "a snapshot of a whole site cannot be told from a restart",
+            value = "a site that was put back whole cannot be told from one that was restarted",
             withExceptions = AssertionError.class)
-    void soDoesASiteThatWasRolledBackToASnapshot() {
-        assertThat(restoreWithAVoteThatOnlyDHas(false).isCaughtUp()).isFalse();
-    }
-
-    private Node restoreWithAVoteThatOnlyDHas(boolean isCopy) {
+    void aSiteThatWasRolledBackWaitsForTheOnlyPeerThatHasItsVote() {
         Node site = scenario.site("a");
         backUp();
         sites("bc").forEach(Node::crash);
@@ -546,10 +544,10 @@ class RebuildScenarioTest {
         scenario.pass(MINUTE);
         sites("ad").forEach(Node::crash);
         site.replaceJournal(journalBackups.get(site));
-        site.store().decisions.changeHead(head -> head.setCopied(isCopy));
         sites("abc").forEach(Node::start);
         scenario.pass(MINUTE);
-        return site;
+
+        assertThat(site.isCaughtUp()).isFalse();
     }
 
     @Test
