@@ -11,6 +11,7 @@ import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Expiries;
+import io.quorate.protocol.model.FileNames;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Priority;
@@ -231,6 +232,12 @@ final class Datasets {
                 priority);
         DatasetWitnesses.Agreement agreement = surveys.collectDelivered("dataset " + name, bound.isPresent(), deadline);
         BindDataset.Builder request = BindDataset.newBuilder().setName(name).setRoot(root);
+        if (bound.isPresent() && differOnlyInHiddenFiles(bound.get(), withFiles(request, agreement), deadline)) {
+            return new Holding(
+                    Dataset.of(find(name, deadline)),
+                    List.copyOf(agreement.statements().keySet()),
+                    agreement.others());
+        }
         if (bound.isEmpty() && temporary == TemporaryFiles.Adoption.REFUSE) {
             TemporaryFiles.refuseToAdopt(name, root, manifestOf(withFiles(request, agreement), deadline));
         }
@@ -249,6 +256,18 @@ final class Datasets {
                 manifestOf(dataset, deadline),
                 subject,
                 new SiteChecksums(sites, dataset.getRoot(), priority, deadline)::of);
+    }
+
+    private boolean differOnlyInHiddenFiles(BindDataset bound, BindDataset found, Deadline deadline) {
+        return !bound.getManifestDigest().equals(found.getManifestDigest())
+                && visibleIn(manifestOf(bound, deadline)).equals(visibleIn(manifestOf(found, deadline)));
+    }
+
+    /** No job reads a delivered file with a hidden name, so it may change or go once the dataset is bound. */
+    static List<ManifestFile> visibleIn(Manifest manifest) {
+        return manifest.getFilesList().stream()
+                .filter(file -> !FileNames.isHidden(file.getPath()))
+                .toList();
     }
 
     Refilled refill(String name, String site, Deadline deadline) {

@@ -18,20 +18,33 @@ record SiteChecksums(Sites sites, String root, Priority priority, Deadline deadl
 
     /** In the order of the files. */
     List<ByteString> of(List<ManifestFile> files) {
-        int longest =
-                files.stream().mapToInt(ManifestFile::getSerializedSize).max().orElse(1);
         List<ByteString> checksums = new ArrayList<>();
-        Lists.partition(files, Math.min(Limits.MAX_CHECKSUMMED_FILES, MAX_REQUEST_BYTES / longest))
-                .forEach(batch -> checksums.addAll(ofBatch(batch)));
+        requestsFor(files).forEach(request -> checksums.addAll(ofBatch(request)));
         return checksums;
     }
 
-    private List<ByteString> ofBatch(List<ManifestFile> files) {
-        ChecksumFiles request = ChecksumFiles.newBuilder()
-                .setRoot(root)
-                .addAllFiles(files)
-                .setPriority(priority.number())
-                .build();
+    /** Has one site read the bound bytes of its own copies. The call fails if any are missing or changed. */
+    void verifyAt(SiteConnection site, List<ManifestFile> files) {
+        // A site never answers from memory for a file that names the root.
+        requestsFor(files.stream()
+                        .map(file -> file.toBuilder().setRoot(root).build())
+                        .toList())
+                .forEach(request -> site.files().checksum(request));
+    }
+
+    private List<ChecksumFiles> requestsFor(List<ManifestFile> files) {
+        int longest =
+                files.stream().mapToInt(ManifestFile::getSerializedSize).max().orElse(1);
+        return Lists.transform(
+                Lists.partition(files, Math.min(Limits.MAX_CHECKSUMMED_FILES, MAX_REQUEST_BYTES / longest)),
+                batch -> ChecksumFiles.newBuilder()
+                        .setRoot(root)
+                        .addAllFiles(batch)
+                        .setPriority(priority.number())
+                        .build());
+    }
+
+    private List<ByteString> ofBatch(ChecksumFiles request) {
         String subject = "the checksums under " + root;
         try (QuorumCall<List<ByteString>> quorumCall =
                         sites.quorumCall(site -> site.files().checksum(request).getSha256List());

@@ -239,6 +239,40 @@ class DatasetsTest extends WithFakeSites {
     }
 
     @Test
+    void aHiddenFileMayGoBeforeARefillOrARepeatedAdopt() {
+        deliver(8, 8, 8, 8);
+        federation
+                .sites
+                .values()
+                .forEach(site -> site.roots.compute(
+                        "inbox",
+                        (root, files) -> files.toBuilder()
+                                .addFiles(0, files.getFiles(0).toBuilder().setPath(".lock"))
+                                .build()));
+        Dataset bound = federation.client().adopt("second", "inbox", AMPLE).dataset();
+        deliver(8, 8, 8, 7);
+
+        assertThat(federation.client().refill("second", "a", AMPLE).lack()).isEmpty();
+        assertThat(federation.client().refill("second", "d", AMPLE).lack().orElseThrow())
+                .contains("other bytes in lines");
+        assertThat(federation.client().adopt("second", "inbox", AMPLE).dataset())
+                .isEqualTo(bound);
+    }
+
+    @Test
+    void refillGoesByTheBoundBytesOfAGrownFileAndBesideABrokenLink() {
+        deliver(9, 8, 8, 8);
+        federation.client().adopt("second", "inbox", AMPLE);
+        federation.site("b").surveyFailure = Optional.of(Status.INVALID_ARGUMENT.withDescription("a broken link"));
+
+        for (String site : List.of("a", "b")) {
+            assertThat(federation.client().refill("second", site, AMPLE).lack()).isPresent();
+            federation.site(site).intact.add("lines");
+            assertThat(federation.client().refill("second", site, AMPLE).lack()).isEmpty();
+        }
+    }
+
+    @Test
     void adoptIsRefusedWhenTooFewSitesAgree() {
         assertFails(REFUSED, "no such folder", () -> federation.client().adopt("second", "inbox", AMPLE));
         deliver(9, 9, 8, 8);

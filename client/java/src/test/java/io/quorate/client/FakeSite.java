@@ -21,6 +21,8 @@ import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Outlines;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.model.Unpadded;
+import io.quorate.protocol.wire.ChecksumFiles;
+import io.quorate.protocol.wire.Checksummed;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.HoldingStatement;
 import io.quorate.protocol.wire.JobView;
@@ -57,6 +59,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -73,6 +76,10 @@ final class FakeSite {
     final Map<ByteString, ByteString> blobs = new ConcurrentHashMap<>();
     final Map<String, ByteString> parts = new ConcurrentHashMap<>();
     final Map<String, Manifest> roots = new ConcurrentHashMap<>();
+
+    /** The paths of the files whose bound bytes pass when they are read by name. */
+    final Set<String> intact = ConcurrentHashMap.newKeySet();
+
     final Map<ByteString, ByteString> contents = new ConcurrentHashMap<>();
     final List<String> received = new CopyOnWriteArrayList<>();
     final AtomicInteger uploads = new AtomicInteger();
@@ -345,6 +352,18 @@ final class FakeSite {
         @Override
         public void survey(SurveyRequest request, StreamObserver<SurveyReply> out) {
             var unused = hashed.thenRun(() -> answer(request, out));
+        }
+
+        @Override
+        public void checksum(ChecksumFiles request, StreamObserver<Checksummed> out) {
+            request.getFilesList().stream()
+                    .filter(file -> file.getRoot().equals(request.getRoot()) && !intact.contains(file.getPath()))
+                    .findFirst()
+                    .ifPresentOrElse(
+                            file -> out.onError(Status.NOT_FOUND
+                                    .withDescription("other bytes in " + file.getPath())
+                                    .asException()),
+                            () -> stream(List.of(Checksummed.getDefaultInstance()), out));
         }
 
         private void answer(SurveyRequest request, StreamObserver<SurveyReply> out) {

@@ -85,7 +85,10 @@ final class HashingJob {
         }
     }
 
-    /** Reads only the files whose checksums the store does not remember. */
+    /**
+     * A checksum that the store remembers says nothing of the present copy. So a file that itself names the request's root,
+     * as in a refill, is always read. Any other is read only if its checksum is not remembered.
+     */
     Checksummed checksum(ChecksumFiles request) {
         Map<ManifestFile, ByteString> known = new HashMap<>();
         Function<List<HashingStep>, Optional<String>> failureOf = steps -> {
@@ -100,9 +103,12 @@ final class HashingJob {
             return Optional.empty();
         };
         List<ManifestFile> files = request.getFilesList();
+        List<ManifestFile> recallable = files.stream()
+                .filter(file -> !file.getRoot().equals(request.getRoot()))
+                .toList();
         Checksummed.Builder answer = Checksummed.newBuilder().setRequest(request.getRequest());
         failureOf
-                .apply(Lists.partition(files, RECALLS_PER_STEP).stream()
+                .apply(Lists.partition(recallable, RECALLS_PER_STEP).stream()
                         .<HashingStep>map(some -> new HashingStep.RecallChecksums(List.copyOf(some)))
                         .toList())
                 .or(() -> failureOf.apply(files.stream()
