@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** A site's state folder, locked: two coordinators on one journal would sign contradicting votes. */
@@ -42,7 +43,7 @@ final class StateFolder implements AutoCloseable {
 
     /** Sends SIGTERM to the folder's coordinator, if it has one, and returns once that and its engine are gone. */
     static void stopOwner(Path folder) throws IOException, InterruptedException {
-        if (Files.exists(folder.resolve("coordinator.pid")) && Files.exists(lockIn(folder))) {
+        if (Files.exists(lockIn(folder))) {
             stopLockHolder(folder);
         }
         // A coordinator whose files were deleted has left no process ID, but still has its lock open.
@@ -59,8 +60,12 @@ final class StateFolder implements AutoCloseable {
     }
 
     private static boolean hasOpen(ProcessHandle process, String file) {
+        return hasDescriptor(process, descriptor -> leadsTo(descriptor, file));
+    }
+
+    private static boolean hasDescriptor(ProcessHandle process, Predicate<Path> wanted) {
         try (Stream<Path> descriptors = Files.list(Path.of("/proc", Long.toString(process.pid()), "fd"))) {
-            return descriptors.anyMatch(descriptor -> leadsTo(descriptor, file));
+            return descriptors.anyMatch(wanted);
         } catch (IOException | UncheckedIOException goneOrAnotherUsers) {
             return false;
         }
@@ -78,13 +83,36 @@ final class StateFolder implements AutoCloseable {
         try (FileChannel lock = FileChannel.open(lockIn(folder), WRITE)) {
             // Only while the lock is held is the process ID known not to have been reused.
             if (lock.tryLock() == null) {
-                long pid = Long.parseLong(
-                        Files.readString(folder.resolve("coordinator.pid")).strip());
+                long pid = pidOfLockHolder(folder);
                 if (!ProcessHandle.of(pid).map(ProcessHandle::destroy).orElse(false)) {
                     throw new IOException("process " + pid + " cannot be signalled; run this as the site's user");
                 }
                 lock.lock();
             }
+        }
+    }
+
+    private static long pidOfLockHolder(Path folder) throws IOException {
+        Path pidFile = folder.resolve("coordinator.pid");
+        if (Files.exists(pidFile)) {
+            return Long.parseLong(Files.readString(pidFile).strip());
+        }
+        String lock = lockIn(folder).toFile().getCanonicalPath();
+        return ProcessHandle.allProcesses()
+                .filter(each -> hasDescriptor(each, descriptor -> leadsTo(descriptor, lock) && holdsLock(descriptor)))
+                .findAny()
+                .orElseThrow(() -> new IOException(
+                        "the process that holds " + lock + " cannot be found; run this as the site's user"))
+                .pid();
+    }
+
+    /** Others, such as a backup, may have the file open too. */
+    private static boolean holdsLock(Path descriptor) {
+        try {
+            return Files.readString(descriptor.resolveSibling("../fdinfo/" + descriptor.getFileName()))
+                    .contains("\nlock:");
+        } catch (IOException closedMeanwhile) {
+            return false;
         }
     }
 

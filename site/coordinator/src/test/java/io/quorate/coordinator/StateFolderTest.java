@@ -1,6 +1,7 @@
 package io.quorate.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -8,6 +9,34 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class StateFolderTest {
+    @Test
+    void stoppingASiteWithoutAPidFileEndsOnlyTheHolderOfItsLock(@TempDir Path state) throws Exception {
+        Path lock = StateFolder.lockIn(state);
+        Path source = Files.writeString(
+                state.resolve("Holder.java"),
+                "class Holder { public static void main(String[] a) throws Exception {"
+                        + " try (var file = new java.io.FileOutputStream(a[0])) {"
+                        + " file.getChannel().lock(); System.out.println(); System.in.read(); } } }");
+        Process bystander =
+                new ProcessBuilder("cat").redirectOutput(lock.toFile()).start();
+        Process coordinator = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        source.toString(),
+                        lock.toString())
+                .start();
+        try {
+            assertThat(coordinator.getInputStream().read()).isNotNegative();
+
+            StateFolder.stopOwner(state);
+
+            assertThatCode(() -> StateFolder.lock(state).close()).doesNotThrowAnyException();
+            assertThat(bystander.isAlive()).isTrue();
+        } finally {
+            coordinator.destroyForcibly();
+            bystander.destroyForcibly();
+        }
+    }
+
     @Test
     void stoppingASiteEndsACoordinatorWhoseStateWasDeleted(@TempDir Path state) throws Exception {
         Path lock = StateFolder.lockIn(state);
