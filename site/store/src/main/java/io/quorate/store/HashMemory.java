@@ -82,6 +82,15 @@ public final class HashMemory {
         return unchanged;
     }
 
+    /** What each file was when it was last hashed, by path, whatever has happened to it since. */
+    public Map<String, ManifestFile> lastHashed(String root) throws IOException {
+        Map<String, ManifestFile> files = new HashMap<>();
+        read(StorePaths.hashed(root))
+                .getFilesList()
+                .forEach(each -> files.put(each.getFile().getPath(), each.getFile()));
+        return files;
+    }
+
     /**
      * Replaces what is remembered of the manifest's files, but for those that have changed since they were listed.
      *

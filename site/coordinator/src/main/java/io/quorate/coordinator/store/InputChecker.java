@@ -40,11 +40,13 @@ final class InputChecker {
     private final Inputs inputs;
     private final HashMemory memory;
     private final ManifestCache manifests;
+    private final ChangedFiles changedFiles;
 
     InputChecker(Store store, ManifestCache manifests) {
         this.inputs = store.inputs();
         this.memory = store.hashMemory();
         this.manifests = manifests;
+        this.changedFiles = new ChangedFiles(inputs, memory);
     }
 
     InputChecked check(CheckInput command) throws IOException {
@@ -64,6 +66,11 @@ final class InputChecker {
                         && !passesSpotCheck(command.getRoot(), file)) {
                     found.setUnprovenPath(file.getPath());
                 }
+            }
+            if (found.getMissingBytes() == 0 && found.getChangedPath().isEmpty()) {
+                changedFiles
+                        .firstAmong(files.getKey(), files.getValue(), repaired)
+                        .ifPresent(found::setChangedPath);
             }
         }
 
