@@ -15,6 +15,7 @@ import io.quorate.transport.wire.FileSample;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a submission makes of the map outputs that sites say they keep. */
 class KeptLayoutsTest extends WithFakeSites {
@@ -93,6 +94,18 @@ class KeptLayoutsTest extends WithFakeSites {
         assertThat(audit.getSpecification())
                 .isEqualTo(submit(striped("settled")).getSpecification());
         assertThat(audit.hasAssignment()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an audit prefers any job with a kept layout to the one of its own options",
+            withExceptions = AssertionError.class)
+    void anAuditPassesOverALaterPreparedJobWithOtherOptions() {
+        SubmitJob night = submit(striped("settled"));
+        keep("m", 5, "a", "b", "c", "d");
+        var unused = submit(striped("other").stripes(2).partitions(6));
+
+        assertThat(submit(striped("audit").noReuse()).getSpecification()).isEqualTo(night.getSpecification());
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.quorate.sql.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorate.sql.RefusedQueryException;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Queries whose plan hides something that the text says, or that are unusually long or deep. */
 class QueryFormsTest {
@@ -60,6 +62,16 @@ class QueryFormsTest {
     void theClockIsRefusedWhereItWouldBecomeAConstant(String keyword) {
         assertRefused("SELECT string_agg(n::VARCHAR, " + keyword + "::VARCHAR) FROM t", "differs between sites");
         assertRefused("SELECT n FROM t LIMIT length(" + keyword + "::VARCHAR)", "differs between sites");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the search for remainders of decimals rewrites the two spellings differently",
+            withExceptions = AssertionError.class)
+    void aGroupsCastMayBeSpeltInTwoWaysBesideARemainder() {
+        assertThatCode(() -> assertPlainDuckDbsRows(
+                        "SELECT CAST(k AS DOUBLE), sum(n) % 7.5 FROM t GROUP BY k::DOUBLE ORDER BY 1"))
+                .doesNotThrowAnyException();
     }
 
     @Test
