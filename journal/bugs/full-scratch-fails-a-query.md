@@ -10,14 +10,14 @@ A model that tested the engine from outside found it.
 
 DuckDB limits its spills to 90% of the free space, and reports that limit as a lack of memory, on which sites vote.
 
-## The attempt
+## The fix
 
-The bug is open. A limit above any disk's size was given as a property of the connection. DuckDB shows that setting, but on small disks it still stopped at 90% of the free space.
-The next thing to try is `SET`, once the database is open. A failed commit, which hides the class of its cause, now counts as the machine's trouble.
+At first a limit above any disk's size was given as a property of the connection. DuckDB shows that setting, but on small disks it still stopped at 90% of the free space.
+With `SET`, once the database is open, DuckDB meets the full disk, and the query commits once there is room. A failed commit, which hides the class of its cause, now counts as the machine's trouble.
 
 ## The test
 
-`TaskResourcesTest.onlyTheDiskLimitsWhatDuckDbSpills` checks only the setting, and so passes although the bug is there. Filling a disk takes a mount.
+`TaskResourcesTest.onlyTheDiskLimitsWhatDuckDbSpills` checks only the setting, so it fails on the release but would pass with the first attempt. Filling a disk takes a mount, so the fix was shown only by hand, on a lab with small disks.
 
 ## What it costs
 

@@ -55,6 +55,9 @@ public final class DuckDb implements AutoCloseable {
         this.heartbeat = heartbeat;
         this.connection = connect(folder, memoryBytes);
         try {
+            // More than any disk has. DuckDB reports this limit as a lack of memory, and sites would vote on that.
+            // As a property of the connection it has no effect.
+            execute("SET max_temp_directory_size = '1000000TB'");
             execute("SET TimeZone = 'UTC'; SET Calendar = 'gregorian'; SET allowed_directories = [" + literal(folder)
                     + "]; SET enable_external_access = false");
             String version = value("SELECT version()");
@@ -72,8 +75,6 @@ public final class DuckDb implements AutoCloseable {
         settings.put("threads", "1");
         settings.put("memory_limit", memoryBytes + "B");
         settings.put("temp_directory", folder.resolve("spill").toString());
-        // More than any disk has. DuckDB reports this limit as a lack of memory, and sites would vote on that.
-        settings.put("max_temp_directory_size", "1000000TB");
         settings.put("autoinstall_known_extensions", "false");
         settings.put("autoload_known_extensions", "false");
         settings.put("enable_external_file_cache", "false");
