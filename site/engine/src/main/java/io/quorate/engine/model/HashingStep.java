@@ -21,7 +21,12 @@ public sealed interface HashingStep extends Serializable {
     record StoreManifest(String root, Manifest manifest, Map<String, String> stamps) implements HashingStep {}
 
     /** Needs no other step. Its result is remembered. */
-    record Checksum(String root, ManifestFile file) implements HashingStep {}
+    record Checksum(String root, ManifestFile file) implements HashingStep {
+        /** A file that itself names the root stands for this very copy, which must be read. */
+        public boolean mayBeRecalled() {
+            return !file.getRoot().equals(root);
+        }
+    }
 
     record RecallChecksums(List<ManifestFile> files) implements HashingStep {}
 

@@ -104,7 +104,7 @@ final class HashingJob {
         };
         List<ManifestFile> files = request.getFilesList();
         List<ManifestFile> recallable = files.stream()
-                .filter(file -> !file.getRoot().equals(request.getRoot()))
+                .filter(file -> new HashingStep.Checksum(request.getRoot(), file).mayBeRecalled())
                 .toList();
         Checksummed.Builder answer = Checksummed.newBuilder().setRequest(request.getRequest());
         failureOf

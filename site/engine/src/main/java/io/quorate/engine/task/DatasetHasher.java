@@ -50,7 +50,8 @@ final class DatasetHasher {
             }
             if (step instanceof HashingStep.Checksum checksum) {
                 // A step is repeated after a pause, even if it had ended.
-                Optional<ByteString> known = store.inputs().recallSha256(checksum.file());
+                Optional<ByteString> known =
+                        checksum.mayBeRecalled() ? store.inputs().recallSha256(checksum.file()) : Optional.empty();
                 ByteString sha256 =
                         known.isPresent() ? known.get() : store.inputs().sha256(checksum.root(), checksum.file());
                 return new HashingResult.Checksums(Map.of(checksum.file(), sha256));
