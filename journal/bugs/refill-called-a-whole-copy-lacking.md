@@ -11,11 +11,11 @@ The client compared a survey of the whole present folder with the whole manifest
 ## The fix
 
 Refill and a repeated `adopt` pass over hidden files. For a file that has grown, and for all files if the folder cannot be surveyed, refill has the site compute checksums, which reads the bound bytes by name and checks them.
-A remembered checksum would prove nothing, so a site always reads a file whose entry names the request's root.
+A remembered checksum would prove nothing, so a site always reads a file whose entry names the request's root. The first attempt missed one of the two places that recall checksums, so a second refill on real sites overlooked new damage.
 
 ## The tests
 
-`DatasetsTest.aHiddenFileMayGoBeforeARefillOrARepeatedAdopt` and `refillGoesByTheBoundBytesOfAGrownFileAndBesideABrokenLink`.
+`DatasetsTest.aHiddenFileMayGoBeforeARefillOrARepeatedAdopt` and `refillGoesByTheBoundBytesOfAGrownFileAndBesideABrokenLink`, and `DatasetHasherTest`.
 
 ## What it costs
 
