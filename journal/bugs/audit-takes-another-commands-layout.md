@@ -11,8 +11,8 @@ A night runs with no options. The same job is then prepared and run on that data
 
 ## The fix
 
-None yet.
+A job with exactly the audit's specification now comes first. Among several prepared jobs on one dataset, the audit still takes the latest, unless its options tell them apart.
 
 ## The test
 
-`KeptLayoutsTest.anAuditPassesOverALaterPreparedJobWithOtherOptions`, which is expected to fail.
+`KeptLayoutsTest.anAuditPassesOverALaterPreparedJobWithOtherOptions`.

@@ -11,8 +11,8 @@ A part of word counts has the keys `"a`, `b` and `c"`, with 1, 2 and 3. As `part
 
 ## The fix
 
-None yet.
+Both names now count as parts.
 
 ## The test
 
-`UnusualTablesTest.aCompressedPartHasTheRowsOfThePlainOne`, which is expected to fail.
+`UnusualTablesTest.aCompressedPartHasTheRowsOfThePlainOne`.

@@ -11,8 +11,8 @@ It was found by a model that tried to break the fixes of SQL.
 
 ## The fix
 
-None yet.
+An offset may have seconds.
 
 ## The test
 
-`UnusualTablesTest.anOffsetMayHaveSeconds`, which is expected to fail.
+`UnusualTablesTest.anOffsetMayHaveSeconds`.

@@ -11,8 +11,8 @@ A file `part-00000` holds `1,a`, `2,b` and `3,c`, each ended by a CR. `count(*)`
 
 ## The fix
 
-None yet.
+A job ends every line with a LF. So a part whose last row has a CR and no LF is refused, with the way to have it read as an export.
 
 ## The test
 
-`UnusualTablesTest.aPartWhoseLinesEndInCrHasAllItsRows`, which is expected to fail.
+`UnusualTablesTest.aPartWhoseLinesEndInCrIsNotTakenForOneRow`.

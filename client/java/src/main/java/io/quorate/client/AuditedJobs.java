@@ -33,13 +33,13 @@ final class AuditedJobs {
                         && program.canRunIn(job.getSpecification()))
                 .toList();
         return alike.stream()
-                .filter(AuditedJobs::tookKeptLayout)
-                .max(Comparator.comparingLong(SubmitJob::getSubmittedAtMillis))
                 .map(SubmitJob::getSpecification)
+                .filter(job -> withoutSalt(job).equals(withoutSalt(unprepared)))
+                .findAny()
                 .or(() -> alike.stream()
-                        .map(SubmitJob::getSpecification)
-                        .filter(job -> withoutSalt(job).equals(withoutSalt(unprepared)))
-                        .findAny())
+                        .filter(AuditedJobs::tookKeptLayout)
+                        .max(Comparator.comparingLong(SubmitJob::getSubmittedAtMillis))
+                        .map(SubmitJob::getSpecification))
                 .map(job -> program.with(Layouts.brief(job)));
     }
 

@@ -15,7 +15,6 @@ import io.quorate.transport.wire.FileSample;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a submission makes of the map outputs that sites say they keep. */
 class KeptLayoutsTest extends WithFakeSites {
@@ -97,9 +96,6 @@ class KeptLayoutsTest extends WithFakeSites {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an audit prefers any job with a kept layout to the one of its own options",
-            withExceptions = AssertionError.class)
     void anAuditPassesOverALaterPreparedJobWithOtherOptions() {
         SubmitJob night = submit(striped("settled"));
         keep("m", 5, "a", "b", "c", "d");

@@ -39,6 +39,7 @@ final class CsvParser {
     private final BitSet quoted = new BitSet();
     private boolean ascii;
     private boolean spansLines;
+    private boolean hasLoneCr;
     private Optional<String> syntaxError = Optional.empty();
 
     CsvParser(LineRange lines, CsvDialect dialect) {
@@ -87,6 +88,7 @@ final class CsvParser {
         quoted.clear();
         ascii = true;
         spansLines = false;
+        hasLoneCr = false;
         syntaxError = Optional.empty();
         boolean more;
         do {
@@ -110,6 +112,11 @@ final class CsvParser {
             }
             if (next == '\r' && cursor.peek() == '\n') {
                 continue;
+            }
+            hasLoneCr |= next == '\r';
+            if (hasLoneCr && dialect.origin() == Origin.JOB && cursor.peek() == END) {
+                noteError("a job ends its lines with LF, but this part's may end with CR; give the files names that end"
+                        + " in .csv, and add --no-header");
             }
             if (next == '"' && mayOpen) {
                 length = start;

@@ -14,7 +14,9 @@ enum Origin {
     /** A query, whose way of writing is known in full. */
     QUERY;
 
-    private static final Pattern PART = Pattern.compile("(?s)(.*/)?part-([rm]-)?\\d+");
+    /** Hadoop's names, also with another base name or a codec's suffix. */
+    private static final Pattern PART =
+            Pattern.compile("(?s)((.*/)?part-([rm]-)?\\d+|.+-[rm]-\\d{5,})(\\.(gz|bz2|deflate|zst|lz4|xz))?");
 
     static Origin of(TableSource source, String path) {
         if (source.writtenByQuery()) {

@@ -38,7 +38,7 @@ final class TextTypes {
     private static final String TIME = "\\d\\d?:\\d\\d(:\\d\\d(\\.\\d+)?)?";
 
     /** A zone's name is no offset: DuckDB's cast would keep it for the following values that have none. */
-    private static final String OFFSET = "(Z|[+-]([01]\\d|2[0-3])(:?[0-5]\\d)?)";
+    private static final String OFFSET = "(Z|[+-]([01]\\d|2[0-3])(:?[0-5]\\d|:[0-5]\\d:[0-5]\\d)?)";
 
     private static final String UUID = "[[:xdigit:]]{8}(-[[:xdigit:]]{4}){3}-[[:xdigit:]]{12}";
 

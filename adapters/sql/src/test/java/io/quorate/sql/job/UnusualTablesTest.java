@@ -2,6 +2,7 @@ package io.quorate.sql.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorate.sql.SqlText;
 import io.quorate.sql.job.Warehouse.Cutting;
@@ -11,15 +12,16 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Sound tables whose names, line ends or values are uncommon. */
 class UnusualTablesTest extends TableFixture {
     @Test
-    @ExpectedToFail(value = "a CR ends no line of a job's part", withExceptions = AssertionError.class)
-    void aPartWhoseLinesEndInCrHasAllItsRows() throws Exception {
+    void aPartWhoseLinesEndInCrIsNotTakenForOneRow() throws Exception {
         write("part-00000", "1,a\r2,b\r3,c\r");
-        warehouse.adopt("t", "");
-        assertThat(warehouse.csv("SELECT count(*) FROM t", Cutting.USUAL)).isEqualTo("3\n");
+        assertThatThrownBy(() -> {
+                    warehouse.adopt("t", "");
+                    var unused = warehouse.csv("SELECT count(*) FROM t", Cutting.USUAL);
+                })
+                .hasMessageContainingAll("part-00000", "CR");
     }
 
     @Test
-    @ExpectedToFail(value = "a part with a codec's suffix is read as an export", withExceptions = AssertionError.class)
     void aCompressedPartHasTheRowsOfThePlainOne() throws Exception {
         // The fixture decodes nothing, so this is the content as a site would decode it.
         write("part-r-00000.gz", "\"a\t1\nb\t2\nc\"\t3\n");
@@ -29,7 +31,6 @@ class UnusualTablesTest extends TableFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "an offset may have only hours and minutes", withExceptions = AssertionError.class)
     void anOffsetMayHaveSeconds() throws Exception {
         write("a.csv", "x\n1971-01-04 10:00:00-00:44:30\n");
         assertThatCode(() -> assertTable("x TIMESTAMPTZ", "x TIMESTAMP WITH TIME ZONE", "1971-01-04 10:44:30+00\n"))
