@@ -10,6 +10,7 @@ import io.quorate.protocol.wire.ManifestFile;
 import java.io.Closeable;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -121,6 +122,15 @@ public final class InputFile implements Closeable {
             digests.write(sum, 0, Digests.BYTES);
         }
         return Optional.of(digests.toByteString());
+    }
+
+    /** Whether the store has an index of these bytes, even one that cannot be read since the site's key was replaced. */
+    public boolean wasEverIndexed() throws IOException {
+        try {
+            return volume.lengthBytes(StorePaths.index(file.getDigest())) > 0;
+        } catch (FileNotFoundException | NoSuchFileException missing) {
+            return false;
+        }
     }
 
     /**

@@ -94,12 +94,14 @@ final class InputChecker {
 
     /**
      * Whether the file's last chunk is the bound one. A file of several chunks needs its index for that, which a store has
-     * only if the whole file was once read there.
+     * only if the whole file was once read there. An index under the site's former key shows only that much, which must do.
      */
     private boolean passesSpotCheck(String root, ManifestFile file) throws IOException {
         try (InputFile input = inputs.open(root, file)) {
             long last = input.chunks() - 1;
-            return (last == 0 || !input.indexedDigests(last, 1).isEmpty()) && input.isIntact(last);
+            return last == 0 || input.indexedDigests(last, 1).isPresent()
+                    ? input.isIntact(last)
+                    : input.wasEverIndexed();
         }
     }
 
