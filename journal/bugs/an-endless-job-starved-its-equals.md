@@ -30,7 +30,7 @@ These options were weighed by reasoning; only the last was built.
 
 ## What it costs
 
-A job whose tasks all take over 20 s can now lose running tasks to an equal, and so end later than it would have.
+A job whose tasks all take over 20 s can now lose running tasks to an equal, and so end later than it would have. [A later fix](equal-jobs-stopped-each-others-tasks.md) limits that loss.
 
 An endless task cannot be told from a long one. So where a job's oldest task must be stopped, as on a site of one core, each further job waits half as long again as the one before: 20 s, 30 s, 45 s and so on.
 

@@ -12,10 +12,22 @@ final class CoreShare {
 
     private static final double TURN_GROWTH = 1.5;
 
+    /** A task may take this many times as long as one that has ended before it is taken for endless. */
+    private static final int ENDED_FACTOR = 2;
+
+    /** A job that has lost its oldest task lets another's run this many times as long, so that they do not stop each other in turn. */
+    private static final int STOPPED_FACTOR = 4;
+
     private CoreClaim claim = CoreClaim.NONE;
 
     /** For how long it has held cores without ending a task. */
     private int keepingTicks;
+
+    /** The longest that it has held cores before it ended a task. */
+    private long longestEndedTicks;
+
+    /** The age of the oldest task that it has lost with a turn since it last ended one. */
+    private long longestStoppedTicks;
 
     /** For how long it has wanted more cores while it had less than its share. */
     private int shortTicks;
@@ -36,12 +48,16 @@ final class CoreShare {
     void tick(CoreClaim now, int fairCores) {
         claim = now;
         boolean isShort = now.hasWork() && now.cores() < fairCores;
+        if (now.endedTask()) {
+            longestEndedTicks = Math.max(longestEndedTicks, keepingTicks);
+            longestStoppedTicks = 0;
+            lostTurns = 0;
+        }
         keepingTicks = now.cores() > 0 && !now.endedTask() ? keepingTicks + 1 : 0;
         shortTicks = isShort && now.wantsMore() && !isMakingWay() ? shortTicks + 1 : 0;
         starvedTicks = now.hasWork() && now.cores() == 0 && !now.endedTask() ? starvedTicks + 1 : 0;
         idleTicks = now.hasWork() ? 0 : Math.min(idleTicks + 1, MOMENT_TICKS);
         makingWayTicks = isShort && isMakingWay() ? makingWayTicks + 1 : 0;
-        lostTurns = now.endedTask() ? 0 : lostTurns;
         makingWayFor = makingWayFor.filter(
                 other -> other.idleTicks < MOMENT_TICKS && !now.endedTask() && makingWayTicks < turnTicks());
     }
@@ -63,9 +79,14 @@ final class CoreShare {
         return shortTicks >= PATIENCE_TICKS;
     }
 
-    /** Whether Spark has long had no core of it to give to another. */
-    boolean keepsItsCores() {
-        return keepingTicks >= PATIENCE_TICKS;
+    /** Whether Spark has had no core of it to give to the other for longer than the tasks of either are known to need. */
+    boolean keepsItsCoresFrom(CoreShare other) {
+        // Spark may give a core straight back to the job that freed it, and nobody need wait out a second task.
+        boolean wasPassedOver = other.shortTicks >= keepingTicks + PATIENCE_TICKS;
+        return keepingTicks >= PATIENCE_TICKS
+                && (wasPassedOver || keepingTicks >= ENDED_FACTOR * longestEndedTicks)
+                && keepingTicks >= ENDED_FACTOR * other.longestEndedTicks
+                && keepingTicks >= STOPPED_FACTOR * other.longestStoppedTicks;
     }
 
     boolean isStarved() {
@@ -77,7 +98,8 @@ final class CoreShare {
         return PATIENCE_TICKS * Math.pow(TURN_GROWTH, lostTurns);
     }
 
-    void loseTurn() {
+    void loseTurn(int taskTicks) {
+        longestStoppedTicks = Math.max(longestStoppedTicks, taskTicks);
         lostTurns++;
     }
 

@@ -98,7 +98,7 @@ final class CoreSharing {
         int wanted = Math.min(Math.max(1, needy.cores()), fairCores - needy.cores()) - freeCoresOf(machines);
         // A preparation gives way by itself: see PreparationJob.
         List<JobStages> holders = shares.keySet().stream()
-                .filter(job -> !job.job().preparing() && shares.get(job).keepsItsCores())
+                .filter(job -> !job.job().preparing() && shares.get(job).keepsItsCoresFrom(needy))
                 .sorted(byCores().reversed())
                 .toList();
         for (JobStages holder : holders) {
@@ -134,7 +134,7 @@ final class CoreSharing {
                 .toList();
         stopping.forEach(holder::stopAndPutBack);
         if (stopping.contains(oldest)) {
-            share.loseTurn();
+            share.loseTurn(oldest.taskTicks);
         }
         return !stopping.isEmpty();
     }

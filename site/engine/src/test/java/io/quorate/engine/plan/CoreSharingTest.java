@@ -48,6 +48,7 @@ class CoreSharingTest {
     private Map<String, String> waits = Map.of();
     private long lastRun;
     private int stops;
+    private int lostTicks;
 
     @ParameterizedTest
     @CsvSource({"1, 1", "2, 1", "8, 1", "1, 3", "2, 3", "8, 3"})
@@ -99,6 +100,38 @@ class CoreSharingTest {
 
         assertEndsWithin("second", 20 * MINUTE);
         assertThat(stops).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 2, 1, 100", "1, 2, 10, 100", "1, 2, 3, 1200", "1, 3, 5, 300", "2, 3, 6, 300", "4, 6, 8, 1200"})
+    void equalJobsWithLongTasksLoseLessThanATaskEach(int cores, int jobs, int maps, int ticksPerTask) {
+        join("a1", cores);
+        IntStream.range(0, jobs).forEach(job -> submit("job-" + job, maps, ticksPerTask));
+
+        IntStream.range(0, jobs).forEach(job -> assertEndsWithin("job-" + job, 1_000 * MINUTE));
+
+        assertThat(lostTicks).isLessThan(jobs * ticksPerTask);
+    }
+
+    @Test
+    void aJobThatHasEndedALongTaskLosesLittleToShortOnes() {
+        join("a1", 1);
+        submit("long", 5, 2 * MINUTE);
+        pass(3 * MINUTE);
+
+        submit("short", 50, 10);
+
+        assertEndsWithin("short", 20 * MINUTE);
+        assertThat(lostTicks).isLessThan(2 * MINUTE);
+    }
+
+    @Test
+    void aJobWithLongTasksEndsBesideAnEndlessOne() {
+        join("a1", 1);
+        submit("endless", 2, ENDLESS);
+        submit("long", 5, MINUTE);
+
+        assertEndsWithin("long", 30 * MINUTE);
     }
 
     @Test
@@ -234,6 +267,7 @@ class CoreSharingTest {
     private void advance(Run run, boolean isStopped) {
         if (isStopped) {
             stops++;
+            lostTicks += run.ticks;
             end(run);
         } else if (++run.ticks >= taskTicks.get(run.stage.job().id())) {
             run.ticks = 0;
