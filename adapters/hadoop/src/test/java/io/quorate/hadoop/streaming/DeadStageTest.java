@@ -2,6 +2,7 @@ package io.quorate.hadoop.streaming;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A command with a stage that dies fails or is refused, and without that death it gives what plain Bash gives. */
 @Timeout(120)
@@ -191,5 +193,47 @@ class DeadStageTest {
         run.ship("steps", "cat | sort\n");
         assertThatThrownBy(() -> run.result("echo 'echo more' >> steps; . ./steps; cat", "NONE"))
                 .hasMessageContaining("exited with 1");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the inner shell lacks the functions that watch stages",
+            withExceptions = AssertionError.class)
+    void anExportedFunctionHidesNoDeadStage() {
+        assertThatThrownBy(() -> run.result("step() { ./dies | sort; }; export -f step; bash -c step", "NONE"))
+                .hasMessageFindingMatch("exited with 3|^a stage could fail unseen");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a stage runs in a subshell, which has none of the command's jobs",
+            withExceptions = AssertionError.class)
+    void aStageMayCountTheCommandsJobs() throws Exception {
+        assertThat(run.result("cat > /dev/null; sleep 60 & jobs -r | wc -l; kill $!", "NONE"))
+                .isEqualTo("1\n");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a sourced file with a pipeline is read from /dev/fd",
+            withExceptions = AssertionError.class)
+    void aSourcedFileKnowsItsFolder() throws Exception {
+        run.ship("steps", "cat | sort > /dev/null\ndirname \"${BASH_SOURCE[0]}\"\n");
+        assertThat(run.result(". ./steps", "NONE")).isEqualTo(".\n");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "its watched text is passed in one argument, which may have 128 KiB",
+            withExceptions = AssertionError.class)
+    void aSourcedFileMayBeLong() throws IOException {
+        run.ship("steps", "step() { awk -F'\\t' '{ print $1 }' | sed 's/a/b/' | sort; }\n".repeat(400));
+        assertThatCode(() -> run.result(". ./steps; step", "NONE")).doesNotThrowAnyException();
+    }
+
+    @Test
+    @ExpectedToFail(value = "every backslash between backquotes is refused", withExceptions = AssertionError.class)
+    void backquotesMayPrintATab() {
+        assertThatCode(() -> run.result("sort -t \"`printf '\\t'`\"", "NONE")).doesNotThrowAnyException();
     }
 }

@@ -8,8 +8,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A task's class path and working directory are YARN's. */
 class ContainerTest {
@@ -57,5 +60,27 @@ class ContainerTest {
 
     private static Description.CachedFile cached(String path, String link, boolean opensAsTyped) {
         return new Description.CachedFile(new Description.Shown(Description.WORKING_FOLDER, path), link, opensAsTyped);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the setting is taken for mapreduce.job.user.classpath.first",
+            withExceptions = AssertionError.class)
+    void aJobsOwnClassLoaderDoesNotLetItsJarReplaceHadoop() {
+        assertThat(Container.classPath(job(Map.of("mapreduce.job.classloader", "true")), HADOOP))
+                .startsWith(".", "/hadoop");
+    }
+
+    @Test
+    @ExpectedToFail(value = "classes/ is repacked as a jar", withExceptions = AssertionError.class)
+    void theClassesFolderOfTheJobsJarIsUnpacked(@TempDir Path folder) throws IOException {
+        Path jar = folder.resolve("app.jar");
+        try (ZipOutputStream out = new ZipOutputStream(Files.newOutputStream(jar))) {
+            out.putNextEntry(new ZipEntry("classes/factor"));
+            out.write('7');
+        }
+        Container container = new Container(folder.resolve("container"));
+        container.localise(job(Map.of()), new Places(Map.of(Description.WORKING_FOLDER, "/home")), name -> jar);
+        assertThat(container.working().resolve("job.jar/classes/factor")).hasContent("7");
     }
 }

@@ -1,0 +1,18 @@
+# A backslash between backquotes is refused
+
+## How it showed
+
+``cut -d "`printf '\t'`" -f 2`` is refused since "a stage could fail unseen", though it has no pipeline. `$(printf '\t')` works.
+It was found on running processes by a model that tried to break the fixes of streaming and Hadoop tasks. It worked at `a76fefc3`.
+
+## The cause
+
+`ShellWords.takesExpansion` takes no backslash between backquotes, though one before a letter is plain text there.
+
+## The fix
+
+None yet.
+
+## The test
+
+`DeadStageTest.backquotesMayPrintATab`, which is expected to fail.

@@ -1,0 +1,18 @@
+# `mapreduce.job.classloader` lets a jar replace Hadoop's classes
+
+## How it showed
+
+With `mapreduce.job.classloader=true`, a jar's own, different copy of Hadoop's `InverseMapper` ran in place of Hadoop's, and its records were certified. Hadoop's `ApplicationClassLoader` takes `org.apache.hadoop.` from the system, and so does Quorate's driver. The job was not run on YARN.
+It was found on running processes by a model that tried to break the fixes of streaming and Hadoop tasks. It worked at `a76fefc3`.
+
+## The cause
+
+`Container.classPath` treats the setting as `mapreduce.job.user.classpath.first`, and knows no system classes.
+
+## The fix
+
+None yet.
+
+## The test
+
+`ContainerTest.aJobsOwnClassLoaderDoesNotLetItsJarReplaceHadoop`, which is expected to fail.
