@@ -11,8 +11,8 @@ It was found on running processes by a model that tried to break the fixes of st
 
 ## The fix
 
-None yet.
+A backslash is accepted wherever Bash keeps it. One before `$`, a backquote, `"`, another backslash or the end of a line is still refused, since Bash may remove it before it reads the commands.
 
 ## The test
 
-`DeadStageTest.backquotesMayPrintATab`, which is expected to fail.
+`DeadStageTest.backquotesMayPrintATab`.

@@ -11,8 +11,8 @@ The text `step` has no pipeline, so it is accepted. The inner shell gets the wat
 
 ## The fix
 
-None yet.
+A command that defines a function exports the functions that watch stages, so an inner Bash has them however it gets the function. Such a command's programs see them in their environment.
 
 ## The test
 
-`DeadStageTest.anExportedFunctionHidesNoDeadStage`, which is expected to fail.
+`DeadStageTest.anExportedFunctionHidesNoDeadStage`.

@@ -11,8 +11,8 @@ Bash shows its jobs to a builtin that is itself a stage, but not to a subshell, 
 
 ## The fix
 
-None yet.
+Bash's own `jobs` gets no watch, since it reads no input and runs no program. So that nothing else hides behind the name, `jobs -x`, computed arguments and a function named `jobs` are refused.
 
 ## The test
 
-`DeadStageTest.aStageMayCountTheCommandsJobs`, which is expected to fail.
+`DeadStageTest.aStageMayCountTheCommandsJobs`.

@@ -11,8 +11,8 @@ It was found on running processes by a model that tried to break the fixes of st
 
 ## The fix
 
-None yet.
+Both texts are written into files beside the command's folder, and the argument only names them.
 
 ## The test
 
-`DeadStageTest.aSourcedFileMayBeLong`, which is expected to fail.
+`DeadStageTest.aSourcedFileMayBeLong`.

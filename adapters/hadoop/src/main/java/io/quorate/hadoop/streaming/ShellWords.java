@@ -143,7 +143,8 @@ final class ShellWords {
         } else if (advances("\\$\\(")) {
             readCommands.run();
             require(takes("\\)"));
-        } else if (advances("`(?=([^`\\\\]*+)`)")) {
+        } else if (advances("`(?=((?:[^`\\\\]++|\\\\[^$`\"\\\\\n])*+)`)")) {
+            // Bash removes any other backslash before it reads these commands, so their text would not be certain.
             limit = matcher.end(1);
             readCommands.run();
             require(takes("\\z"));

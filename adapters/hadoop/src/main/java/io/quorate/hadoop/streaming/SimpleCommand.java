@@ -31,6 +31,9 @@ final class SimpleCommand {
     private static final Pattern HARMLESS_SHOPT =
             Pattern.compile("shopt|-[suq]|(null|fail|dot|nocase)glob|globstar|nocasematch|inherit_errexit");
 
+    /** With {@code -x}, {@code jobs} would run a program. */
+    private static final Pattern HARMLESS_JOBS = Pattern.compile("jobs|-[lnprs]++|%.*");
+
     private final List<Word> words;
 
     /** The words from the program's name on. */
@@ -63,6 +66,14 @@ final class SimpleCommand {
         return program.matches("[ef]?grep");
     }
 
+    /** Whether this is Bash's own {@code jobs}, and not a program of that name. */
+    boolean listsJobs() {
+        return words.stream()
+                .dropWhile(SimpleCommand::assigns)
+                .limit(1)
+                .anyMatch(word -> word.value().equals("jobs"));
+    }
+
     Optional<Word> sourcedFile() {
         return program.matches("source|\\.") ? call.stream().skip(1).findFirst() : Optional.empty();
     }
@@ -74,6 +85,7 @@ final class SimpleCommand {
      */
     Optional<String> shellText(List<String> shipped) {
         if (program.matches("eval|alias|enable|fc")
+                || (listsJobs() && !call.stream().map(Word::value).allMatch(HARMLESS_JOBS.asMatchPredicate()))
                 || (program.equals("shopt")
                         && !call.stream().map(Word::value).allMatch(HARMLESS_SHOPT.asMatchPredicate()))) {
             throw Stages.refusal("a command that uses `" + program + "`");

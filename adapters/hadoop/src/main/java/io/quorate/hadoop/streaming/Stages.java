@@ -32,10 +32,16 @@ final class Stages {
 
     final String text;
 
-    /** All stages but those whose status the command tests. */
+    /** All stages but {@code jobs} and those whose status the command tests. */
     final Set<Stage> watched = new LinkedHashSet<>();
 
     final List<Sourced> sourced = new ArrayList<>();
+
+    /** Whether the command or a file that it reads with {@code source} defines a function. */
+    boolean definesFunctions;
+
+    /** Where each call of {@code jobs} starts. It gets no watch, since it would find no jobs in a subshell. */
+    private final Set<Integer> listingsOfJobs = new LinkedHashSet<>();
 
     private final Function<String, Optional<String>> textOfShipped;
     private final List<String> shipped;
@@ -60,6 +66,7 @@ final class Stages {
         this.words = new ShellWords(text, this::readList);
         readList();
         words.require(words.takes("\\z"));
+        watched.removeIf(stage -> listingsOfJobs.contains(stage.start()));
     }
 
     static IllegalArgumentException refusal(String place) {
@@ -121,8 +128,12 @@ final class Stages {
 
     private Stage readStage() {
         int start = words.position();
+        if (words.sees(FUNCTION) && words.seesKeyword("(?:function[ \t]++)?jobs")) {
+            throw refusal("a function that is named `jobs`");
+        }
         boolean isFunction = words.takes(FUNCTION);
         if (isFunction) {
+            definesFunctions = true;
             words.skipLineEnds();
         }
         if (takesCompoundCommand()) {
@@ -227,6 +238,7 @@ final class Stages {
     }
 
     private void readSimpleCommand() {
+        int start = words.position();
         List<Word> all = new ArrayList<>();
         boolean redirects = false;
         deciding = List.of();
@@ -245,6 +257,9 @@ final class Stages {
             deciding = List.of();
         }
         hasJustReadGrep = command.isGrep();
+        if (command.listsJobs()) {
+            listingsOfJobs.add(start);
+        }
         command.sourcedFile().ifPresent(this::readSourced);
         if (command.shellText(shipped)
                 .filter(inner -> new Stages(inner, shipped, textOfShipped).hasPipelines())
@@ -262,7 +277,13 @@ final class Stages {
                         + " as in `. ./settings`, and does not read itself"));
         Stages inner =
                 new Stages(content, shipped, file -> file.equals(name) ? Optional.empty() : textOfShipped.apply(file));
+        definesFunctions |= inner.definesFunctions;
         if (inner.hasPipelines()) {
+            // Bash reads the watched text from a pipe, and would give the pipe's name for the file's.
+            if (content.contains("BASH_SOURCE")) {
+                throw refusal(name + ", which is read with `source` and has both pipelines and BASH_SOURCE."
+                        + " Shipped files are in the folder where the command starts, so `.` can name it");
+            }
             sourced.add(new Sourced(word, inner));
         }
     }

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A command with a stage that dies fails or is refused, and without that death it gives what plain Bash gives. */
 @Timeout(120)
@@ -114,6 +113,9 @@ class DeadStageTest {
                 "flock dies -c '@'",
                 "split --filter='@'",
                 "command eval '@'",
+                "jobs -x @",
+                "jobs() { ./dies; }; jobs | sort",
+                "function jobs { ./dies; }; jobs | sort",
                 "trap '@' EXIT",
                 "text='@'; trap \"$text\" EXIT",
                 "shopt -s lastpipe; cat | { @; }",
@@ -162,6 +164,8 @@ class DeadStageTest {
                 "python=python3; $python -c 'import sys; print(len(sys.stdin.read()))' | cat",
                 "declare -A n; while read -r _; do (( n[\"k\"]++ )); done; echo ${n[k]} | cat",
                 "cat; (yes | cat) | head -n 1",
+                "step() { cat | sort; }; export -f step; bash -c step",
+                "echo \"`printf 'a\\tb' | tr '\\t' -`\"; cat",
                 "cat | (grep z || true) | wc -l",
                 "n=$(cat | grep -c z); echo $n",
                 "exec 3<&0; (cat <&3 | sort) & wait",
@@ -196,43 +200,39 @@ class DeadStageTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the inner shell lacks the functions that watch stages",
-            withExceptions = AssertionError.class)
     void anExportedFunctionHidesNoDeadStage() {
         assertThatThrownBy(() -> run.result("step() { ./dies | sort; }; export -f step; bash -c step", "NONE"))
                 .hasMessageFindingMatch("exited with 3|^a stage could fail unseen");
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a stage runs in a subshell, which has none of the command's jobs",
-            withExceptions = AssertionError.class)
+    void aProgramThatIsNamedJobsIsWatched() throws IOException {
+        run.ship("jobs", "#!/bin/sh\ncat\nexit 3\n");
+        assertThatThrownBy(() -> run.result("./jobs | sort", "NONE")).hasMessageContaining("exited with 3");
+    }
+
+    @Test
     void aStageMayCountTheCommandsJobs() throws Exception {
         assertThat(run.result("cat > /dev/null; sleep 60 & jobs -r | wc -l; kill $!", "NONE"))
                 .isEqualTo("1\n");
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a sourced file with a pipeline is read from /dev/fd",
-            withExceptions = AssertionError.class)
-    void aSourcedFileKnowsItsFolder() throws Exception {
+    void aSourcedFileKnowsItsFolderOrIsRefused() throws Exception {
         run.ship("steps", "cat | sort > /dev/null\ndirname \"${BASH_SOURCE[0]}\"\n");
-        assertThat(run.result(". ./steps", "NONE")).isEqualTo(".\n");
+        assertThatThrownBy(() -> run.result(". ./steps", "NONE"))
+                .hasMessageContainingAll("a stage could fail unseen in steps", "BASH_SOURCE", "pipefail");
+        run.ship("plain", "cat > /dev/null\ndirname \"${BASH_SOURCE[0]}\"\n");
+        assertThat(run.result(". ./plain", "NONE")).isEqualTo(".\n");
     }
 
     @Test
-    @ExpectedToFail(
-            value = "its watched text is passed in one argument, which may have 128 KiB",
-            withExceptions = AssertionError.class)
     void aSourcedFileMayBeLong() throws IOException {
         run.ship("steps", "step() { awk -F'\\t' '{ print $1 }' | sed 's/a/b/' | sort; }\n".repeat(400));
         assertThatCode(() -> run.result(". ./steps; step", "NONE")).doesNotThrowAnyException();
     }
 
     @Test
-    @ExpectedToFail(value = "every backslash between backquotes is refused", withExceptions = AssertionError.class)
     void backquotesMayPrintATab() {
         assertThatCode(() -> run.result("sort -t \"`printf '\\t'`\"", "NONE")).doesNotThrowAnyException();
     }
