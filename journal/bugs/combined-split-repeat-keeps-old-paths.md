@@ -11,8 +11,8 @@ It was found on running processes by a model that tried to break the fixes of st
 
 ## The fix
 
-None yet.
+`getPath`, `getPaths` and `toString` of every class whose name ends in `Split` count as reading a path. This is still a list of calls, so a reader that only joins its split to a string is not seen.
 
 ## The test
 
-`SubmitCheckTest.aReaderThatAsksACombinedSplitForAPathReadsPaths`, which is expected to fail.
+`SubmitCheckTest.aReaderThatAsksACombinedSplitForAPathReadsPaths`.

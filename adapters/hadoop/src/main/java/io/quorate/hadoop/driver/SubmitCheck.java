@@ -35,7 +35,7 @@ final class SubmitCheck {
     private static final String ABSOLUTE = "java/io/File\\.(get(Absolute|Canonical).*|toUR[IL])"
             + "|java/nio/file/Path\\.(toAbsolutePath|toUri)|.*LocalFileSystem\\.makeQualified|.*FileSystem\\.getLocal";
 
-    private static final String SPLITS = ".*\\.getInputSplit|.*/FileSplit\\.getPath";
+    private static final String SPLITS = ".*\\.getInputSplit|.*Split\\.(getPaths?|toString)";
 
     /** The calls and settings by which a task learns the path of its input. */
     static final String READS_PATHS = SPLITS + "|(mapreduce\\.)?map\\.input\\.file";
