@@ -11,8 +11,8 @@ It was found on running processes by a model that tried to break the fixes of st
 
 ## The fix
 
-None yet.
+The folder is still shipped as a jar, and each task unpacks it into `job.jar/classes/`, which was not timed. What is in `lib/` still loses its name.
 
 ## The test
 
-`ContainerTest.theClassesFolderOfTheJobsJarIsUnpacked`, which is expected to fail.
+`ContainerTest.theClassesFolderOfTheJobsJarIsUnpacked`.

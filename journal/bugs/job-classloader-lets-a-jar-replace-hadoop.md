@@ -11,8 +11,8 @@ It was found on running processes by a model that tried to break the fixes of st
 
 ## The fix
 
-None yet.
+With that setting, only the libraries that hold none of Hadoop's default system classes follow the job's jars. The task still has one class loader, and `mapreduce.job.classloader.system.classes` has no effect.
 
 ## The test
 
-`ContainerTest.aJobsOwnClassLoaderDoesNotLetItsJarReplaceHadoop`, which is expected to fail.
+`ContainerTest.aJobsOwnClassLoaderDoesNotLetItsJarReplaceHadoop`.

@@ -19,7 +19,10 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 
 /** What {@code hadoop jar} puts on the class path from inside a jar: {@code classes/}, and each archive or folder in {@code lib/}. */
-final class InnerClassPath {
+public final class InnerClassPath {
+    /** The name of the jar that is made of {@code classes/}. */
+    public static final String CLASSES_JAR = "classes.jar";
+
     private static final Pattern ROOT = Pattern.compile("classes/|lib/[^/]+/|lib/[^/]+\\.(?i:jar|zip)\\z");
 
     /** The jars are part of the job's identity, so their bytes depend on no clock, time zone or compressor. */
@@ -39,7 +42,8 @@ final class InnerClassPath {
         }
         List<Path> unpacked = new ArrayList<>();
         for (Map.Entry<String, List<JarEntry>> root : byRoot.entrySet()) {
-            Path copy = scratch.resolve("library-" + unpacked.size() + ".jar");
+            Path copy = scratch.resolve(
+                    root.getKey().equals("classes/") ? CLASSES_JAR : "library-" + unpacked.size() + ".jar");
             if (root.getKey().endsWith("/")) {
                 repack(jar, root.getKey(), root.getValue(), copy);
             } else {

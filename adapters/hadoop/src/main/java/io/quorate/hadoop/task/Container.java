@@ -12,12 +12,16 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.hadoop.mapreduce.MRJobConfig;
+import org.apache.hadoop.util.RunJar;
 
 /**
  * One task's folder, laid out as YARN lays out a container's. Its working directory has a link to each cached file and library,
  * the folders {@code job.jar} and {@code tmp}, and the {@code job.xml} that the task writes. All else lies beside that directory.
  */
 record Container(Path root) {
+    /** The libraries that a job with its own class loader may replace. YARN always takes Hadoop and its logging from the system. */
+    private static final String WITHOUT_SYSTEM_CLASSES = ".*/(asm|lz4-java|slf4j-\\w+|snappy-java)\\.jar";
+
     Path working() {
         return root.resolve("work");
     }
@@ -76,7 +80,13 @@ record Container(Path root) {
             }
         }
         for (int index = 0; index < job.jars().size(); index++) {
-            link(job.jars().get(index), shipped.apply(Description.nameOfJar(index)));
+            String name = job.jars().get(index);
+            Path jar = shipped.apply(Description.nameOfJar(index));
+            if (name.endsWith("/")) {
+                RunJar.unJar(jar.toFile(), working().resolve(name).toFile(), RunJar.MATCH_ANY);
+            } else {
+                link(name, jar);
+            }
         }
     }
 
@@ -105,12 +115,21 @@ record Container(Path root) {
                 .filter(link -> link.endsWith(".jar") || link.endsWith(".JAR"))
                 .forEach(inWorking::add);
         own.addAll(inWorking);
-        boolean ownFirst = Stream.of(
-                        MRJobConfig.MAPREDUCE_JOB_USER_CLASSPATH_FIRST, MRJobConfig.MAPREDUCE_JOB_CLASSLOADER)
-                .anyMatch(name -> Boolean.parseBoolean(
-                        job.settings().getOrDefault(name, "").strip()));
-        return Stream.of(List.of("."), ownFirst ? own : framework, ownFirst ? framework : own)
+        List<String> first = framework;
+        if (isSet(job, MRJobConfig.MAPREDUCE_JOB_CLASSLOADER)) {
+            first = framework.stream()
+                    .filter(jar -> !jar.matches(WITHOUT_SYSTEM_CLASSES))
+                    .toList();
+        } else if (isSet(job, MRJobConfig.MAPREDUCE_JOB_USER_CLASSPATH_FIRST)) {
+            first = List.of();
+        }
+        return Stream.of(List.of("."), first, own, framework)
                 .flatMap(List::stream)
+                .distinct()
                 .toList();
+    }
+
+    private static boolean isSet(Description job, String setting) {
+        return Boolean.parseBoolean(job.settings().getOrDefault(setting, "").strip());
     }
 }
