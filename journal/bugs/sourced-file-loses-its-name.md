@@ -11,7 +11,7 @@ It was found on running processes by a model that tried to break the fixes of st
 
 ## The fix
 
-A sourced file that has both pipelines and `BASH_SOURCE` is refused, with the advice to name the folder `.` or to run a script. To keep the name, the watched text would have to replace the shipped file, which the command may also read as data or give to another shell.
+A sourced file that has both pipelines and `BASH_SOURCE` is refused when its task starts, with the advice to name the folder `.` or to run a script. To keep the name, the watched text would have to replace the shipped file, which the command may also read as data or give to another shell.
 
 ## The test
 

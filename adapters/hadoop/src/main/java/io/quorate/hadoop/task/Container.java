@@ -20,7 +20,7 @@ import org.apache.hadoop.util.RunJar;
  */
 record Container(Path root) {
     /** The libraries that a job with its own class loader may replace. YARN always takes Hadoop and its logging from the system. */
-    private static final String WITHOUT_SYSTEM_CLASSES = ".*/(asm|lz4-java|slf4j-\\w+|snappy-java)\\.jar";
+    private static final String WITHOUT_SYSTEM_CLASSES = "(asm|lz4-java|slf4j-\\w+|snappy-java)\\.jar";
 
     Path working() {
         return root.resolve("work");
@@ -103,10 +103,11 @@ record Container(Path root) {
      * YARN's class path: the working directory, Hadoop, the job's jar with what it holds, and the jars in the working directory.
      * YARN leaves the order of those last to the disk. Sites must agree, so here they are sorted by name.
      *
-     * @param framework Hadoop's jars and the adapter's
+     * @param adapter the adapter's jars
+     * @param shipped finds a file of the job by its name
      * @return entries that are absolute, or relative to the working directory
      */
-    static List<String> classPath(Description job, List<String> framework) {
+    static List<String> classPath(Description job, List<String> adapter, Function<String, Path> shipped) {
         List<String> own = new ArrayList<>();
         Set<String> inWorking = new TreeSet<>();
         job.jars().forEach(link -> (link.contains("/") ? own : inWorking).add(link));
@@ -115,11 +116,14 @@ record Container(Path root) {
                 .filter(link -> link.endsWith(".jar") || link.endsWith(".JAR"))
                 .forEach(inWorking::add);
         own.addAll(inWorking);
+        Function<Stream<String>, List<String>> adapterWith = names -> Stream.concat(
+                        adapter.stream(),
+                        names.map(name -> shipped.apply(name).toAbsolutePath().toString()))
+                .toList();
+        List<String> framework = adapterWith.apply(job.framework().stream());
         List<String> first = framework;
         if (isSet(job, MRJobConfig.MAPREDUCE_JOB_CLASSLOADER)) {
-            first = framework.stream()
-                    .filter(jar -> !jar.matches(WITHOUT_SYSTEM_CLASSES))
-                    .toList();
+            first = adapterWith.apply(job.framework().stream().filter(name -> !name.matches(WITHOUT_SYSTEM_CLASSES)));
         } else if (isSet(job, MRJobConfig.MAPREDUCE_JOB_USER_CLASSPATH_FIRST)) {
             first = List.of();
         }

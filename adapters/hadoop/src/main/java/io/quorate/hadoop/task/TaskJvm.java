@@ -114,7 +114,8 @@ final class TaskJvm {
         command.addAll(List.of("-XX:-UsePerfData", "-XX:-CreateCoredumpOnCrash", "-XX:-OmitStackTraceInFastThrow"));
         command.add("-XX:+ExitOnOutOfMemoryError");
         command.add("-XX:OnOutOfMemoryError=: > " + working.relativize(container.outOfMemoryMark()));
-        command.addAll(List.of("-cp", String.join(File.pathSeparator, Container.classPath(job, framework(job)))));
+        command.addAll(List.of(
+                "-cp", String.join(File.pathSeparator, Container.classPath(job, adapterJars(), context::pathOfFile))));
         command.addAll(List.of(TaskMain.class.getName(), container.root().toString()));
         ProcessBuilder builder =
                 new ProcessBuilder(command).directory(working.toFile()).redirectError(ProcessBuilder.Redirect.INHERIT);
@@ -122,10 +123,9 @@ final class TaskJvm {
         return builder.start();
     }
 
-    private List<String> framework(Description job) {
-        return Stream.concat(
-                        Stream.of(TaskMain.class, AdapterContext.class).map(Launcher::jarOf),
-                        job.framework().stream().map(context::pathOfFile))
+    private static List<String> adapterJars() {
+        return Stream.of(TaskMain.class, AdapterContext.class)
+                .map(Launcher::jarOf)
                 .map(jar -> jar.toAbsolutePath().toString())
                 .toList();
     }

@@ -19,14 +19,14 @@ class ContainerTest {
 
     @Test
     void theWorkingDirectoryComesFirstAndItsJarsLast() {
-        assertThat(Container.classPath(job(Map.of()), HADOOP))
+        assertThat(Container.classPath(job(Map.of()), HADOOP, Path::of))
                 .containsExactly(
                         ".", "/hadoop", "job.jar/job.jar", "job.jar/lib/inner.jar", "cached.jar", "library.jar");
     }
 
     @Test
     void aJobMayPutItsJarsBeforeHadoops() {
-        assertThat(Container.classPath(job(Map.of("mapreduce.job.user.classpath.first", "true")), HADOOP))
+        assertThat(Container.classPath(job(Map.of("mapreduce.job.user.classpath.first", "true")), HADOOP, Path::of))
                 .containsExactly(
                         ".", "job.jar/job.jar", "job.jar/lib/inner.jar", "cached.jar", "library.jar", "/hadoop");
     }
@@ -63,13 +63,21 @@ class ContainerTest {
 
     @Test
     void aJobsOwnClassLoaderDoesNotLetItsJarReplaceHadoop() {
-        assertThat(Container.classPath(job(Map.of("mapreduce.job.classloader", "true")), HADOOP))
+        assertThat(Container.classPath(job(Map.of("mapreduce.job.classloader", "true")), HADOOP, Path::of))
                 .startsWith(".", "/hadoop");
-        Description both =
-                job(Map.of("mapreduce.job.classloader", "true", "mapreduce.job.user.classpath.first", "true"));
-        assertThat(Container.classPath(both, List.of("/asm.jar", "/hadoop")))
-                .startsWith(".", "/hadoop", "job.jar/job.jar")
-                .endsWith("/asm.jar");
+        List<String> names = List.of("asm.jar", "hadoop-client-api.jar");
+        Description both = new Description(
+                new TreeMap<>(
+                        Map.of("mapreduce.job.classloader", "true", "mapreduce.job.user.classpath.first", "true")),
+                "file",
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of("job.jar/job.jar"),
+                names);
+        // A site stores shipped files under numbers.
+        assertThat(Container.classPath(both, List.of("/adapter"), name -> Path.of("/" + names.indexOf(name))))
+                .containsExactly(".", "/adapter", "/1", "job.jar/job.jar", "/0");
     }
 
     @Test
@@ -89,7 +97,7 @@ class ContainerTest {
                 List.of("job.jar/job.jar", "job.jar/classes/"),
                 List.of());
         container.localise(job, new Places(Map.of(Description.WORKING_FOLDER, "/home")), name -> jar);
-        assertThat(Container.classPath(job, HADOOP)).endsWith("job.jar/job.jar", "job.jar/classes/");
+        assertThat(Container.classPath(job, HADOOP, Path::of)).endsWith("job.jar/job.jar", "job.jar/classes/");
         assertThat(container.working().resolve("job.jar/classes/factor")).hasContent("7");
     }
 }
