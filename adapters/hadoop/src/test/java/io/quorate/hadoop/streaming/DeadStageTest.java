@@ -2,6 +2,7 @@ package io.quorate.hadoop.streaming;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -112,6 +113,9 @@ class DeadStageTest {
                 "flock dies -c '@'",
                 "split --filter='@'",
                 "command eval '@'",
+                "jobs -x @",
+                "jobs() { ./dies; }; jobs | sort",
+                "function jobs { ./dies; }; jobs | sort",
                 "trap '@' EXIT",
                 "text='@'; trap \"$text\" EXIT",
                 "shopt -s lastpipe; cat | { @; }",
@@ -160,6 +164,8 @@ class DeadStageTest {
                 "python=python3; $python -c 'import sys; print(len(sys.stdin.read()))' | cat",
                 "declare -A n; while read -r _; do (( n[\"k\"]++ )); done; echo ${n[k]} | cat",
                 "cat; (yes | cat) | head -n 1",
+                "step() { cat | sort; }; export -f step; bash -c step",
+                "echo \"`printf 'a\\tb' | tr '\\t' -`\"; cat",
                 "cat | (grep z || true) | wc -l",
                 "n=$(cat | grep -c z); echo $n",
                 "exec 3<&0; (cat <&3 | sort) & wait",
@@ -191,5 +197,43 @@ class DeadStageTest {
         run.ship("steps", "cat | sort\n");
         assertThatThrownBy(() -> run.result("echo 'echo more' >> steps; . ./steps; cat", "NONE"))
                 .hasMessageContaining("exited with 1");
+    }
+
+    @Test
+    void anExportedFunctionHidesNoDeadStage() {
+        assertThatThrownBy(() -> run.result("step() { ./dies | sort; }; export -f step; bash -c step", "NONE"))
+                .hasMessageFindingMatch("exited with 3|^a stage could fail unseen");
+    }
+
+    @Test
+    void aProgramThatIsNamedJobsIsWatched() throws IOException {
+        run.ship("jobs", "#!/bin/sh\ncat\nexit 3\n");
+        assertThatThrownBy(() -> run.result("./jobs | sort", "NONE")).hasMessageContaining("exited with 3");
+    }
+
+    @Test
+    void aStageMayCountTheCommandsJobs() throws Exception {
+        assertThat(run.result("cat > /dev/null; sleep 60 & jobs -r | wc -l; kill $!", "NONE"))
+                .isEqualTo("1\n");
+    }
+
+    @Test
+    void aSourcedFileKnowsItsFolderOrIsRefused() throws Exception {
+        run.ship("steps", "cat | sort > /dev/null\ndirname \"${BASH_SOURCE[0]}\"\n");
+        assertThatThrownBy(() -> run.result(". ./steps", "NONE"))
+                .hasMessageContainingAll("a stage could fail unseen in steps", "BASH_SOURCE", "pipefail");
+        run.ship("plain", "cat > /dev/null\ndirname \"${BASH_SOURCE[0]}\"\n");
+        assertThat(run.result(". ./plain", "NONE")).isEqualTo(".\n");
+    }
+
+    @Test
+    void aSourcedFileMayBeLong() throws IOException {
+        run.ship("steps", "step() { awk -F'\\t' '{ print $1 }' | sed 's/a/b/' | sort; }\n".repeat(400));
+        assertThatCode(() -> run.result(". ./steps; step", "NONE")).doesNotThrowAnyException();
+    }
+
+    @Test
+    void backquotesMayPrintATab() {
+        assertThatCode(() -> run.result("sort -t \"`printf '\\t'`\"", "NONE")).doesNotThrowAnyException();
     }
 }

@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -17,14 +19,14 @@ class ContainerTest {
 
     @Test
     void theWorkingDirectoryComesFirstAndItsJarsLast() {
-        assertThat(Container.classPath(job(Map.of()), HADOOP))
+        assertThat(Container.classPath(job(Map.of()), HADOOP, Path::of))
                 .containsExactly(
                         ".", "/hadoop", "job.jar/job.jar", "job.jar/lib/inner.jar", "cached.jar", "library.jar");
     }
 
     @Test
     void aJobMayPutItsJarsBeforeHadoops() {
-        assertThat(Container.classPath(job(Map.of("mapreduce.job.user.classpath.first", "true")), HADOOP))
+        assertThat(Container.classPath(job(Map.of("mapreduce.job.user.classpath.first", "true")), HADOOP, Path::of))
                 .containsExactly(
                         ".", "job.jar/job.jar", "job.jar/lib/inner.jar", "cached.jar", "library.jar", "/hadoop");
     }
@@ -57,5 +59,45 @@ class ContainerTest {
 
     private static Description.CachedFile cached(String path, String link, boolean opensAsTyped) {
         return new Description.CachedFile(new Description.Shown(Description.WORKING_FOLDER, path), link, opensAsTyped);
+    }
+
+    @Test
+    void aJobsOwnClassLoaderDoesNotLetItsJarReplaceHadoop() {
+        assertThat(Container.classPath(job(Map.of("mapreduce.job.classloader", "true")), HADOOP, Path::of))
+                .startsWith(".", "/hadoop");
+        List<String> names = List.of("asm.jar", "hadoop-client-api.jar");
+        Description both = new Description(
+                new TreeMap<>(
+                        Map.of("mapreduce.job.classloader", "true", "mapreduce.job.user.classpath.first", "true")),
+                "file",
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of("job.jar/job.jar"),
+                names);
+        // A site stores shipped files under numbers.
+        assertThat(Container.classPath(both, List.of("/adapter"), name -> Path.of("/" + names.indexOf(name))))
+                .containsExactly(".", "/adapter", "/1", "job.jar/job.jar", "/0");
+    }
+
+    @Test
+    void theClassesFolderOfTheJobsJarIsUnpacked(@TempDir Path folder) throws IOException {
+        Path jar = folder.resolve("app.jar");
+        try (ZipOutputStream out = new ZipOutputStream(Files.newOutputStream(jar))) {
+            out.putNextEntry(new ZipEntry("factor"));
+            out.write('7');
+        }
+        Container container = new Container(folder.resolve("container"));
+        Description job = new Description(
+                new TreeMap<>(),
+                "file",
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of("job.jar/job.jar", "job.jar/classes/"),
+                List.of());
+        container.localise(job, new Places(Map.of(Description.WORKING_FOLDER, "/home")), name -> jar);
+        assertThat(Container.classPath(job, HADOOP, Path::of)).endsWith("job.jar/job.jar", "job.jar/classes/");
+        assertThat(container.working().resolve("job.jar/classes/factor")).hasContent("7");
     }
 }
