@@ -30,6 +30,9 @@ a table with zeros between its fields was taken for UTF-16, and two equal jobs s
 
 Each existing test that lost lines was read by a model that had not changed it. Three were found weaker:
 
-- `UnreadFilesTest` and `JobsIT` had been given larger hidden files, since small ones had begun to pass.
+- `UnreadFilesTest` and `JobsIT` had been given larger hidden files, since small ones had begun to pass. The rule and the small files are back.
 - `SpreadGuessesScenarioTest` no longer pinned why the blind guess succeeds. That test is back, beside the one that is expected to fail.
 - `StreamingShellTest` is as strict about dead stages, but six sound commands that ran are now expected to be refused, and two needed `|| return`.
+
+One fix was undone: a site whose store looked like a copy had to hear every peer, which stopped a federation with one dark site. Its test went with it.
+The mending of the testers' finds has not been tried by a further tester. Nor have the testers run the fixes of the queue, the tidying, HDFS's full folders, or slow uploads; only their authors did.
