@@ -99,7 +99,7 @@ final class InputChecker {
     private boolean passesSpotCheck(String root, ManifestFile file) throws IOException {
         try (InputFile input = inputs.open(root, file)) {
             long last = input.chunks() - 1;
-            return last == 0 || input.indexedDigests(last, 1).isPresent()
+            return (last == 0 || input.indexedDigests(last, 1).isPresent())
                     ? input.isIntact(last)
                     : input.wasEverIndexed();
         }
