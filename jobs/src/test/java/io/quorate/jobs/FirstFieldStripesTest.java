@@ -2,7 +2,8 @@ package io.quorate.jobs;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
-import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.quorate.api.Bytes;
 import io.quorate.api.Job;
@@ -12,30 +13,67 @@ import io.quorate.api.Round;
 import io.quorate.api.StripeKey;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FirstFieldStripesTest {
     private static final StripeKey ACCOUNT = (key, scratch) -> scratch.viewPart(key, 0, key.find((byte) '|', 0));
     private static final Reducer DISTINCT = (key, copies, context) -> context.emit(key, new Bytes());
+    private static final List<List<Integer>> SIX_STRIPES = List.of(List.of(0, 1, 2, 3, 4, 5));
+
+    @ParameterizedTest
+    @CsvSource({"'',200", "'',300000", "account-,200", "account-,300000"})
+    void aJobOfTwoRoundsMayBeStripedByAFirstFieldOfVaryingLength(String start, int accounts) {
+        LocalRun run = runInSixStripes(
+                ACCOUNT, ACCOUNT, IntStream.rangeClosed(1, accounts).mapToObj(account -> start + account));
+
+        assertThat(run.parts()).filteredOn(part -> part.length > 0).hasSizeGreaterThan(2);
+    }
+
+    @Test
+    void fieldsOfOneLengthAreStillCutEvenly() {
+        LocalRun run =
+                runInSixStripes(ACCOUNT, ACCOUNT, IntStream.range(1_000, 2_200).mapToObj(Integer::toString));
+
+        assertThat(run.parts()).allMatch(part -> part.length > run.result().length / 8);
+    }
+
+    @Test
+    void aLineMayNameMoreOfTheKeyThanARoundTakes() {
+        LocalRun run = runInSixStripes(
+                StripeKey.ITSELF,
+                new StripeKey.Within(0, 3),
+                IntStream.range(100, 400).mapToObj(Integer::toString));
+
+        assertThat(run.parts()).allMatch(part -> part.length > 0);
+    }
 
     @Test
     @ExpectedToFail(
-            value = "3 sorts before 39, but the last round places the whole key, and 3|EUR sorts after it",
+            value = "a field that the sample lacks may begin a cut, and its separator may sort after the rest of that",
             withExceptions = AssertionError.class)
-    void aJobOfTwoRoundsMayBeStripedByAFirstFieldOfVaryingLength() {
+    void theFieldMayBeShorterThanAnyInTheSample() {
+        Stream<String> accounts =
+                Stream.concat(Stream.of(""), IntStream.range(100, 400).mapToObj(Integer::toString));
+
+        assertThat(runInSixStripes(ACCOUNT, ACCOUNT, accounts).parts()).hasSize(6);
+    }
+
+    /** The result must be that of one stripe. */
+    private static LocalRun runInSixStripes(StripeKey ofLine, StripeKey ofKey, Stream<String> accounts) {
         Job job = parameters -> Plan.map(() -> (line, context) -> context.emit(line, new Bytes()))
-                .stripedBy(ACCOUNT)
-                .reduce(Round.of(() -> DISTINCT).stripedBy(ACCOUNT))
+                .stripedBy(ofLine)
+                .reduce(Round.of(() -> DISTINCT).stripedBy(ofKey))
                 .reduce(Round.of(() -> DISTINCT).inPartitions(1))
                 .regroupable();
-        byte[] lines = IntStream.rangeClosed(1, 200)
-                .mapToObj(account -> account + "|EUR\n")
-                .collect(joining())
-                .getBytes(UTF_8);
-        List<List<Integer>> sixStripes = List.of(List.of(0, 1, 2, 3, 4, 5));
-
-        assertThatCode(() -> new LocalRun(job, List.of(lines), 1, 1 << 20, 1 << 24, sixStripes))
-                .doesNotThrowAnyException();
+        List<byte[]> files = List.of(
+                accounts.map(account -> account + "|EUR\n").collect(joining()).getBytes(UTF_8));
+        LocalRun whole = assertDoesNotThrow(() -> new LocalRun(job, files, 1, 1 << 20));
+        LocalRun striped = assertDoesNotThrow(() -> new LocalRun(job, files, 1, 1 << 20, 1 << 24, SIX_STRIPES));
+        assertThat(striped.result()).isEqualTo(whole.result());
+        return striped;
     }
 }

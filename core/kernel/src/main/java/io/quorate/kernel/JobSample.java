@@ -10,6 +10,8 @@ import io.quorate.api.Round;
 import io.quorate.api.StripeKey;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 
 /**
@@ -32,7 +34,10 @@ record JobSample(List<byte[]> starts, StripeRanges ranges, List<Partitioner> par
                     : cutsStripes
                             ? KeySample.takeByCount(task, plan.mappedBy(() -> new LineKeys(plan)), dataset, stripes)
                             : List.of();
-            return boundsOf(keys, cutsStripes ? StripeCuts.of(keys, stripes) : given, first.sorted() ? partitions : 1);
+            return boundsOf(
+                    keys,
+                    cutsStripes ? StripeCuts.of(safeToCutAt(keys, plan), stripes) : given,
+                    first.sorted() ? partitions : 1);
         };
         SampleExchange exchange = cutsPartitions || cutsStripes ? dataset.samples() : SampleExchange.NONE;
         List<List<byte[]>> bounds =
@@ -42,6 +47,31 @@ record JobSample(List<byte[]> starts, StripeRanges ranges, List<Partitioner> par
                 .map(ofStripe -> first.sorted() ? new RangePartitioner(ofStripe) : first.partitioner())
                 .toList();
         return new JobSample(bounds.get(0), new StripeRanges(bounds.get(0)), partitioners, cutsPartitions);
+    }
+
+    /**
+     * Earlier rounds place a key by its stripe key, and the last round by the whole key, which may go on after that. The two
+     * agree unless the stripe key is a shorter beginning of a cut: 3 is below the cut 39, but 3|EUR is above it. So no cut may be
+     * longer than a stripe key that begins it. If their lengths vary, the sample may well lack the shortest, and so cuts end
+     * at the first byte in which its keys differ.
+     */
+    private static List<byte[]> safeToCutAt(List<byte[]> sortedKeys, Plan plan) {
+        if (plan.rounds().size() == 1 || sortedKeys.isEmpty()) {
+            return sortedKeys;
+        }
+        IntSummaryStatistics lengths =
+                sortedKeys.stream().mapToInt(key -> key.length).summaryStatistics();
+        int sampled = lengths.getMin() == lengths.getMax()
+                ? lengths.getMin()
+                : Math.min(
+                        lengths.getMin(),
+                        Arrays.mismatch(sortedKeys.get(0), sortedKeys.get(sortedKeys.size() - 1)) + 1);
+        int most = plan.rounds().get(0).stripeKey() instanceof StripeKey.Within fixed
+                ? fixed.end() - fixed.start()
+                : sampled;
+        return sortedKeys.stream()
+                .map(key -> key.length > most ? Arrays.copyOf(key, most) : key)
+                .toList();
     }
 
     /** The starts of the stripes, and then those of each stripe's ranges. */

@@ -55,6 +55,7 @@ final class StripeCheck implements Partitioner {
                 "the job's stripes are declared wrongly: stripe " + stripe + " emitted the key 0x"
                         + shown + " to round " + round + ", but that key belongs to stripe "
                         + ranges.stripeOf(stripeKeyOf(key))
-                        + ". A reducer must keep the stripe key of what it reads: correct stripedBy, or leave it out");
+                        + ". A reducer must keep the stripe key of what it reads: correct stripedBy, or leave it out."
+                        + " If it returns a first field, let it return the separator too");
     }
 }
