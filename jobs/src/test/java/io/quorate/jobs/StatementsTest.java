@@ -92,12 +92,12 @@ class StatementsTest {
         return positions;
     }
 
-    /** So many files with a header do the same, since each gets a folder of rejected lines. */
+    /** The client makes room for a folder for each file, but cannot know how many banks the lines name. */
     @Test
     @ExpectedToFail(
             value = "a small night has one last task, and a task may write to 32,768 folders",
             withExceptions = AssertionError.class)
-    void aSmallNightMayNeedVeryManyFolders() {
+    void aSmallNightMayNameVeryManyBanks() {
         StringBuilder night = new StringBuilder();
         IntStream.range(0, 33_000).forEach(bank -> night.append(LINE.replace("AAAAAAAA", "%08d".formatted(bank))));
         List<byte[]> files = List.of(night.toString().getBytes(UTF_8));

@@ -108,8 +108,17 @@ final class JobProgram {
                 .build();
     }
 
-    /** The layout for a dataset, in which a map reads several splits if one for each would cost too many votes. */
+    /** The layout for a dataset. */
     Specification layoutFor(long totalBytes, Manifest manifest) {
+        return withRoomForFolders(packedLayout(totalBytes, manifest), manifest);
+    }
+
+    private Specification withRoomForFolders(Specification layout, Manifest manifest) {
+        return request.partitions.isPresent() ? layout : FolderRoom.widened(layout, plan.get(), manifest);
+    }
+
+    /** A map reads several splits if one for each would cost too many votes. */
+    private Specification packedLayout(long totalBytes, Manifest manifest) {
         Specification layout = layoutFor(totalBytes);
         long splitBytes = layout.getSplitBytes();
         long splits = Manifests.countSplits(manifest, splitBytes);
@@ -164,8 +173,9 @@ final class JobProgram {
     }
 
     /** Whether the layout has far too few partitions for so much input. */
-    boolean hasOutgrown(Specification layout, long totalBytes) {
-        return partitions(totalBytes, Math.max(1, layout.getStripes())).get(0) > MOST_GROWTH * layout.getPartitions(0);
+    boolean hasOutgrown(Specification layout, long totalBytes, Manifest manifest) {
+        return partitions(totalBytes, Math.max(1, layout.getStripes())).get(0) > MOST_GROWTH * layout.getPartitions(0)
+                || !withRoomForFolders(layout, manifest).equals(layout);
     }
 
     boolean hasClassOf(Specification layout) {

@@ -221,7 +221,7 @@ final class Submission {
             return Optional.empty();
         }
         Specification layout = program.with(found.get().brief());
-        if (program.hasOutgrown(layout, input.totalBytes())
+        if (program.hasOutgrown(layout, input.totalBytes(), input.files())
                 || input.totalBytes() / layout.getSplitBytes() > Limits.MAX_TASKS
                 || MapPacking.countMaps(input.files(), layout) > RequestRules.mostMaps(layout)) {
             warnOfUnusedMaps(

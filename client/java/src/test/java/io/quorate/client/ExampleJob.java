@@ -16,6 +16,9 @@ public final class ExampleJob implements Job {
         if (parameters.find("twice").isPresent()) {
             plan = plan.reduce(plan.rounds().get(0));
         }
+        if (parameters.find("judging").isPresent()) {
+            plan = plan.reduce(plan.rounds().get(0).judgingFiles().gathering(8));
+        }
         if (parameters.find("regroupable").isPresent()) {
             plan = plan.regroupable();
         }
