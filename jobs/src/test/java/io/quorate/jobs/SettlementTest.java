@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.quorate.api.Bytes;
+import io.quorate.api.BytesBuilder;
 import io.quorate.api.Parameters;
 import io.quorate.api.Plan;
 import io.quorate.generator.Night;
@@ -26,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SettlementTest {
     private static final int NIGHT_BYTES = 16 << 20;
@@ -260,5 +263,23 @@ class SettlementTest {
 
     private static String text(byte[] bytes) {
         return new String(bytes, ISO_8859_1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the partitioner is fixed, and a bank can invert it", withExceptions = AssertionError.class)
+    void noBankCanSendAllItsLinesToOneReduce() throws Exception {
+        String rest = ",AAAAAAAA,AAAAAAAA,BBBBBBBB,EUR,125,2027-01-05,NEW,,,";
+        ReportParser set = new ReportParser();
+        assertThat(set.parse(Bytes.of("01234567-89ab-cdef-fedc-ba9876543210" + rest)))
+                .isTrue();
+        BytesBuilder lines = new BytesBuilder();
+        for (long low = 0; low < 4_000; low++) {
+            ReportParser.printUetr(Settlement.Parse.unscramble(0, low, set.setHigh(), set.setLow()), low, lines);
+            lines.append(Bytes.of(rest + "\n"));
+        }
+
+        LocalRun run = new LocalRun(new Settlement(), List.of(lines.toArray()), 8, 1 << 20);
+
+        assertThat(run.inputBytes(1, 0)).isLessThan(run.outputBytes(0) / 4);
     }
 }

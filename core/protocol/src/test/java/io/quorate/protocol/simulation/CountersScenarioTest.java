@@ -18,6 +18,7 @@ import io.quorate.protocol.wire.ResultStatement;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.VotingMessage;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -123,6 +124,26 @@ class CountersScenarioTest {
         scenario.run(job);
 
         assertCertifiedBy("a", "c");
+    }
+
+    @Test
+    void aWrongReduceAtEverySiteOnlyRunsThoseAgain() {
+        List.of("a", "c").forEach(site -> scenario.strikeOnce(site, Scenario.FIRST_REDUCE, Defect.FLIPS_BITS));
+        List.of("b", "d").forEach(site -> scenario.strikeOnce(site, Scenario.FIRST_FINAL, Defect.FLIPS_BITS));
+        scenario.run(job);
+
+        assertCertifiedBy("a", "b");
+    }
+
+    @Test
+    void twoSitesThatEachNeverGetOneReduceRightAreReplaced() {
+        Map.of("a", Scenario.FIRST_FINAL, "b", Scenario.FIRST_FINAL + 1)
+                .forEach((site, reduce) -> scenario.engine(site)
+                        .machines()
+                        .forEach(machine -> machine.afflict(Defect.FLIPS_BITS, reduce::equals, Integer.MAX_VALUE)));
+        scenario.run(job);
+
+        assertCertifiedBy("c", "d");
     }
 
     @Test

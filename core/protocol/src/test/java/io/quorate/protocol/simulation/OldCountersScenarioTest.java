@@ -19,9 +19,11 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The counters of a job whose outcome has only their digest. A patched build makes such outcomes, as version 3 did. */
 class OldCountersScenarioTest {
@@ -58,6 +60,12 @@ class OldCountersScenarioTest {
         method.invoke(constructor.newInstance());
     }
 
+    @Test
+    @ExpectedToFail(value = "a job's totals travel in one message", withExceptions = AssertionError.class)
+    void moreOfThemThanOneMessageHoldsCanBeReported() {
+        assertThat(Cases.canReport(100_000)).isTrue();
+    }
+
     static final class Cases {
         private final Scenario scenario = new Scenario();
         private FakeJob job = scenario.job("night").countingIn(task -> true);
@@ -70,12 +78,16 @@ class OldCountersScenarioTest {
         }
 
         void moreOfThemThanAJobMayHaveTodayCanBeReported() {
+            assertThat(canReport(80_000)).isTrue();
+        }
+
+        static boolean canReport(int counters) {
             PeerMessage.Builder message = PeerMessage.newBuilder();
             message.getCustodyBuilder()
                     .getCountersReportBuilder()
                     .getCountersBuilder()
-                    .addAllTotals(Collections.nCopies(80_000, Counter.getDefaultInstance()));
-            assertThat(MessageLimits.allow(message.build())).isTrue();
+                    .addAllTotals(Collections.nCopies(counters, Counter.getDefaultInstance()));
+            return MessageLimits.allow(message.build());
         }
 
         void soDoThoseOfStripes() {
