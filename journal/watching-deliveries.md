@@ -17,6 +17,4 @@ Each site lists its own store, so a file that reached only three providers shows
 
 Only the sites of the last stripe judge files. So the client passes on what f+1 of them say alike. It asks what the sites were told before in the round trip that it makes anyway, so a night without bad files takes no more time.
 
-## What remains
-
-A file's state follows from its length and time, not from its digest. One that is replaced after the close by another of the same length, with an old time, goes unnoticed here. A task that reads it finds it damaged.
+At first a file's state followed from its length and time. It now [follows from its digest](bugs/console-believed-a-files-time.md).

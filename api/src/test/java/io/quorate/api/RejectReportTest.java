@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RejectReportTest {
     private static final RejectLimit NONE = RejectLimit.parse("100%");
@@ -69,17 +68,6 @@ class RejectReportTest {
                 .isEqualTo(1);
         assertThat(Jobs.plan(loader, Ordinary.class.getName(), parameters).longestLineBytes())
                 .isEqualTo(77);
-    }
-
-    /** The console shows every other file as sound. */
-    @Test
-    @ExpectedToFail(value = "only the worst 20 paths are kept", withExceptions = AssertionError.class)
-    void everyFileOverTheLimitIsListed() {
-        RejectReport report = new RejectReport();
-        for (int file = 0; file < 25; file++) {
-            report.add("bank-" + file, tally(0, 1), RejectLimit.DEFAULT);
-        }
-        assertThat(report.pathsOverLimit()).hasSize(25);
     }
 
     @Test

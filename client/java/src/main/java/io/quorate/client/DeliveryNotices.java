@@ -3,13 +3,15 @@ package io.quorate.client;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
 import io.quorate.protocol.evidence.Limits;
+import io.quorate.protocol.model.PathMarks;
 import io.quorate.protocol.wire.FileVerdicts;
 import io.quorate.transport.wire.Deliveries;
 import io.quorate.transport.wire.DeliveryServiceGrpc;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
-import java.util.Set;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Tells the sites' consoles what should arrive under a root, and which files there were refused. No result depends on it. */
 final class DeliveryNotices {
@@ -42,21 +44,34 @@ final class DeliveryNotices {
         return send(Deliveries.newBuilder());
     }
 
-    /** It takes no time on a night without bad files. A site that misses it is told after the next preparation. */
-    void reportRefused(Collection<FileVerdicts> verdicts, Collection<Deliveries> toldBefore) {
-        int witnesses = sites.federation().witnesses();
-        Multiset<String> named = TreeMultiset.create();
-        verdicts.forEach(site -> named.addAll(Set.copyOf(site.getPathsList())));
-        List<String> paths = named.elementSet().stream()
-                .filter(path -> named.count(path) >= witnesses)
-                .toList();
+    /** A site that misses it is told after the next preparation. */
+    void reportPrepared(String className, Collection<FileVerdicts> verdicts, Collection<Deliveries> toldBefore) {
+        var unused = noticeOf(
+                        className, verdicts, toldBefore, sites.federation().witnesses())
+                .map(this::tell);
+    }
+
+    /** Empty if the sites know all that they need. So on a night without bad files, only the first preparation tells them. */
+    static Optional<Deliveries.Builder> noticeOf(
+            String className, Collection<FileVerdicts> verdicts, Collection<Deliveries> toldBefore, int witnesses) {
+        Multiset<Long> named = TreeMultiset.create();
+        verdicts.forEach(site -> PathMarks.unpack(site.getPathMarks()).forEach(named::add));
+        long count = Claims.reachedBy(verdicts.stream().map(FileVerdicts::getInvalidFiles), witnesses);
+        Deliveries.Refused refused = Deliveries.Refused.newBuilder()
+                .setPathMarks(PathMarks.pack(named.elementSet().stream()
+                        .filter(mark -> named.count(mark) >= witnesses)
+                        .mapToLong(Long::longValue)))
+                .setIsPartial(count > PathMarks.MAX_PATHS)
+                .build();
+        Deliveries.Builder notice = Deliveries.newBuilder().setPreparedClass(className);
         if (verdicts.size() >= witnesses
-                && (!paths.isEmpty()
-                        || toldBefore.stream()
-                                .anyMatch(site -> site.getRefused().getPathsCount() > 0))) {
-            var unused = tell(Deliveries.newBuilder()
-                    .setRefused(Deliveries.Refused.newBuilder().addAllPaths(paths)));
+                && Stream.concat(Stream.of(refused), toldBefore.stream().map(Deliveries::getRefused))
+                        .anyMatch(any -> !any.equals(Deliveries.Refused.getDefaultInstance()))) {
+            notice.setRefused(refused);
         }
+        boolean isNewClass = toldBefore.stream()
+                .anyMatch(site -> site.hasExpected() && !site.getPreparedClass().equals(className));
+        return Optional.of(notice).filter(any -> notice.hasRefused() || isNewClass);
     }
 
     private Replies<Deliveries> tell(Deliveries.Builder notice) {

@@ -92,8 +92,10 @@ final class Preparation {
                         .sampleFiles(SurveyRequest.newBuilder().setRoot(root).build()));
                 QuorumCall<Deliveries> told = notices.ask()) {
             PreparedInput prepared = run(awaitEnough(views), samples);
-            notices.reportRefused(
-                    List.copyOf(verdicts.values()), told.replies().answers().values());
+            notices.reportPrepared(
+                    request.code.className(),
+                    List.copyOf(verdicts.values()),
+                    told.replies().answers().values());
             return prepared;
         }
     }

@@ -98,7 +98,8 @@ public final class ChunkSums implements Serializable {
         System.arraycopy(sums, chunk * BYTES, target, 0, BYTES);
     }
 
-    ByteString joinedDigests() {
+    /** A file's digest is the SHA-256 of these, for all its chunks. */
+    public ByteString joinedDigests() {
         ByteString.Output joined = ByteString.newOutput();
         for (int chunk = 0; chunk < size; chunk++) {
             joined.write(sums, chunk * BYTES, Digests.BYTES);

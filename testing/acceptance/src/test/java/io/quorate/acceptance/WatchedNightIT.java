@@ -11,11 +11,12 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the console of a site shows of a night with a late bank, a malformed file and a correction. */
 @Order(108)
@@ -75,9 +76,6 @@ class WatchedNightIT {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "any committed job on the dataset is taken for the night's result",
-            withExceptions = AssertionError.class)
     void listingTheBadLinesLeavesADeliveryRefused() {
         Path banks =
                 lab.write("listed-night", Map.of("banks", "one/*\ntwo/*\n")).resolve("banks");
@@ -94,6 +92,19 @@ class WatchedNightIT {
         assertThat(consoles).allMatch(console -> metricsOf(console).contains(series + "\"refused\"} 1"));
     }
 
+    @Test
+    void oneBanksManyBadFilesDoNotHideAnothers() {
+        Path banks =
+                lab.write("crowded-night", Map.of("banks", "one/*\ntwo/*\n")).resolve("banks");
+        Map<String, String> files = new HashMap<>(Map.of("two/a", "bad\n"));
+        IntStream.range(0, 24).forEach(hour -> files.put("one/" + hour, "bad\n" + hour + "\n"));
+        lab.run("lab deliver %s inbox/crowded", lab.write("crowded", files)).expect(0);
+        lab.run("prepare inbox/crowded --job settlement --stripes 1").expect(0);
+        lab.run("expect inbox/crowded %s", banks).expect(0);
+
+        awaitStates("inbox/crowded", Map.of("one", "refused", "two", "refused"));
+    }
+
     @CanIgnoreReturnValue
     private Path deliver(String name, Map<String, String> files) {
         Path folder = lab.write("watched-" + name, files);
@@ -102,9 +113,13 @@ class WatchedNightIT {
     }
 
     private void awaitStates(String one, String two, String six) {
-        List<String> series = Map.of("one", one, "two", two, "six", six).entrySet().stream()
-                .map(bank -> "quorate_delivery_state{expected=\"%s/*\",root=\"inbox/watched\",state=\"%s\"} 1"
-                        .formatted(bank.getKey(), bank.getValue()))
+        awaitStates("inbox/watched", Map.of("one", one, "two", two, "six", six));
+    }
+
+    private void awaitStates(String root, Map<String, String> byBank) {
+        List<String> series = byBank.entrySet().stream()
+                .map(bank -> "quorate_delivery_state{expected=\"%s/*\",root=\"%s\",state=\"%s\"} 1"
+                        .formatted(bank.getKey(), root, bank.getValue()))
                 .toList();
         consoles.forEach(console -> Lab.awaitUntil(
                 console + " shows " + series, () -> series.stream().allMatch(metricsOf(console)::contains)));

@@ -4,6 +4,7 @@ import io.quorate.coordinator.console.DeliveryReport.Delivery;
 import io.quorate.coordinator.console.DeliveryReport.State;
 import io.quorate.protocol.model.FileNames;
 import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.model.PathMarks;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.store.StoredFile;
@@ -11,6 +12,7 @@ import io.quorate.transport.Glob;
 import io.quorate.transport.wire.Deliveries;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -28,47 +30,69 @@ final class DeliveredFiles {
 
     private final Deliveries told;
     private final SortedMap<String, StoredFile> files = new TreeMap<>();
-    private final Set<String> inSomeDataset = new HashSet<>();
+    private final DeliveredBytes.Look bytes;
+    private final Set<String> inNewestDataset = new HashSet<>();
+
+    /** The newest dataset has these as they were delivered, or a correction on the way to it has replaced or dropped them. */
+    private final Set<String> accountedFor = new HashSet<>();
+
     private final Set<String> refused;
     private boolean isClosed;
 
-    DeliveredFiles(Deliveries told, List<StoredFile> listing) {
+    DeliveredFiles(Deliveries told, List<StoredFile> listing, DeliveredBytes.Look bytes) {
         this.told = told;
-        refused = new HashSet<>(told.getRefused().getPathsList());
+        this.bytes = bytes;
         listing.forEach(file -> files.put(file.path(), file));
+        long[] marks =
+                PathMarks.unpack(told.getRefused().getPathMarks()).sorted().toArray();
+        refused = new HashSet<>(told.getRefused().getPathsList());
+        files.keySet().stream()
+                .filter(path -> Arrays.binarySearch(marks, PathMarks.of(path)) >= 0)
+                .forEach(refused::add);
     }
 
-    /** The newest dataset first. */
+    /** The newest dataset first, and then those that it was derived from. */
     void addDataset(String datasetRoot, Manifest manifest, Instant boundAt) {
-        Set<String> stillRead = new HashSet<>();
         for (ManifestFile bound : manifest.getFilesList()) {
-            // A correction may have brought a file that was never delivered.
-            StoredFile file =
-                    files.computeIfAbsent(bound.getPath(), path -> new StoredFile(path, bound.getLengthBytes(), 0, ""));
-            if (file.lengthBytes() == bound.getLengthBytes() && file.modifiedEpochMillis() <= boundAt.toEpochMilli()) {
-                inSomeDataset.add(file.path());
+            String path = bound.getPath();
+            if (!isClosed) {
+                addToNewest(datasetRoot, bound);
             }
-            if (refused.contains(file.path())
-                    && Manifests.rootOf(bound, datasetRoot).equals(told.getRoot())) {
-                stillRead.add(file.path());
+            if (files.containsKey(path)
+                    && !accountedFor.contains(path)
+                    && bytes.isAsBound(files.get(path), bound, boundAt)) {
+                accountedFor.add(path);
             }
-        }
-        if (!isClosed) {
-            refused.retainAll(stillRead);
         }
         isClosed = true;
     }
 
-    /** @param hasResult a job has then accepted the refused files, under another limit */
+    private void addToNewest(String datasetRoot, ManifestFile bound) {
+        String path = bound.getPath();
+        inNewestDataset.add(path);
+        // A correction may have brought a file that was never delivered.
+        if (files.putIfAbsent(path, new StoredFile(path, bound.getLengthBytes(), 0, "")) == null) {
+            accountedFor.add(path);
+        }
+        if (!Manifests.rootOf(bound, datasetRoot).equals(told.getRoot())) {
+            refused.remove(path);
+        }
+    }
+
+    private boolean isDropped(StoredFile file) {
+        return accountedFor.contains(file.path()) && !inNewestDataset.contains(file.path());
+    }
+
+    /** @param hasResult the night's job has then accepted the refused files, under another limit */
     List<Delivery> deliveries(boolean hasResult, Instant now) {
-        Function<StoredFile, State> stateOf = file -> isClosed && !inSomeDataset.contains(file.path())
+        Function<StoredFile, State> stateOf = file -> isClosed && !accountedFor.contains(file.path())
                 ? State.AFTER_CLOSE
                 : refused.contains(file.path()) && !hasResult ? State.REFUSED : State.IN;
         State missing =
                 isClosed || now.toEpochMilli() >= told.getExpected().getDueEpochMillis() ? State.LATE : State.AWAITED;
         Predicate<String> isDelivered = FileNames.deliveredAmong(files.keySet());
         List<StoredFile> counted = files.values().stream()
-                .filter(file -> file.lengthBytes() > 0 && isDelivered.test(file.path()))
+                .filter(file -> file.lengthBytes() > 0 && isDelivered.test(file.path()) && !isDropped(file))
                 .toList();
         Set<StoredFile> unexpected = new LinkedHashSet<>(counted);
         List<Delivery> deliveries = new ArrayList<>();

@@ -9,8 +9,8 @@ import java.util.Optional;
  *
  * @param due empty if nobody has said what to expect
  * @param dataset the newest that was adopted from the root, or derived from such a one
- * @param result the newest committed job on that dataset
- * @param problem why the store could not be looked at. There are then no deliveries
+ * @param result the newest committed job that settles that dataset
+ * @param problem why nothing can be said of the deliveries. There are then none
  */
 record DeliveryReport(
         String root,
@@ -22,7 +22,7 @@ record DeliveryReport(
         List<Delivery> deliveries) {
     /** The most pressing first. */
     enum State {
-        /** A file came or changed after the root was adopted, and no correction has it. So it is in no result. */
+        /** A file came or changed after the root was adopted, and the newest correction lacks it. So does its result. */
         AFTER_CLOSE,
         /** A file would stop the job. */
         REFUSED,

@@ -2,12 +2,10 @@ package io.quorate.coordinator.console;
 
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.quorate.protocol.model.JobInputs;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.BindDataset;
 import io.quorate.store.Store;
 import io.quorate.transport.wire.Deliveries;
-import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -15,7 +13,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
 
 /** Looks at the watched roots in the site's store, while someone asks. No page or scrape waits long for the store. Thread-safe. */
 public final class DeliveryWatch {
@@ -27,15 +24,12 @@ public final class DeliveryWatch {
     /** A look at a night of many files is so a twentieth of one thread's time. */
     private static final int PAUSE_PER_LOOK = 20;
 
-    /** Of a listing, and of the one manifest beside it: some 100,000 files in a heap of 1 GiB. */
-    private static final long MAX_LIST_BYTES =
-            Math.max(1L << 30, Runtime.getRuntime().maxMemory()) / 32;
-
     /** A night's datasets and jobs are sought among so many of the newest. */
     private static final int RECENT_NAMES = 1_000;
 
     private final WatchedRoots roots;
     private final Store store;
+    private final DeliveredBytes bytes;
     private final Chronicle chronicle;
     private final InstantSource clock;
     private final Executor threads;
@@ -45,6 +39,7 @@ public final class DeliveryWatch {
     public DeliveryWatch(WatchedRoots roots, Store store, Chronicle chronicle, InstantSource clock, Executor threads) {
         this.roots = roots;
         this.store = store;
+        this.bytes = new DeliveredBytes(store, DeliveredBytes.BYTES_PER_LOOK);
         this.chronicle = chronicle;
         this.clock = clock;
         this.threads = threads;
@@ -88,48 +83,21 @@ public final class DeliveryWatch {
         List<Bound> datasets = chronicle.newest(Names.DATASET, Optional::of, RECENT_NAMES).stream()
                 .filter(bound -> isMadeOf(bound.request().getBindDataset(), told.getRoot()))
                 .toList();
-        Optional<String> dataset = datasets.stream().findFirst().map(Bound::subject);
-        Optional<String> result = dataset.flatMap(this::resultOn);
-        List<DeliveryReport.Delivery> deliveries = List.of();
-        Optional<String> problem = Optional.empty();
-        try {
-            DeliveredFiles files =
-                    new DeliveredFiles(told, store.inputs().listDelivered(told.getRoot(), MAX_LIST_BYTES));
-            for (Bound bound : datasets) {
-                BindDataset each = bound.request().getBindDataset();
-                files.addDataset(
-                        each.getRoot(),
-                        store.blobs().readManifest(each.getManifestDigest(), MAX_LIST_BYTES),
-                        bound.at().orElse(now));
-            }
-            deliveries = files.deliveries(result.isPresent(), now);
-        } catch (IOException | RuntimeException e) {
-            // The console changes nothing, so neither a store's failure nor its own is a reason to stop the site.
-            problem = Optional.of(ConsoleTexts.oneLine(e.toString()));
-        }
-        Optional<Instant> due = Optional.of(told)
-                .filter(Deliveries::hasExpected)
-                .map(each -> Instant.ofEpochMilli(each.getExpected().getDueEpochMillis()));
-        return new DeliveryReport(told.getRoot(), now, due, dataset, result, problem, deliveries);
+        List<WatchedNight.Reader> jobs = datasets.isEmpty()
+                ? List.of()
+                : chronicle.newest(Names.JOB, job -> Optional.of(WatchedNight.Reader.of(job)), RECENT_NAMES);
+        return WatchedNight.of(told, datasets, jobs, this::isCommitted).report(store, bytes, now);
     }
 
     private boolean isMadeOf(BindDataset dataset, String root) {
         return (dataset.getRoot().equals(root)
+                        || dataset.getBaseRootsList().contains(root)
                         || dataset.getAncestorsList().stream()
                                 .anyMatch(ancestor -> ancestor.getRoot().equals(root)))
                 && chronicle.find(Names.REMOVAL + dataset.getName()).isEmpty();
     }
 
-    private Optional<String> resultOn(String dataset) {
-        Function<Bound, Optional<String>> idIfReading = job -> Optional.of(job.subject())
-                .filter(id -> JobInputs.names(job.request().getSubmitJob().getSpecification())
-                        .contains(dataset));
-        return chronicle.newest(Names.JOB, idIfReading.andThen(Optional::of), RECENT_NAMES).stream()
-                .flatMap(Optional::stream)
-                .filter(id -> chronicle
-                        .find(Names.OUTCOME + id)
-                        .flatMap(Bound::result)
-                        .isPresent())
-                .findFirst();
+    private boolean isCommitted(String jobId) {
+        return chronicle.find(Names.OUTCOME + jobId).flatMap(Bound::result).isPresent();
     }
 }

@@ -83,7 +83,9 @@ public final class WatchedRoots extends DeliveryServiceGrpc.DeliveryServiceImplB
         Map<Boolean, List<Deliveries>> byIsNamed = all().stream()
                 .collect(Collectors.partitioningBy(root -> root.getRoot().equals(notice.getRoot())));
         Deliveries.Builder merged = byIsNamed.get(true).stream().findFirst().orElse(notice).toBuilder();
-        if (!notice.hasExpected() && !notice.hasRefused()) {
+        if (!notice.hasExpected()
+                && !notice.hasRefused()
+                && notice.getPreparedClass().isEmpty()) {
             return merged.build();
         }
         if (notice.hasExpected()) {
@@ -91,6 +93,9 @@ public final class WatchedRoots extends DeliveryServiceGrpc.DeliveryServiceImplB
         }
         if (notice.hasRefused()) {
             merged.setRefused(notice.getRefused());
+        }
+        if (!notice.getPreparedClass().isEmpty()) {
+            merged.setPreparedClass(notice.getPreparedClass());
         }
         WatchedDeliveries next = WatchedDeliveries.newBuilder()
                 .addRoots(merged.setToldEpochMillis(clock.millis()))
@@ -108,6 +113,7 @@ public final class WatchedRoots extends DeliveryServiceGrpc.DeliveryServiceImplB
         checkArgument(
                 RequestRules.isSaneRoot(StorePaths.checkRoot(notice.getRoot())),
                 "the root must be a plain path inside the store");
+        checkArgument(notice.getPreparedClassBytes().size() <= Limits.MAX_PATH_BYTES, "the class's name is too long");
         List<String> globs = notice.getExpected().getGlobsList();
         checkArgument(
                 globs.size() <= Limits.MAX_WATCHED_GLOBS

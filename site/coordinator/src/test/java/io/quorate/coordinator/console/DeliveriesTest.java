@@ -3,21 +3,33 @@ package io.quorate.coordinator.console;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.quorate.protocol.model.Manifests;
-import io.quorate.protocol.wire.Manifest;
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.model.PathMarks;
+import io.quorate.protocol.wire.BindDataset;
 import io.quorate.protocol.wire.ManifestFile;
-import io.quorate.store.StoredFile;
+import io.quorate.protocol.wire.Request;
+import io.quorate.store.Store;
+import io.quorate.store.StoreKey;
 import io.quorate.transport.wire.Deliveries;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DeliveriesTest {
     private static final Instant DUE = Instant.ofEpochMilli(100);
@@ -29,84 +41,215 @@ class DeliveriesTest {
                     .addGlobs("b/*")
                     .setDueEpochMillis(DUE.toEpochMilli()));
 
-    private static StoredFile file(String path, long lengthBytes, long modifiedMillis) {
-        return new StoredFile(path, lengthBytes, modifiedMillis, "");
+    private final List<Bound> datasets = new ArrayList<>();
+    private final List<WatchedNight.Reader> jobs = new ArrayList<>();
+
+    @TempDir
+    Path folder;
+
+    private Store store;
+    private DeliveredBytes bytes;
+
+    @BeforeEach
+    void openStore() throws IOException {
+        store = Store.open(folder.toString(), Map.of(), StoreKey.of(new byte[32]));
+        bytes = new DeliveredBytes(store, DeliveredBytes.BYTES_PER_LOOK);
     }
 
-    private static Manifest manifest(String root, String... pathsOfFiveBytes) {
-        return Manifests.of(Stream.of(pathsOfFiveBytes)
-                .map(path -> ManifestFile.newBuilder()
-                        .setPath(path)
-                        .setRoot(root)
-                        .setLengthBytes(5)
-                        .build())
-                .toList());
+    @AfterEach
+    void closeStore() throws IOException {
+        store.close();
     }
 
-    private static List<String> states(DeliveredFiles files, boolean hasResult, Instant now) {
-        return files.deliveries(hasResult, now).stream()
+    private ManifestFile write(String root, String path, String text, long modifiedMillis) throws IOException {
+        Path file = folder.resolve(root).resolve(path);
+        Files.createDirectories(file.getParent());
+        Files.move(Files.writeString(folder.resolve("draft"), text), file, StandardCopyOption.ATOMIC_MOVE);
+        Files.setLastModifiedTime(file, FileTime.fromMillis(modifiedMillis));
+        return store.inputs().index(path, text.length(), List.of(store.inputs().hash(root, path, 0, text.length())));
+    }
+
+    @CanIgnoreReturnValue
+    private ManifestFile deliver(String path, String text, long modifiedMillis) throws IOException {
+        return write("night", path, text, modifiedMillis).toBuilder()
+                .setRoot("night")
+                .build();
+    }
+
+    private ManifestFile upload(String path, String text) throws IOException {
+        return write("elsewhere", path, text, 0);
+    }
+
+    private void bind(String name, String base, ManifestFile... files) throws IOException {
+        BindDataset.Builder dataset = BindDataset.newBuilder()
+                .setRoot(base.isEmpty() ? "night" : "elsewhere")
+                .setBase(base)
+                .setManifestDigest(
+                        store.blobs().put(Manifests.of(List.of(files)).toByteString()));
+        Bound.Order order = new Bound.Order(
+                "operator", Request.newBuilder().setBindDataset(dataset).build());
+        datasets.add(
+                0, new Bound(Names.DATASET + name, Optional.of(DUE), Optional.of(order), Optional.empty(), List.of()));
+    }
+
+    private void submit(String id, String className, String dataset) {
+        jobs.add(0, new WatchedNight.Reader(id, className, List.of(dataset)));
+    }
+
+    private DeliveryReport report(Instant now) {
+        return WatchedNight.of(told.build(), datasets, jobs, id -> !id.equals("failed"))
+                .report(store, bytes, now);
+    }
+
+    private List<String> states(Instant now) {
+        DeliveryReport report = report(now);
+        assertThat(report.problem()).isEmpty();
+        return report.deliveries().stream()
                 .map(each -> each.expected() + " " + each.state() + " " + each.examples())
                 .toList();
     }
 
-    @Test
-    void aMissingDeliveryIsLateOnceItIsDueAndEmptyOrHiddenFilesDoNotCount() {
-        DeliveredFiles files = new DeliveredFiles(
-                told.build(), List.of(file("a/1", 5, 1), file("b/1", 0, 1), file("b/.2.tmp", 5, 1), file("c", 5, 1)));
-
-        assertThat(states(files, false, DUE.minusMillis(1))).containsExactly("b/* AWAITED []", "a/* IN []", " IN []");
-        assertThat(states(files, false, DUE)).startsWith("b/* LATE []");
+    private void refuse(String... paths) {
+        told.getRefusedBuilder().setPathMarks(PathMarks.pack(Stream.of(paths).mapToLong(PathMarks::of)));
     }
 
     @Test
-    void aFileThatComesOrChangesAfterTheCloseIsShownUntilACorrectionHasIt() {
-        List<StoredFile> listing =
-                List.of(file("a/1", 5, 1), file("a/2", 5, 200), file("a/3", 6, 1), file("b/1", 5, 1));
-        DeliveredFiles closed = new DeliveredFiles(told.build(), listing);
-        DeliveredFiles corrected = new DeliveredFiles(told.build(), listing);
-        corrected.addDataset("uploads/1", manifest("", "a/2", "b/1"), Instant.ofEpochMilli(300));
-        List.of(closed, corrected).forEach(files -> files.addDataset("night", manifest("", "a/1", "a/2", "a/3"), DUE));
+    void aMissingDeliveryIsLateOnceItIsDueAndEmptyOrHiddenFilesDoNotCount() throws IOException {
+        deliver("a/1", "lines", 1);
+        deliver("b/1", "", 1);
+        deliver("b/.2.tmp", "lines", 1);
+        deliver("c", "lines", 1);
 
-        assertThat(states(closed, true, DUE)).containsExactly("a/* AFTER_CLOSE [a/2, a/3]", "b/* AFTER_CLOSE [b/1]");
-        assertThat(states(corrected, true, DUE)).containsExactly("a/* AFTER_CLOSE [a/3]", "b/* IN []");
+        assertThat(states(DUE.minusMillis(1))).containsExactly("b/* AWAITED []", "a/* IN []", " IN []");
+        assertThat(states(DUE)).startsWith("b/* LATE []");
     }
 
     @Test
-    void aRefusalLastsUntilACorrectionDropsTheFileOrAJobAcceptsIt() {
-        told.getRefusedBuilder().addPaths("a/1").addPaths("b/1");
-        DeliveredFiles files = new DeliveredFiles(told.build(), List.of(file("a/1", 5, 1), file("b/1", 5, 1)));
-        files.addDataset(
-                "uploads/1",
-                manifest("night", "a/1").toBuilder()
-                        .mergeFrom(manifest("", "b/1"))
-                        .build(),
-                DUE);
-        files.addDataset("night", manifest("", "a/1", "b/1"), DUE);
+    void aFileThatComesOrChangesAfterTheCloseIsShownUntilACorrectionHasIt() throws IOException {
+        ManifestFile kept = deliver("a/1", "lines", 1);
+        ManifestFile grown = deliver("a/3", "lines", 1);
+        bind("night", "", kept, deliver("a/2", "lines", 1), grown);
+        deliver("a/2", "other", 200);
+        deliver("a/3", "lines!", 1);
+        deliver("b/1", "lines", 1);
+        assertThat(states(DUE)).containsExactly("a/* AFTER_CLOSE [a/2, a/3]", "b/* AFTER_CLOSE [b/1]");
 
-        assertThat(states(files, false, DUE)).containsExactly("a/* REFUSED [a/1]", "b/* IN []");
-        assertThat(states(files, true, DUE)).containsExactly("a/* IN []", "b/* IN []");
+        bind("c1", "night", kept, upload("a/2", "other"), grown, upload("b/1", "lines"));
+        assertThat(states(DUE)).containsExactly("a/* AFTER_CLOSE [a/3]", "b/* IN []");
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the sender's time is compared with that of the binding",
-            withExceptions = AssertionError.class)
-    void anAdoptedFileFromABankWhoseClockIsAheadIsIn() {
-        DeliveredFiles files = new DeliveredFiles(told.build(), List.of(file("a/1", 5, 3_600_000)));
-        files.addDataset("night", manifest("", "a/1"), DUE);
+    void aRefusalLastsUntilACorrectionReplacesTheFileOrTheNightsJobAcceptsIt() throws IOException {
+        refuse("a/1", "b/1");
+        ManifestFile bad = deliver("a/1", "wrong", 1);
+        bind("night", "", bad, deliver("b/1", "wrong", 1));
+        bind("c1", "night", bad, upload("b/1", "right"));
+        submit("failed", WatchedNight.SETTLEMENT, "c1");
+        submit("listing", "Statements", "c1");
+        told.setPreparedClass("Statements");
+        assertThat(states(DUE)).containsExactly("a/* REFUSED [a/1]", "b/* IN []");
+        assertThat(report(DUE).result()).isEmpty();
 
-        assertThat(states(files, true, DUE)).contains("a/* IN []");
+        submit("lenient", WatchedNight.SETTLEMENT, "c1");
+        submit("statements", "Statements", "c1");
+        assertThat(states(DUE)).containsExactly("a/* IN []", "b/* IN []");
+        assertThat(report(DUE).result()).contains("lenient");
     }
 
     @Test
-    @ExpectedToFail(value = "a file counts if any dataset of the root has it", withExceptions = AssertionError.class)
-    void aLateFileThatTheNewestCorrectionLacksIsNotIn() {
-        DeliveredFiles files = new DeliveredFiles(told.build(), List.of(file("a/1", 5, 1), file("b/1", 5, 200)));
-        files.addDataset("uploads/2", manifest("", "a/1"), Instant.ofEpochMilli(400));
-        files.addDataset("uploads/1", manifest("", "a/1", "b/1"), Instant.ofEpochMilli(300));
-        files.addDataset("night", manifest("", "a/1"), DUE);
+    void withoutASettlementTheNightsJobIsTheOneThatWasPrepared() throws IOException {
+        bind("night", "", deliver("a/1", "lines", 1));
+        submit("own", "Own", "night");
+        submit("listing", "Statements", "night");
+        assertThat(report(DUE).result()).isEmpty();
 
-        assertThat(states(files, true, DUE)).contains("b/* AFTER_CLOSE [b/1]");
+        told.setPreparedClass("Own");
+        assertThat(report(DUE).result()).contains("own");
+    }
+
+    @Test
+    void aRefusalThatAnEarlierReleaseStoredStillShows() throws IOException {
+        told.getRefusedBuilder().addPaths(deliver("a/1", "wrong", 1).getPath());
+
+        assertThat(states(DUE)).contains("a/* REFUSED [a/1]");
+    }
+
+    @Test
+    void nothingIsInIfNotAllRefusalsAreKnown() throws IOException {
+        deliver("a/1", "wrong", 1);
+        told.getRefusedBuilder().setIsPartial(true);
+
+        assertThat(report(DUE).deliveries()).isEmpty();
+        assertThat(report(DUE).problem()).isPresent();
+    }
+
+    @Test
+    void anAdoptedFileFromABankWhoseClockIsAheadIsIn() throws IOException {
+        bind("night", "", deliver("a/1", "lines", 3_600_000));
+
+        assertThat(states(DUE)).contains("a/* IN []");
+    }
+
+    @Test
+    void aFileWhoseDigestTheStoreRemembersNeedNotBeRead() throws IOException {
+        ManifestFile file = deliver("a/1", "lines", 3_600_000);
+        bind("night", "", file);
+        store.hashMemory()
+                .remember(
+                        "night",
+                        Manifests.of(List.of(file)),
+                        Map.of("a/1", store.inputs().list("night").get(0).stamp()));
+        bytes = new DeliveredBytes(store, 0);
+
+        assertThat(states(DUE)).contains("a/* IN []");
+    }
+
+    @Test
+    void aReplacedFileIsKnownByItsBytesWhateverItsTime() throws IOException {
+        bind("night", "", deliver("a/1", "lines", 1), deliver("b/1", "lines", 1));
+        assertThat(states(DUE)).containsExactly("a/* IN []", "b/* IN []");
+
+        deliver("a/1", "other", 1);
+        deliver("b/1", "lines", 200);
+        assertThat(states(DUE)).containsExactly("a/* AFTER_CLOSE [a/1]", "b/* IN []");
+    }
+
+    @Test
+    void aLargeFileIsReadInSeveralLooks() throws IOException {
+        bind("night", "", deliver("a/1", "lines".repeat(500_000), 3_600_000));
+        bytes = new DeliveredBytes(store, 1 << 20);
+
+        assertThat(Stream.generate(() -> states(DUE).contains("a/* IN []")).limit(4))
+                .containsExactly(false, false, true, true);
+    }
+
+    @Test
+    void aLateFileThatTheNewestCorrectionLacksIsNotIn() throws IOException {
+        ManifestFile early = deliver("a/1", "lines", 1);
+        bind("night", "", early);
+        deliver("b/1", "lines", 1);
+        bind("c1", "night", early, upload("b/1", "lines"));
+        bind("c2", "night", upload("a/1", "other"));
+
+        assertThat(states(DUE)).containsExactly("b/* AFTER_CLOSE [b/1]", "a/* IN []");
+    }
+
+    @Test
+    void aFileThatACorrectionDropsNoLongerCounts() throws IOException {
+        ManifestFile kept = deliver("a/1", "lines", 1);
+        refuse("a/2", "b/1");
+        bind("night", "", kept, deliver("a/2", "wrong", 1), deliver("b/1", "wrong", 1));
+        bind("c1", "night", kept);
+
+        assertThat(states(DUE)).containsExactly("b/* LATE []", "a/* IN []");
+    }
+
+    @Test
+    void aCorrectionIsNewerThanItsBaseWheneverTheSiteLearnedOfThem() throws IOException {
+        bind("c1", "night", upload("a/1", "other"));
+        bind("night", "", deliver("a/1", "lines", 1));
+
+        assertThat(report(DUE).dataset()).contains("c1");
     }
 
     @Test

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
  * earlier release may still start on it. Comments in those files do not enter the hash.
  */
 class StoredSchemaTest {
-    private static final String PIN = "format 3 has schema 7c4d7045c40a75c5";
+    private static final String PIN = "format 3 has schema a22d5a36897433e9";
 
     @Test
     void theFormatIsReconsideredWheneverTheSchemaChanges() {

@@ -8,12 +8,15 @@ import io.quorate.api.LineTally;
 import io.quorate.api.RejectLimit;
 import io.quorate.api.RejectReport;
 import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.model.PathMarks;
 import io.quorate.protocol.wire.FileVerdicts;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.PrepareFiles;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.IntFunction;
 
 /** Judges prepared files as the job's reducers will, from the tallies that their maps have left. It stops no job. */
@@ -46,7 +49,7 @@ public final class PreparedFiles {
         }
         RejectLimit limit = limitOf(request);
         RejectReport report = new RejectReport();
-
+        SortedSet<Integer> refused = new TreeSet<>(failures.keySet());
         for (int map = 0; map < splits.size(); ) {
             int file = splits.get(map).get(0).file();
             LineTally whole = new LineTally();
@@ -57,17 +60,19 @@ public final class PreparedFiles {
                 isWhole &= tally.isPresent();
             }
             if (isWhole) {
-
-                report.add(files.getFiles(file).getPath(), whole, limit);
+                String path = files.getFiles(file).getPath();
+                report.add(path, whole, limit);
+                if (limit.objectionTo(path, whole).isPresent()) {
+                    refused.add(file);
+                }
             }
         }
-        Iterable<String> failed = Iterables.transform(
-                failures.keySet(), file -> files.getFiles(file).getPath());
         return Optional.of(FileVerdicts.newBuilder()
                 .setInvalidFiles(failures.size() + report.filesOverLimit())
                 .addAllObjections(Iterables.limit(
                         Iterables.concat(failures.values(), report.objections()), RejectReport.MAX_FILES))
-                .addAllPaths(Iterables.limit(Iterables.concat(failed, report.pathsOverLimit()), RejectReport.MAX_FILES))
+                .setPathMarks(PathMarks.pack(refused.stream()
+                        .mapToLong(file -> PathMarks.of(files.getFiles(file).getPath()))))
                 .build());
     }
 

@@ -6,7 +6,7 @@ import { jobLink } from './job.js';
 
 // The most pressing first: a tone, a name, and what to do.
 const STATES = {
-  after_close: ['bad', 'After the close', 'It is in no result. Add it with quorate dataset derive, and supersede the job.'],
+  after_close: ['bad', 'After the close', 'The newest dataset lacks it. Add it with quorate dataset derive, and supersede the job.'],
   refused: ['bad', 'Refused', 'It would stop the job, and quorate prepare says why. Have it sent again.'],
   late: ['warn', 'Late'],
   awaited: ['idle', 'Awaited'],
@@ -26,7 +26,7 @@ export const deliveriesNote = ({ roots }) => roots.filter(needsAttention).map(({
 
 function rootCard({ root, lookedAt, due, dataset, result, problem, deliveries }, site) {
   return card(null, root,
-    problem ? h('p', badge('bad', 'Unknown'), ` The store cannot be looked at: ${problem}`) : h('p',
+    problem ? h('p', badge('bad', 'Unknown'), ` The deliveries cannot be judged: ${problem}`) : h('p',
       deliveries.length > 0 && h('strong', `${tally(deliveries)}. `),
       due && `Due ${time(due)}. `,
       dataset && `Closed as dataset ${dataset}. `,

@@ -1,0 +1,109 @@
+package io.quorate.coordinator.console;
+
+import io.quorate.protocol.model.JobInputs;
+import io.quorate.protocol.wire.BindDataset;
+import io.quorate.protocol.wire.Specification;
+import io.quorate.store.Store;
+import io.quorate.store.StoredFile;
+import io.quorate.transport.wire.Deliveries;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * What the register has made of one watched root.
+ *
+ * @param lineage the newest dataset, and then those that it was derived from. No other correction is in its result
+ * @param result the newest committed job that settles the newest dataset
+ */
+record WatchedNight(Deliveries told, List<Bound> lineage, Optional<String> result) {
+    static final String SETTLEMENT = "io.quorate.jobs.Settlement";
+
+    /** Of a listing, and of the one manifest beside it: some 100,000 files in a heap of 1 GiB. */
+    private static final long MAX_LIST_BYTES =
+            Math.max(1L << 30, Runtime.getRuntime().maxMemory()) / 32;
+
+    /** A bound job, without its bulk. */
+    record Reader(String id, String className, List<String> inputs) {
+        static Reader of(Bound job) {
+            Specification specification = job.request().getSubmitJob().getSpecification();
+            return new Reader(job.subject(), specification.getClassName(), JobInputs.names(specification));
+        }
+    }
+
+    /** Both lists have the newest first, and the datasets are those that were made of the root. */
+    static WatchedNight of(Deliveries told, List<Bound> datasets, List<Reader> jobs, Predicate<String> isCommitted) {
+        if (datasets.isEmpty()) {
+            return new WatchedNight(told, List.of(), Optional.empty());
+        }
+        Map<String, Bound> byName = new HashMap<>();
+        datasets.forEach(dataset -> byName.put(dataset.subject(), dataset));
+        // Other jobs read a night too, as to list its bad lines. They settle nothing.
+        boolean hasSettlement = jobs.stream()
+                .anyMatch(job -> job.className().equals(SETTLEMENT)
+                        && job.inputs().stream().anyMatch(byName::containsKey));
+        String nightly = hasSettlement ? SETTLEMENT : told.getPreparedClass();
+        String newest = newestOf(datasets);
+        Optional<String> result = jobs.stream()
+                .filter(job -> job.className().equals(nightly) && job.inputs().contains(newest))
+                .map(Reader::id)
+                .filter(isCommitted)
+                .findFirst();
+        List<Bound> lineage = new ArrayList<>();
+        for (Bound next = byName.remove(newest);
+                next != null;
+                next = byName.remove(next.request().getBindDataset().getBase())) {
+            lineage.add(next);
+        }
+        return new WatchedNight(told, lineage, result);
+    }
+
+    /** A site that catches up may learn of a dataset after its corrections. */
+    private static String newestOf(List<Bound> datasets) {
+        Set<String> bases = datasets.stream()
+                .map(dataset -> dataset.request().getBindDataset().getBase())
+                .collect(Collectors.toSet());
+        return datasets.stream()
+                .map(Bound::subject)
+                .filter(name -> !bases.contains(name))
+                .findFirst()
+                .orElse(datasets.get(0).subject());
+    }
+
+    DeliveryReport report(Store store, DeliveredBytes bytes, Instant now) {
+        List<DeliveryReport.Delivery> deliveries = List.of();
+        Optional<String> problem = Optional.empty();
+        try {
+            List<StoredFile> listing = store.inputs().listDelivered(told.getRoot(), MAX_LIST_BYTES);
+            DeliveredFiles files = new DeliveredFiles(told, listing, bytes.lookAt(told.getRoot(), listing));
+            for (Bound bound : lineage) {
+                BindDataset each = bound.request().getBindDataset();
+                files.addDataset(
+                        each.getRoot(),
+                        store.blobs().readManifest(each.getManifestDigest(), MAX_LIST_BYTES),
+                        bound.at().orElse(now));
+            }
+            if (told.getRefused().getIsPartial() && result.isEmpty()) {
+                problem = Optional.of(
+                        "more files would stop the job than a console follows; quorate prepare names the worst");
+            } else {
+                deliveries = files.deliveries(result.isPresent(), now);
+            }
+        } catch (IOException | RuntimeException e) {
+            // The console changes nothing, so neither a store's failure nor its own is a reason to stop the site.
+            problem = Optional.of(ConsoleTexts.oneLine(e.toString()));
+        }
+        Optional<Instant> due = Optional.of(told)
+                .filter(Deliveries::hasExpected)
+                .map(each -> Instant.ofEpochMilli(each.getExpected().getDueEpochMillis()));
+        Optional<String> dataset = lineage.stream().findFirst().map(Bound::subject);
+        return new DeliveryReport(told.getRoot(), now, due, dataset, result, problem, deliveries);
+    }
+}
