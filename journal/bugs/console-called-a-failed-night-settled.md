@@ -18,6 +18,8 @@ The class of the first job would not do, since a look at the files may come firs
 
 `WatchedNightIT.listingTheBadLinesLeavesADeliveryRefused`, and `DeliveriesTest.aRefusalLastsUntilACorrectionReplacesTheFileOrTheNightsJobAcceptsIt`.
 
+The first had been failing for another reason: it passed `%s` as the limit, so its listing was refused.
+
 ## What it costs
 
 The first `prepare` after `expect` takes one more round trip. A night that is settled by a job of one's own, without `prepare`, shows no result beside its deliveries.

@@ -5,7 +5,7 @@ A model that tested the night from outside left the first four as leads. The oth
 | Doubt | Finding |
 |---|---|
 | A deep `FolderTree` overflows the stack in a task, or in `verify` | No longer: all use the one class, which [keeps its own stack](a-long-name-halted-the-sites.md) |
-| After a late file, `refill` cannot make a site a holder | By reading, no longer: `Refill` [compares only the bound files](refill-called-a-whole-copy-lacking.md) |
+| After a late file, `refill` cannot make a site a holder | No longer: `Refill` [compares only the bound files](refill-called-a-whole-copy-lacking.md). On a lab, a site that got the night after `adopt`, with a late file, became a holder |
 | The nightly script skips `--expect` if the night's name is bound | It does, and that is how a person closes a night without a missing bank. Its `adopt` has the default timeout of a day. `--priority high` is left to the operator, since it takes the role `operate` |
 | The audit trail has a `download` for a `get --only` that wrote no file, and an entry for each folder | The entries are true: the site had handed out the folder's proof. A sync for each folder costs only time |
 | A job with counters needs f+1 sites that each got every task right | Within f there are that many, and a passing error only runs its task again. `CountersScenarioTest.aWrongReduceAtEverySiteOnlyRunsThoseAgain` and `twoSitesThatEachNeverGetOneReduceRightAreReplaced` commit with errors at four sites, and with lasting ones at two |

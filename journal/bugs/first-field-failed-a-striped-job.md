@@ -11,7 +11,9 @@ Earlier rounds place a key by its stripe key, and the last by the whole key. `3`
 
 ## The fix
 
-The two agree unless the stripe key is a shorter beginning of a cut. So in a job of several rounds, `JobSample` shortens the cuts: to the length of the first round's `StripeKey.Within`, or else, if the sampled keys vary in length, to the first byte in which they differ.
+The two agree unless the stripe key is a shorter beginning of a cut. So if a round has a `stripedBy` of its own, `JobSample` shortens the cuts: to the length of the first round's `StripeKey.Within`, or else, if the sampled keys vary in length, to the first byte in which they differ.
+
+The first attempt did so in every job of several rounds. That also coarsened the stripes of jobs that keep their whole keys, which `StripedEngineTest` showed.
 
 Rejected, by reasoning:
 
@@ -29,5 +31,5 @@ Such a job's stripes are less even: decimal numbers leave ten places to cut. The
 
 ## What remains
 
-A stripe key that is shorter than any in the sample can still begin a cut: an empty field, or one short account among many of one length. The job then fails, and says to return the separator too.
-Only a single stripe is safe against that, which would take the stripes from every job with a function of its own.
+A stripe key that is shorter than any in the sample can still begin a cut: an empty field, or one short account among many of one length. And if no round has a `stripedBy`, the cuts stay whole, though a reducer may add fields to its key. The job then fails, and says to return the separator too.
+Only a single stripe is safe against that, which would take the stripes from every such job.

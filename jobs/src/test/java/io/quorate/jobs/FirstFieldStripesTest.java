@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.quorate.api.Bytes;
+import io.quorate.api.BytesBuilder;
 import io.quorate.api.Job;
 import io.quorate.api.Plan;
 import io.quorate.api.Reducer;
@@ -42,6 +43,14 @@ class FirstFieldStripesTest {
     }
 
     @Test
+    void soAreWholeKeysOfAnyLength() {
+        LocalRun run = runInSixStripes(
+                StripeKey.ITSELF, StripeKey.ITSELF, IntStream.range(0, 2_000).mapToObj(Integer::toString));
+
+        assertThat(run.parts()).allMatch(part -> part.length > run.result().length / 8);
+    }
+
+    @Test
     void aLineMayNameMoreOfTheKeyThanARoundTakes() {
         LocalRun run = runInSixStripes(
                 StripeKey.ITSELF,
@@ -62,13 +71,33 @@ class FirstFieldStripesTest {
         assertThat(runInSixStripes(ACCOUNT, ACCOUNT, accounts).parts()).hasSize(6);
     }
 
-    /** The result must be that of one stripe. */
+    @Test
+    @ExpectedToFail(value = "no plan says that its reducers lengthen their keys", withExceptions = AssertionError.class)
+    void aRoundWithoutAFunctionMayAddFieldsToItsKeys() {
+        Reducer addCurrency = (account, copies, context) -> context.emit(Bytes.of(account + "|EUR"), new Bytes());
+        Job job = parameters -> Plan.map(
+                        () -> (line, context) -> context.emit(ACCOUNT.of(line, new BytesBuilder()), new Bytes()))
+                .stripedBy(ACCOUNT)
+                .reduce(Round.of(() -> addCurrency))
+                .reduce(Round.of(() -> DISTINCT).inPartitions(1))
+                .regroupable();
+
+        assertThat(runInSixStripes(job, IntStream.rangeClosed(1, 200).mapToObj(Integer::toString))
+                        .parts())
+                .hasSize(6);
+    }
+
     private static LocalRun runInSixStripes(StripeKey ofLine, StripeKey ofKey, Stream<String> accounts) {
         Job job = parameters -> Plan.map(() -> (line, context) -> context.emit(line, new Bytes()))
                 .stripedBy(ofLine)
                 .reduce(Round.of(() -> DISTINCT).stripedBy(ofKey))
                 .reduce(Round.of(() -> DISTINCT).inPartitions(1))
                 .regroupable();
+        return runInSixStripes(job, accounts);
+    }
+
+    /** The result must be that of one stripe. */
+    private static LocalRun runInSixStripes(Job job, Stream<String> accounts) {
         List<byte[]> files = List.of(
                 accounts.map(account -> account + "|EUR\n").collect(joining()).getBytes(UTF_8));
         LocalRun whole = assertDoesNotThrow(() -> new LocalRun(job, files, 1, 1 << 20));

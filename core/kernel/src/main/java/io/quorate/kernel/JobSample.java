@@ -56,7 +56,7 @@ record JobSample(List<byte[]> starts, StripeRanges ranges, List<Partitioner> par
      * at the first byte in which its keys differ.
      */
     private static List<byte[]> safeToCutAt(List<byte[]> sortedKeys, Plan plan) {
-        if (plan.rounds().size() == 1 || sortedKeys.isEmpty()) {
+        if (sortedKeys.isEmpty() || plan.rounds().stream().map(Round::stripeKey).allMatch(StripeKey.ITSELF::equals)) {
             return sortedKeys;
         }
         IntSummaryStatistics lengths =

@@ -83,7 +83,7 @@ class WatchedNightIT {
                 .expect(0);
         lab.run("prepare inbox/listed --job settlement --stripes 1").expect(0);
         lab.run("dataset adopt listed-night inbox/listed").expect(0);
-        lab.commit("bad-lines", "--input listed-night --job statements -D max.rejected=%s", "100%");
+        lab.commit("bad-lines", "--input listed-night --job statements -D %s", "max.rejected=100%");
         lab.run("expect inbox/listed %s", banks).expect(0);
         String series = "quorate_delivery_state{expected=\"one/*\",root=\"inbox/listed\",state=";
         consoles.forEach(console -> Lab.awaitUntil(
