@@ -1,5 +1,7 @@
 package io.quorate.coordinator;
 
+import java.util.List;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -52,6 +54,10 @@ final class NameNodeRecovery {
 
     /** Deletes nothing, changes nothing in a sound folder, and may be repeated if it is cut short. */
     void run() throws IOException {
+if (isNewDisk()) {
+out.println(folder + " is empty, so there is nothing to recover; a NameNode fills it from its other folders");
+return;
+}
         if (!Files.isRegularFile(current.resolve("VERSION"))) {
             throw new ConfigurationException(folder + " has no current/VERSION that this user can see;"
                     + " give a folder of dfs.namenode.name.dir, as the NameNode's user");
@@ -65,7 +71,12 @@ final class NameNodeRecovery {
         }
     }
 
-    private void recover(NavigableMap<Long, Path> images) throws IOException {
+    private boolean isNewDisk() {
+String[] names = folder.toFile().list();
+return names != null && Set.of("lost+found", "in_use.lock").containsAll(List.of(names));
+}
+
+private void recover(NavigableMap<Long, Path> images) throws IOException {
         OptionalLong intact = newestIntact(images);
         if (intact.isEmpty() && !images.containsKey(0L)) {
             throw new ConfigurationException(current + " has no intact image, and nothing was changed;"

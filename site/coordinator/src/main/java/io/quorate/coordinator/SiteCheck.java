@@ -1,5 +1,6 @@
 package io.quorate.coordinator;
 
+import io.quorate.coordinator.store.DataNodeSync;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
@@ -124,8 +125,7 @@ final class SiteCheck {
                 switch (DataNodeSync.at(page)) {
                     case ON -> fine(dataNode + " syncs delivered files; others were not asked");
                     case OFF ->
-                        out.println("note     " + dataNode + " does not sync delivered files, so a power cut can damage"
-                                + " a dataset; set " + DataNodeSync.SETTING + " to true at every DataNode");
+                        out.println("note     " + dataNode + " does not sync delivered files, so this site waits 45 s" + " before it signs for them; set " + DataNodeSync.SETTING + " to true at every DataNode");
                     case UNKNOWN ->
                         out.println("note     " + dataNode + " does not show whether " + DataNodeSync.SETTING
                                 + " is true, as it should be");

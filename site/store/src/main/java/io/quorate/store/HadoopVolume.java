@@ -1,5 +1,6 @@
 package io.quorate.store;
 
+import java.util.Objects;
 import static org.apache.hadoop.fs.CommonConfigurationKeysPublic.IO_FILE_BUFFER_SIZE_DEFAULT;
 import static org.apache.hadoop.fs.CommonConfigurationKeysPublic.IO_FILE_BUFFER_SIZE_KEY;
 
@@ -211,6 +212,11 @@ class HadoopVolume implements Volume {
     }
 
     @Override
+public boolean hasDataNodes() {
+return hasBlocks;
+}
+
+@Override
     public boolean spreadsWrites() {
         return true;
     }
@@ -416,7 +422,9 @@ class HadoopVolume implements Volume {
         String modified = Long.toString(status.getModificationTime());
         if (status instanceof HdfsLocatedFileStatus file && file.getLocatedBlocks() != null) {
             LocatedBlock last = file.getLocatedBlocks().getLastLocatedBlock();
-            return new Stamp(identityOf(status), modified + (last == null ? "" : " " + last.getBlock()));
+            // As on a local disk, the stamp changes with who may read the file.
+String access = " " + Integer.toHexString(Objects.hash(file.getOwner(), file.getGroup(), String.valueOf(file.getPermission())));
+return new Stamp(identityOf(status), modified + (last == null ? "" : " " + last.getBlock()) + access);
         }
         return new Stamp(status instanceof EtagSource ? identityOf(status) : "", modified);
     }

@@ -1,5 +1,6 @@
 package io.quorate.store;
 
+import java.util.function.Function;
 import io.quorate.protocol.wire.HashedFile;
 import io.quorate.protocol.wire.HashedFiles;
 import io.quorate.protocol.wire.Manifest;
@@ -23,7 +24,10 @@ public final class HashMemory {
     // A second write within one tick of the file system's clock keeps the stamp. The coarsest tick is 2 s.
     private static final long SETTLED_AFTER_MILLIS = 2_000;
 
-    private final Volume volume;
+    // One is enough to doubt a copy, and each costs every check a read.
+private static final int MAX_SUSPECTS = 64;
+
+private final Volume volume;
     private final StoreKey key;
 
     HashMemory(Volume volume, StoreKey key) {
@@ -99,19 +103,19 @@ public final class HashMemory {
      */
     public void remember(String root, Manifest manifest, Map<String, String> stamps) throws IOException {
         Map<String, String> current = stampsUnder(root);
-        HashedFiles.Builder files = HashedFiles.newBuilder();
-        for (ManifestFile file : manifest.getFilesList()) {
+        HashedFiles before = read(StorePaths.hashed(root));
+HashedFiles.Builder files = before.toBuilder().clearFiles();
+for (ManifestFile file : manifest.getFilesList()) {
+files.removeSuspectChunks(file.getPath());
             String stamp = current.remove(file.getPath());
             if (stamp != null && stamp.equals(stamps.get(file.getPath()))) {
                 files.addFilesBuilder().setFile(file).setStamp(stamp);
             }
         }
-        if (!current.isEmpty()) {
-            read(StorePaths.hashed(root)).getFilesList().stream()
+        before.getFilesList().stream()
                     .filter(other ->
                             other.getStamp().equals(current.get(other.getFile().getPath())))
                     .forEach(files::addFiles);
-        }
         Memo.writeWithoutSync(
                 volume, key, StorePaths.hashed(root), files.build().toByteString());
     }
@@ -128,16 +132,34 @@ public final class HashMemory {
 
     /** For a file that was found damaged. A disk can rot under an unchanged stamp, so the next survey must read it. */
     public void forget(String root, String path) throws IOException {
-        List<HashedFile> files = read(StorePaths.hashed(root)).getFilesList();
-        List<HashedFile> others = files.stream()
+        change(root, files -> without(files, path));
+    }
+
+    /** Forgets the file, and notes where reading it failed. That is only a hint, since the reader may have had a wrong digest. */
+    public void suspect(String root, String path, long chunk) throws IOException {
+        change(root, files -> {
+            HashedFiles.Builder changed = without(files, path);
+            files.getSuspectChunksMap().keySet().stream().skip(MAX_SUSPECTS - 1).forEach(changed::removeSuspectChunks);
+            return changed.putSuspectChunks(path, chunk);
+        });
+    }
+
+    /** By path, the chunks that were {@linkplain #suspect suspected}, of files that have not been hashed since. */
+    public Map<String, Long> suspectChunks(String root) throws IOException {
+        return read(StorePaths.hashed(root)).getSuspectChunksMap();
+    }
+
+    private static HashedFiles.Builder without(HashedFiles files, String path) {
+        return files.toBuilder().clearFiles().addAllFiles(files.getFilesList().stream()
                 .filter(each -> !each.getFile().getPath().equals(path))
-                .toList();
-        if (others.size() < files.size()) {
-            Memo.write(
-                    volume,
-                    key,
-                    StorePaths.hashed(root),
-                    HashedFiles.newBuilder().addAllFiles(others).build().toByteString());
+                .toList());
+    }
+
+    private void change(String root, Function<HashedFiles, HashedFiles.Builder> change) throws IOException {
+        HashedFiles before = read(StorePaths.hashed(root));
+        HashedFiles after = change.apply(before).build();
+        if (!after.equals(before)) {
+            Memo.write(volume, key, StorePaths.hashed(root), after.toByteString());
         }
     }
 

@@ -74,6 +74,10 @@ public final class Store implements Closeable {
         return new DecisionFiles(volume);
     }
 
+    public StoreOwner owner() {
+        return new StoreOwner(volume);
+    }
+
     /** Whether a site has kept decisions, output, code or uploads here. */
     public boolean isUsed() throws IOException {
         for (String folder : List.of(StorePaths.REGISTER, StorePaths.BLOBS, StorePaths.UPLOADS)) {
@@ -111,7 +115,11 @@ public final class Store implements Closeable {
         return volume.watchDataNodes();
     }
 
-    /** The web pages of a few DataNodes: those that take a trial file. None unless the store is an HDFS. */
+    public boolean hasDataNodes() {
+return volume.hasDataNodes();
+}
+
+/** The web pages of a few DataNodes: those that take a trial file. None unless the store is an HDFS. */
     public List<URI> someDataNodePages() throws IOException {
         String path = StorePaths.OUTPUTS + "/.probe-" + UUID.randomUUID();
         Draft.write(volume, path, new byte[1]);

@@ -135,7 +135,12 @@ interface Volume extends Closeable {
         return new TreeSet<>();
     }
 
-    /** See {@link Store#watchDataNodes}. */
+    /** Whether it is an HDFS, or leads to one. */
+default boolean hasDataNodes() {
+return false;
+}
+
+/** See {@link Store#watchDataNodes}. */
     default Optional<DataNodeWatch> watchDataNodes() throws IOException {
         return Optional.empty();
     }

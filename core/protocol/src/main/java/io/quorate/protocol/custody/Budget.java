@@ -91,7 +91,12 @@ final class Budget {
         return (forfeited ? Math.min(bulkBytes, BYTES_AFTER_FORFEIT) : bulkBytes) - custodyBytes;
     }
 
-    /** The journal is synced before the piece leaves, so no restart can spend the same bytes twice. */
+    /** Audits are repeated without end, so they leave half of the share for copies. */
+boolean canSpareAnAudit() {
+return availableBytes() > projectedPeerBytes() / 2;
+}
+
+/** The journal is synced before the piece leaves, so no restart can spend the same bytes twice. */
     void spend(long costBytes) {
         Invariant.TRAFFIC_BOUND.check(availableBytes() > 0, "its share for job %s is spent", jobId);
         custodyBytes += costBytes;

@@ -193,7 +193,9 @@ public final class Custody {
         } else if (event.hasDiskLost()) {
             // The store's worker counts the replicas of output by itself.
             inputs.diskLost();
-        } else if (event.hasJobOnOneDisk()) {
+        } else if (event.hasRereadRoot()) {
+inputs.reread(event.getRereadRoot());
+} else if (event.hasJobOnOneDisk()) {
             jobOnOneDisk = event.getJobOnOneDisk();
         } else {
             site.answered(event);

@@ -62,7 +62,7 @@ final class HeldInput {
     private boolean checking;
     private boolean checkAgain;
 
-    /** The periodic check opens the files that have changed since they were hashed. One at a job's start only lists. */
+    /** The periodic check reads from the files that have changed since they were hashed. One at a job's start only opens them. */
     private boolean mustProve;
 
     /** Grows whenever the answer to a check that is under way becomes out of date. */

@@ -180,6 +180,7 @@ final class InputKeeper {
 
     void surveyed(Surveyed surveyed) {
         if (!surveyed.getError().isEmpty()) {
+reread(surveyed.getRoot());
             return;
         }
         for (HeldInput input : List.copyOf(unpurged.values())) {
@@ -202,7 +203,12 @@ final class InputKeeper {
         }
     }
 
-    void diskLost() {
+    /** A reader may have found out something about the files under this root. */
+void reread(String root) {
+List.copyOf(unpurged.values()).stream().filter(input -> input.dataset().hasFilesUnder(root)).forEach(HeldInput::check);
+}
+
+void diskLost() {
         List.copyOf(unpurged.values()).forEach(HeldInput::diskLost);
     }
 

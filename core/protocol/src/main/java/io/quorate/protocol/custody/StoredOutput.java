@@ -39,6 +39,7 @@ final class StoredOutput implements Scrubber.Subject, Audit.Subject, Restoration
     private final Readiness readiness;
     private final Loss loss;
     private final Audit audit;
+private final RepeatedAudits audits;
     private final TimerQueue.Timer reviewing;
     private final Scrubber.Schedule scrubs;
     private final long costOfAll;
@@ -62,14 +63,14 @@ final class StoredOutput implements Scrubber.Subject, Audit.Subject, Restoration
             JobOutput result,
             Copies copies,
             Readiness readiness,
-            Scrubber.Schedule scrubs,
-            Consumer<Optional<OutputCustody>> reportShortage) {
+            Scrubber.Schedule scrubs, RepeatedAudits audits, Consumer<Optional<OutputCustody>> reportShortage) {
         this.services = services;
         this.site = services.site();
         this.job = job;
         this.result = result;
         this.copies = copies;
         this.scrubs = scrubs;
+this.audits = audits;
         this.reportShortage = reportShortage;
         this.reviewing = site.timers().timer(this::review);
         this.restoration = new Restoration(services, recomputer, job, result, copies, this, reviewing);
@@ -174,6 +175,11 @@ final class StoredOutput implements Scrubber.Subject, Audit.Subject, Restoration
         return audit;
     }
 
+/** A signer may have deleted its copy since it last proved it. */
+void auditAgain() {
+audit.challenge(copies.fellowSigners().stream().filter(peer -> !site.host().isSilent(peer)).toList());
+}
+
     @Override
     public Optional<StoredPart> heldPart(int index) {
         return index >= 0 && copies.holds(site.self(), index)
@@ -271,6 +277,9 @@ final class StoredOutput implements Scrubber.Subject, Audit.Subject, Restoration
         if (thorough) {
             audit.challenge(audit.accused());
         }
+if (thorough && scrubbed && job.budget().canSpareAnAudit() && !where(copies::restsOnTrust).isEmpty()) {
+audits.add(job.id());
+}
         if (thorough && !job.hasRemovedInput()) {
             // Recomputing takes the job's code, so that is kept as well, and fetched again if it is lost.
             services.blobs().require(job.blobs());

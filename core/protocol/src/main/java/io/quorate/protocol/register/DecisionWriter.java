@@ -124,7 +124,7 @@ final class DecisionWriter {
             site.context()
                     .outbox()
                     .command(StoreCommand.newBuilder()
-                            .setId(COMMAND)
+                            .setId(COMMAND).setFederationId(site.federation().id())
                             .setSaveDecisions(batch.get())
                             .build());
         }

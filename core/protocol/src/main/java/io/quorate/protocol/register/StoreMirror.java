@@ -106,7 +106,7 @@ public final class StoreMirror {
             suspect();
         }
         if (asked.isEmpty() && retries.isDue(nowMillis)) {
-            asked = nextCommand().map(command -> command.setId(COMMAND).build());
+            asked = nextCommand().map(command -> command.setId(COMMAND).setFederationId(site.federation().id()).build());
             asked.ifPresent(site.context().outbox()::command);
         }
         if (isChecked && register.mayVote()) {

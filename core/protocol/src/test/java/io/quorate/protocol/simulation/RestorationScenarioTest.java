@@ -1,5 +1,6 @@
 package io.quorate.protocol.simulation;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -122,7 +123,35 @@ class RestorationScenarioTest {
         assertThat(scenario.world.nodes()).allMatch(node -> node.copyOfJournal().containsKey(FORMER_PROTOCOL));
     }
 
-    private void upgrade(String sites) {
+    @Test
+void aSignerThatDeletesItsPartsAfterItsAuditIsFoundOutByALaterOne() {
+scenario.pass(3 * scenario.world.timing().scrubMillis());
+assertThat(scenario.fewestCopies()).as("audits that are passed cause no copy").isEqualTo(2);
+
+deleteOutputAtAInSecret();
+scenario.pass(scenario.world.timing().scrubMillis() + TEN_MINUTES);
+
+assertThat(scenario.fewestCopies()).isEqualTo(2);
+assertThat(rescueBytesSent()).isZero();
+}
+
+@Test
+@ExpectedToFail(value = "until the next audit, no message differs from those of an honest site", withExceptions = AssertionError.class)
+void untilThenSomeSiteIsNotReady() {
+deleteOutputAtAInSecret();
+scenario.pass(TEN_MINUTES);
+
+assertThat(scenario.fewestCopies() > 1 || !scenario.world.correctNodes().stream().allMatch(Node::isReady)).isTrue();
+}
+
+private void deleteOutputAtAInSecret() {
+Node a = scenario.site("a");
+a.turnByzantine().lastWord = message -> message.getCustody().hasAnnouncements() || message.getCustody().hasFetch() ? PeerMessage.getDefaultInstance() : message;
+a.detachEngine();
+a.store().loseParts();
+}
+
+private void upgrade(String sites) {
         for (Node node :
                 sites.chars().mapToObj(Character::toString).map(scenario::site).toList()) {
             node.crash();

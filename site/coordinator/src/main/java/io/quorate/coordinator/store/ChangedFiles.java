@@ -13,7 +13,8 @@ import java.util.Set;
 
 /**
  * Finds bound files that had other bytes when they were last hashed. A new stamp does not show that such a file was put
- * right, so it counts as changed until it is hashed again, or all its bound chunks have been read here.
+ * right, so it counts as changed until it is hashed again, or all its bound chunks have been read here. So does a file
+ * in which a reader has met a bad chunk, for as long as that chunk is bad.
  */
 record ChangedFiles(Inputs inputs, HashMemory memory) {
     // One check reads no more than this under a root. The rest is left to the next check, or to the engine in a refill.
@@ -22,13 +23,17 @@ record ChangedFiles(Inputs inputs, HashMemory memory) {
 
     private static final int DIGESTS_AT_ONCE = 4_096;
 
-    /** The path of one such file. Those whose digests are among {@code repaired} are passed over. */
+    /** The path of one such file. The last hashing says nothing of those whose digests are among {@code repaired}. */
     Optional<String> firstAmong(String root, List<ManifestFile> files, Set<ByteString> repaired) throws IOException {
         Map<String, ManifestFile> hashed = memory.lastHashed(root);
+Map<String, Long> suspects = memory.suspectChunks(root);
         long readBytes = 0;
         int readFiles = 0;
         for (ManifestFile file : files) {
-            if (repaired.contains(file.getDigest())
+            if (suspects.containsKey(file.getPath()) && isDamagedAt(root, file, suspects.get(file.getPath()))) {
+return Optional.of(file.getPath());
+}
+if (repaired.contains(file.getDigest())
                     || !contradicts(root, hashed.getOrDefault(file.getPath(), file), file)) {
                 continue;
             }
@@ -67,7 +72,19 @@ record ChangedFiles(Inputs inputs, HashMemory memory) {
         }
     }
 
-    private boolean isIntact(String root, ManifestFile file) throws IOException {
+    private boolean isDamagedAt(String root, ManifestFile file, long chunk) throws IOException {
+try (InputFile input = inputs.open(root, file)) {
+if (chunk >= input.chunks()) {
+return false;
+}
+if (input.indexedDigests(chunk, 1).isEmpty()) {
+InputChecker.requireRoomForDigests(file);
+}
+return !input.isIntact(chunk);
+}
+}
+
+private boolean isIntact(String root, ManifestFile file) throws IOException {
         try (InputFile input = inputs.open(root, file)) {
             for (long chunk = 0; chunk < input.chunks(); chunk++) {
                 if (!input.isIntact(chunk)) {

@@ -28,6 +28,7 @@ final class DatasetHashing {
     private final Signer signer;
     private final SiteFiles.Host host;
     private final Executor syncing;
+private final Writeback writeback;
     private final Map<SurveyFiles, Survey> surveys = new HashMap<>();
 
     /** A listing is kept as digests only, since it can be large and a survey can take hours. */
@@ -41,6 +42,7 @@ final class DatasetHashing {
         this.signer = signer;
         this.host = host;
         this.syncing = syncing;
+this.writeback = new Writeback(worker.store()::someDataNodePages);
     }
 
     CompletableFuture<SurveyReply> answer(SurveyRequest request) throws IOException {
@@ -56,7 +58,7 @@ final class DatasetHashing {
                 .setOnlyNewFiles(request.getOnlyNewFiles())
                 .setPriority(request.getPriority())
                 .build();
-        return surveyOf(files).thenApply(surveyed -> {
+        return durableSurveyOf(files).thenApply(surveyed -> {
             if (request.getAsListed()
                     && surveyed.getError().isEmpty()
                     && !surveyed.getListingDigest().equals(listing.digest())) {
@@ -78,7 +80,7 @@ final class DatasetHashing {
             throw Statuses.notFound(
                     "this site's store has no files under " + root + " that the dataset names; refill the base first");
         }
-        return surveyOf(SurveyFiles.newBuilder()
+        return durableSurveyOf(SurveyFiles.newBuilder()
                         .setRoot(root)
                         .setDerivedManifest(derivedManifest)
                         .setOnlyNewFiles(true)
@@ -114,7 +116,26 @@ final class DatasetHashing {
         return new Listing(StoredFile.digestOf(files), withAges.finish());
     }
 
-    /**
+    /** Completes once the files would outlast a power cut. */
+private CompletableFuture<Surveyed> durableSurveyOf(SurveyFiles request) {
+if (!mayBeUnsynced(request.getRoot())) {
+return surveyOf(request);
+}
+writeback.askDataNodes();
+return surveyOf(request).thenCompose(surveyed -> whenDurable(surveyed).thenApplyAsync(written -> surveyed, syncing));
+}
+
+/** The wait begins with the first call, so files that were prepared early need none when they are adopted. */
+CompletableFuture<?> whenDurable(Surveyed files) {
+return mayBeUnsynced(files.getRoot()) && files.getError().isEmpty() ? writeback.whenWritten(files) : CompletableFuture.completedFuture(files);
+}
+
+/** The site syncs an upload as it writes it, and a local file as it hashes it. */
+private boolean mayBeUnsynced(String root) {
+return worker.store().hasDataNodes() && !RequestRules.isUploadRoot(root);
+}
+
+/**
      * A call shares only a survey that has not begun. One that has may have listed or read what is no longer there, and
      * no later listing can show that. So a root has at most one survey of each kind running, and one waiting.
      */

@@ -62,7 +62,10 @@ final class StoreCommands {
     private StoreEvent.Builder answer(StoreCommand command, UploadGuard.Order order) {
         StoreEvent.Builder event = StoreEvent.newBuilder();
         try {
-            return switch (command.getKindCase()) {
+            if (needsOwnStore(command)) {
+ store.owner().require(command.getFederationId());
+}
+return switch (command.getKindCase()) {
                 case CHECK_BLOB -> {
                     uploads.touch(StorePaths.blob(command.getCheckBlob()));
                     yield event.setIntact(store.blobs().isIntact(command.getCheckBlob()));
@@ -96,6 +99,9 @@ final class StoreCommands {
                 case READ_DECISIONS -> event.setDecisions(register.read(command.getReadDecisions()));
                 case SAVE_DECISIONS -> {
                     register.save(command.getSaveDecisions());
+if (command.getSaveDecisions().hasHead()) {
+store.owner().mark(command.getFederationId());
+}
                     yield event.setIntact(true);
                 }
                 case KIND_NOT_SET -> throw new IllegalArgumentException("a store command has no kind");
@@ -108,7 +114,12 @@ final class StoreCommands {
         }
     }
 
-    /** False if the files may be needed again, so that the core must decide anew. */
+    /** Pieces are many, and harmless: they only read or add files that are named by their digests. */
+private static boolean needsOwnStore(StoreCommand command) {
+ return !(command.hasRead() || command.hasWrite() || command.hasAbandon() || command.hasWithdrawDeletions());
+}
+
+/** False if the files may be needed again, so that the core must decide anew. */
     private boolean purge(Purge purge, UploadGuard.Order order) throws IOException {
         ByteString digest = purge.getManifestDigest();
         List<ByteString> doomed = new ArrayList<>(purge.getBaseUploadsList());

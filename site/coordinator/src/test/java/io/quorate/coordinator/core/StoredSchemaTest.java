@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
  * earlier release may still start on it. Comments in those files do not enter the hash.
  */
 class StoredSchemaTest {
-    private static final String PIN = "format 3 has schema a22d5a36897433e9";
+    private static final String PIN = "format 3 has schema a87b800882f64e99";
 
     @Test
     void theFormatIsReconsideredWheneverTheSchemaChanges() {

@@ -1,5 +1,11 @@
 package io.quorate.coordinator.store;
 
+import org.apache.hadoop.fs.RawLocalFileSystem;
+import org.apache.hadoop.fs.FSDataInputStream;
+import java.nio.file.AccessDeniedException;
+import java.net.URI;
+import io.quorate.protocol.wire.ManifestFile;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.quorate.protocol.model.Manifests.CHUNK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -63,7 +69,50 @@ class ChangedFilesTest {
         assertThat(changedPath()).isEmpty();
     }
 
-    private void deliver(String text) throws IOException {
+    @Test
+void damageThatAChecksumMetCountsUntilItIsMended() throws IOException {
+ManifestFile bound = store.blobs().readManifest(manifest).getFiles(0);
+deliver("b" + BOUND.substring(1));
+assertThatThrownBy(() -> store.inputs().sha256("night", bound)).hasMessageContaining("was changed");
+assertThat(changedPath()).isEqualTo("file");
+
+deliver(BOUND);
+assertThat(changedPath()).isEmpty();
+}
+
+@Test
+void aChecksumThatWasAskedForWithAWrongDigestCostsNoCopy() throws IOException {
+ManifestFile invented = store.blobs().readManifest(manifest).getFiles(0).toBuilder().setDigest(manifest).build();
+assertThatThrownBy(() -> store.inputs().sha256("night", invented)).hasMessageContaining("is damaged");
+assertThat(changedPath()).isEmpty();
+}
+
+@Test
+void theCheckAtAJobsStartFailsIfTheSiteMayNoLongerReadAFile() throws IOException {
+CheckInput check = CheckInput.newBuilder().setRoot("night").setManifestDigest(manifest).build();
+try (Store closed = Store.open("closed://" + folder, Map.of("fs.closed.impl", ClosedFile.class.getName()), StoreKey.of(new byte[32]))) {
+InputChecker checker = new InputChecker(closed, new ManifestCache(closed.blobs()));
+assertThatThrownBy(() -> checker.check(check)).isInstanceOf(AccessDeniedException.class);
+}
+}
+
+/** Tests may run as root, whom no mode keeps out. */
+public static final class ClosedFile extends RawLocalFileSystem {
+@Override
+public URI getUri() {
+return URI.create("closed:///");
+}
+
+@Override
+public FSDataInputStream open(org.apache.hadoop.fs.Path path, int bufferBytes) throws IOException {
+if (path.getName().equals("file")) {
+throw new AccessDeniedException(path.toString());
+}
+return super.open(path, bufferBytes);
+}
+}
+
+private void deliver(String text) throws IOException {
         Files.setLastModifiedTime(
                 Files.writeString(folder.resolve("night/file"), text), FileTime.fromMillis(10_000 * ++deliveries));
     }

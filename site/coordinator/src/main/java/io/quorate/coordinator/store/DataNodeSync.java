@@ -1,4 +1,4 @@
-package io.quorate.coordinator;
+package io.quorate.coordinator.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -9,13 +9,13 @@ import java.net.URLConnection;
 import java.util.regex.Pattern;
 
 /** Whether a DataNode syncs the blocks of writers that do not ask for it. Only its web page tells. */
-enum DataNodeSync {
+public enum DataNodeSync {
     ON,
     OFF,
     /** The page is closed to this user, or is not served over plain HTTP. */
     UNKNOWN;
 
-    static final String SETTING = "dfs.datanode.synconclose";
+    public static final String SETTING = "dfs.datanode.synconclose";
 
     private static final int PATIENCE_MILLIS = 3_000;
 
@@ -25,7 +25,7 @@ enum DataNodeSync {
     private static final Pattern IS_ON =
             Pattern.compile("<name>" + Pattern.quote(SETTING) + "</name>\\s*<value>\\s*(?i:true)\\s*</value>");
 
-    static DataNodeSync at(URI page) {
+    public static DataNodeSync at(URI page) {
         try {
             URLConnection connection = page.resolve("/conf").toURL().openConnection();
             connection.setRequestProperty("Accept", "application/xml");

@@ -1,0 +1,91 @@
+package io.quorate.coordinator.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.quorate.protocol.model.Digests;
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.wire.Purge;
+import io.quorate.protocol.wire.ReadRegisterHead;
+import io.quorate.protocol.wire.RegisterHead;
+import io.quorate.protocol.wire.SaveDecisions;
+import io.quorate.protocol.wire.Scrub;
+import io.quorate.protocol.wire.StoreCommand;
+import io.quorate.protocol.wire.Tidy;
+import io.quorate.store.Outputs;
+import io.quorate.store.Store;
+import io.quorate.store.StoreKey;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ForeignStoreTest {
+    private static final ByteString OLD = ByteString.copyFromUtf8("old");
+    private static final ByteString NEW = ByteString.copyFromUtf8("new");
+
+    @TempDir
+    Path site;
+
+    private Store store;
+    private StoreCommands commands;
+
+    @BeforeEach
+    void open() throws IOException {
+        store = Store.open(site.resolve("store").toString(), Map.of(), StoreKey.of(new byte[32]));
+        commands = new StoreCommands(store, new ManifestCache(store.blobs()), new UploadGuard(System::nanoTime), Runnable::run, job -> {});
+    }
+
+    /** An earlier release left only the head. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anotherFederationsStoreIsLeftAloneEvenIfItIsMountedUnderARunningSite(boolean hasOnlyAHead) throws IOException {
+        store.decisions().saveHead(headOf(OLD));
+        if (!hasOnlyAHead) {
+            assertThat(errorsOfCommandsBy(OLD)).containsOnly("");
+        }
+        try (Outputs.PartWriter part = store.outputs().create("night", 0)) {
+            OLD.writeTo(part);
+            var unused = part.finish(Digests.sha256(OLD));
+        }
+        Files.move(site.resolve("store"), site.resolve("old"));
+        assertThat(errorsOfCommandsBy(NEW)).containsOnly("");
+
+        swap("new", "old");
+        assertThat(errorsOfCommandsBy(NEW)).allMatch(error -> error.contains("another federation"));
+        assertThat(store.outputs().list("night")).hasSize(1);
+        assertThat(store.decisions().readHead(false).map(RegisterHead::getFederationId)).contains(OLD);
+
+        swap("old", "new");
+        assertThat(errorsOfCommandsBy(NEW)).containsOnly("");
+    }
+
+    private void swap(String away, String back) throws IOException {
+        Files.move(site.resolve("store"), site.resolve(away));
+        Files.move(site.resolve(back), site.resolve("store"));
+    }
+
+    private List<String> errorsOfCommandsBy(ByteString federation) {
+        SaveDecisions.Builder save = SaveDecisions.newBuilder()
+                .setHead(headOf(federation))
+                .putByName("job/night", Decision.newBuilder().setProposal(federation).build());
+        return Stream.of(
+                        StoreCommand.newBuilder().setScrub(Scrub.newBuilder().setJobId("night")),
+                        StoreCommand.newBuilder().setTidy(Tidy.getDefaultInstance()),
+                        StoreCommand.newBuilder().setPurge(Purge.newBuilder().setManifestDigest(Digests.sha256(OLD))),
+                        StoreCommand.newBuilder().setSaveDecisions(save),
+                        StoreCommand.newBuilder().setReadRegisterHead(ReadRegisterHead.getDefaultInstance()))
+                .map(command -> commands.perform(command.setFederationId(federation).build()).getError())
+                .toList();
+    }
+
+    private static RegisterHead headOf(ByteString federation) {
+        return RegisterHead.newBuilder().setFederationId(federation).setGeneration(1).build();
+    }
+}
