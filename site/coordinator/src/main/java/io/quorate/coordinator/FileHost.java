@@ -1,7 +1,5 @@
 package io.quorate.coordinator;
 
-import io.quorate.protocol.wire.StoreEvent;
-import io.quorate.protocol.wire.ChecksumFiles;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.quorate.coordinator.core.CoreLoop;
@@ -10,11 +8,13 @@ import io.quorate.protocol.model.ClientRole;
 import io.quorate.protocol.model.Corrections;
 import io.quorate.protocol.model.Layouts;
 import io.quorate.protocol.site.Event;
+import io.quorate.protocol.wire.ChecksumFiles;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.EngineEvent;
 import io.quorate.protocol.wire.Kept;
 import io.quorate.protocol.wire.Prepared;
+import io.quorate.protocol.wire.StoreEvent;
 import io.quorate.protocol.wire.SurveyFiles;
 import io.quorate.protocol.wire.Surveyed;
 import io.quorate.transport.Caller;
@@ -89,19 +89,23 @@ final class FileHost implements SiteFiles.Host {
         preparations.put(request, answer);
         if (!engine.test(command)) {
             fail(preparations, request, NO_ENGINE);
-}
-return command.hasChecksum() ? answer.thenCompose(event -> reportReading(command.getChecksum(), event)) : answer;
-}
+        }
+        return command.hasChecksum()
+                ? answer.thenCompose(event -> reportReading(command.getChecksum(), event))
+                : answer;
+    }
 
-/** The site's own view must agree with what the client is told. Only a file that names its root is sure to have been read. */
-private CompletableFuture<EngineEvent> reportReading(ChecksumFiles request, EngineEvent answer) {
-if (answer.getChecksummed().getError().isEmpty()
-  && request.getFilesList().stream().noneMatch(file -> file.getRoot().equals(request.getRoot()))) {
- return CompletableFuture.completedFuture(answer);
-}
-StoreEvent reread = StoreEvent.newBuilder().setRereadRoot(request.getRoot()).build();
-return loop.post(new Event.FromStore(reread)).thenApply(posted -> answer);
-}
+    /** The site's own view must agree with what the client is told. Only a file that names its root is sure to have been read. */
+    private CompletableFuture<EngineEvent> reportReading(ChecksumFiles request, EngineEvent answer) {
+        if (answer.getChecksummed().getError().isEmpty()
+                && request.getFilesList().stream()
+                        .noneMatch(file -> file.getRoot().equals(request.getRoot()))) {
+            return CompletableFuture.completedFuture(answer);
+        }
+        StoreEvent reread =
+                StoreEvent.newBuilder().setRereadRoot(request.getRoot()).build();
+        return loop.post(new Event.FromStore(reread)).thenApply(posted -> answer);
+    }
 
     @Override
     public void stop(long request) {

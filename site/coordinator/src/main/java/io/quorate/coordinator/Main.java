@@ -159,9 +159,11 @@ public final class Main {
     }
 
     /** Keeps a journal that is there: its votes and locks still count, and a sound one is not affected. */
-    private static void orderRebuild(SiteConfiguration site, boolean acceptOldStores) throws IOException {
+    private static void orderRebuild(SiteConfiguration site, boolean acceptOldStores)
+            throws IOException, InterruptedException {
         try (StateFolder state = StateFolder.lock(site.state())) {
             state.moveIn();
+            StateCheck.stopEngineWithForgottenJobs(site.state(), /* isRebuilding= */ true);
             try (Journal journal = Journal.open(state.journal(), site.journalOwner())) {
                 Federation federation = site.federation().federation();
                 if (journal.hasLostCommits()) {
@@ -181,6 +183,7 @@ public final class Main {
             state.moveIn();
             StateCheck.requireSuccessor(site);
             requireSandbox(site.engine().sandbox());
+            StateCheck.stopEngineWithForgottenJobs(site.state(), /* isRebuilding= */ false);
             try (Journal journal = Journal.open(state.journal(), site.journalOwner())) {
                 Coordinator coordinator = new Coordinator(site, journal);
                 site.federation().write(state.federation());

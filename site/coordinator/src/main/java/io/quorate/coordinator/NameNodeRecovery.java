@@ -1,7 +1,5 @@
 package io.quorate.coordinator;
 
-import java.util.List;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -24,9 +22,11 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileOwnerAttributeView;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.Properties;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -54,10 +54,11 @@ final class NameNodeRecovery {
 
     /** Deletes nothing, changes nothing in a sound folder, and may be repeated if it is cut short. */
     void run() throws IOException {
-if (isNewDisk()) {
-out.println(folder + " is empty, so there is nothing to recover; a NameNode fills it from its other folders");
-return;
-}
+        if (isNewDisk()) {
+            out.println(
+                    folder + " is empty, so there is nothing to recover; a NameNode fills it from its other folders");
+            return;
+        }
         if (!Files.isRegularFile(current.resolve("VERSION"))) {
             throw new ConfigurationException(folder + " has no current/VERSION that this user can see;"
                     + " give a folder of dfs.namenode.name.dir, as the NameNode's user");
@@ -72,11 +73,11 @@ return;
     }
 
     private boolean isNewDisk() {
-String[] names = folder.toFile().list();
-return names != null && Set.of("lost+found", "in_use.lock").containsAll(List.of(names));
-}
+        String[] names = folder.toFile().list();
+        return names != null && Set.of("lost+found", "in_use.lock").containsAll(List.of(names));
+    }
 
-private void recover(NavigableMap<Long, Path> images) throws IOException {
+    private void recover(NavigableMap<Long, Path> images) throws IOException {
         OptionalLong intact = newestIntact(images);
         if (intact.isEmpty() && !images.containsKey(0L)) {
             throw new ConfigurationException(current + " has no intact image, and nothing was changed;"

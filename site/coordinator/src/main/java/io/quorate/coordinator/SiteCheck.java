@@ -1,12 +1,12 @@
 package io.quorate.coordinator;
 
-import io.quorate.coordinator.store.DataNodeSync;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
 import io.quorate.coordinator.console.ConsoleSettings;
 import io.quorate.coordinator.engine.Sandbox;
+import io.quorate.coordinator.store.DataNodeSync;
 import io.quorate.store.Store;
 import io.quorate.store.StoreWriters;
 import io.quorate.transport.ConfigurationException;
@@ -125,7 +125,9 @@ final class SiteCheck {
                 switch (DataNodeSync.at(page)) {
                     case ON -> fine(dataNode + " syncs delivered files; others were not asked");
                     case OFF ->
-                        out.println("note     " + dataNode + " does not sync delivered files, so this site waits 45 s" + " before it signs for them; set " + DataNodeSync.SETTING + " to true at every DataNode");
+                        out.println("note     " + dataNode + " does not sync delivered files, so this site waits 45 s"
+                                + " before it signs for them; set " + DataNodeSync.SETTING
+                                + " to true at every DataNode");
                     case UNKNOWN ->
                         out.println("note     " + dataNode + " does not show whether " + DataNodeSync.SETTING
                                 + " is true, as it should be");

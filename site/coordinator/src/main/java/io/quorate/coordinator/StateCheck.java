@@ -3,6 +3,7 @@ package io.quorate.coordinator;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.quorate.coordinator.core.Journal;
+import io.quorate.coordinator.engine.EngineSupervisor;
 import io.quorate.protocol.core.Archive;
 import io.quorate.protocol.core.Effects;
 import io.quorate.protocol.core.Outbox;
@@ -83,5 +84,15 @@ final class StateCheck {
             throw new ConfigurationException(unfit.reason());
         }
         return ((KeyChange.Fit) finding).changes();
+    }
+
+    /**
+     * An engine outlives a killed coordinator, and knows its jobs only by their IDs. After a rebuild, an ID that nobody had
+     * acknowledged can be another job's. A site that was away from the rebuild starts without its journal.
+     */
+    static void stopEngineWithForgottenJobs(Path state, boolean isRebuilding) throws InterruptedException {
+        if (isRebuilding || !Files.exists(StateFolder.journalIn(state))) {
+            EngineSupervisor.stopOrphanIn(StateFolder.engineIn(state));
+        }
     }
 }

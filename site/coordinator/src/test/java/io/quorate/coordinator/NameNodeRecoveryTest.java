@@ -53,18 +53,18 @@ class NameNodeRecoveryTest {
     }
 
     /** The guide runs the recovery before every start, which a replaced disk must not prevent. */
-@Test
-void anEmptyFolderIsLeftToTheNameNodeButAWrongOneIsRefused(@TempDir Path newDisk) throws IOException {
-folder = newDisk;
-Files.createDirectory(folder.resolve("lost+found"));
-recover();
-assertThat(folder.toFile().list()).containsExactly("lost+found");
+    @Test
+    void anEmptyFolderIsLeftToTheNameNodeButAWrongOneIsRefused(@TempDir Path newDisk) throws IOException {
+        folder = newDisk;
+        Files.createDirectory(folder.resolve("lost+found"));
+        recover();
+        assertThat(folder.toFile().list()).containsExactly("lost+found");
 
-Files.createDirectory(folder.resolve("name"));
-assertThatThrownBy(this::recover).hasMessageContaining("no current/VERSION");
-}
+        Files.createDirectory(folder.resolve("name"));
+        assertThatThrownBy(this::recover).hasMessageContaining("no current/VERSION");
+    }
 
-private Path image(long transaction, String content) throws IOException {
+    private Path image(long transaction, String content) throws IOException {
         String name = "fsimage_%019d".formatted(transaction);
         Files.writeString(folder.resolve("current/" + name + ".md5"), MD5_OF_WHOLE + " *" + name + "\n");
         return Files.writeString(folder.resolve("current/" + name), content);

@@ -1,6 +1,5 @@
 package io.quorate.store;
 
-import java.util.Objects;
 import static org.apache.hadoop.fs.CommonConfigurationKeysPublic.IO_FILE_BUFFER_SIZE_DEFAULT;
 import static org.apache.hadoop.fs.CommonConfigurationKeysPublic.IO_FILE_BUFFER_SIZE_KEY;
 
@@ -17,6 +16,7 @@ import java.util.Deque;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedSet;
@@ -212,11 +212,11 @@ class HadoopVolume implements Volume {
     }
 
     @Override
-public boolean hasDataNodes() {
-return hasBlocks;
-}
+    public boolean hasDataNodes() {
+        return hasBlocks;
+    }
 
-@Override
+    @Override
     public boolean spreadsWrites() {
         return true;
     }
@@ -423,8 +423,10 @@ return hasBlocks;
         if (status instanceof HdfsLocatedFileStatus file && file.getLocatedBlocks() != null) {
             LocatedBlock last = file.getLocatedBlocks().getLastLocatedBlock();
             // As on a local disk, the stamp changes with who may read the file.
-String access = " " + Integer.toHexString(Objects.hash(file.getOwner(), file.getGroup(), String.valueOf(file.getPermission())));
-return new Stamp(identityOf(status), modified + (last == null ? "" : " " + last.getBlock()) + access);
+            String access = " "
+                    + Integer.toHexString(
+                            Objects.hash(file.getOwner(), file.getGroup(), String.valueOf(file.getPermission())));
+            return new Stamp(identityOf(status), modified + (last == null ? "" : " " + last.getBlock()) + access);
         }
         return new Stamp(status instanceof EtagSource ? identityOf(status) : "", modified);
     }

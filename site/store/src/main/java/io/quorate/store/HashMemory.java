@@ -1,6 +1,5 @@
 package io.quorate.store;
 
-import java.util.function.Function;
 import io.quorate.protocol.wire.HashedFile;
 import io.quorate.protocol.wire.HashedFiles;
 import io.quorate.protocol.wire.Manifest;
@@ -11,6 +10,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -25,9 +25,9 @@ public final class HashMemory {
     private static final long SETTLED_AFTER_MILLIS = 2_000;
 
     // One is enough to doubt a copy, and each costs every check a read.
-private static final int MAX_SUSPECTS = 64;
+    private static final int MAX_SUSPECTS = 64;
 
-private final Volume volume;
+    private final Volume volume;
     private final StoreKey key;
 
     HashMemory(Volume volume, StoreKey key) {
@@ -104,18 +104,18 @@ private final Volume volume;
     public void remember(String root, Manifest manifest, Map<String, String> stamps) throws IOException {
         Map<String, String> current = stampsUnder(root);
         HashedFiles before = read(StorePaths.hashed(root));
-HashedFiles.Builder files = before.toBuilder().clearFiles();
-for (ManifestFile file : manifest.getFilesList()) {
-files.removeSuspectChunks(file.getPath());
+        HashedFiles.Builder files = before.toBuilder().clearFiles();
+        for (ManifestFile file : manifest.getFilesList()) {
+            files.removeSuspectChunks(file.getPath());
             String stamp = current.remove(file.getPath());
             if (stamp != null && stamp.equals(stamps.get(file.getPath()))) {
                 files.addFilesBuilder().setFile(file).setStamp(stamp);
             }
         }
         before.getFilesList().stream()
-                    .filter(other ->
-                            other.getStamp().equals(current.get(other.getFile().getPath())))
-                    .forEach(files::addFiles);
+                .filter(other ->
+                        other.getStamp().equals(current.get(other.getFile().getPath())))
+                .forEach(files::addFiles);
         Memo.writeWithoutSync(
                 volume, key, StorePaths.hashed(root), files.build().toByteString());
     }
@@ -150,9 +150,11 @@ files.removeSuspectChunks(file.getPath());
     }
 
     private static HashedFiles.Builder without(HashedFiles files, String path) {
-        return files.toBuilder().clearFiles().addAllFiles(files.getFilesList().stream()
-                .filter(each -> !each.getFile().getPath().equals(path))
-                .toList());
+        return files.toBuilder()
+                .clearFiles()
+                .addAllFiles(files.getFilesList().stream()
+                        .filter(each -> !each.getFile().getPath().equals(path))
+                        .toList());
     }
 
     private void change(String root, Function<HashedFiles, HashedFiles.Builder> change) throws IOException {

@@ -154,8 +154,8 @@ public final class Inputs {
                 sha256.update(chunk, 0, read);
             }
         } catch (DamagedInputException damaged) {
-throw suspecting(Manifests.rootOf(file, root), file.getPath(), damaged.chunk(), damaged);
-}
+            throw suspecting(Manifests.rootOf(file, root), file.getPath(), damaged.chunk(), damaged);
+        }
         ByteString checksum = ByteString.copyFrom(sha256.digest());
         try {
             Memo.write(
@@ -225,7 +225,7 @@ throw suspecting(Manifests.rootOf(file, root), file.getPath(), damaged.chunk(), 
         ChunkHasher hasher = new ChunkHasher(key, bulk);
         byte[] chunk = new byte[(int) Math.min(CHUNK_BYTES, lengthBytes)];
         long done = 0;
-try (Volume.Source source = volume.openToHash(StorePaths.input(root, path))) {
+        try (Volume.Source source = volume.openToHash(StorePaths.input(root, path))) {
             if (offsetBytes == 0) {
                 // The site is about to promise that it holds this file, and whoever delivered it may not have synced.
                 source.sync();
@@ -239,22 +239,22 @@ try (Volume.Source source = volume.openToHash(StorePaths.input(root, path))) {
             }
             hasher.flush();
             return new Stamped(sums, source.stamp());
-} catch (Volume.UnreadableException badMedium) {
-throw suspecting(root, path, (offsetBytes + done) / CHUNK_BYTES, badMedium);
-}
-}
+        } catch (Volume.UnreadableException badMedium) {
+            throw suspecting(root, path, (offsetBytes + done) / CHUNK_BYTES, badMedium);
+        }
+    }
 
-/** Only the client that asked hears of the failure, so it is noted for the site's own checks. */
-private IOException suspecting(String root, String path, long chunk, IOException failure) {
-try {
- if (volume.lengthBytes(StorePaths.input(root, path)) > 0) {
- new HashMemory(volume, key).suspect(root, path, chunk);
- }
-} catch (IOException missingOrCannotWrite) {
- failure.addSuppressed(missingOrCannotWrite);
-}
-return failure;
-}
+    /** Only the client that asked hears of the failure, so it is noted for the site's own checks. */
+    private IOException suspecting(String root, String path, long chunk, IOException failure) {
+        try {
+            if (volume.lengthBytes(StorePaths.input(root, path)) > 0) {
+                new HashMemory(volume, key).suspect(root, path, chunk);
+            }
+        } catch (IOException missingOrCannotWrite) {
+            failure.addSuppressed(missingOrCannotWrite);
+        }
+        return failure;
+    }
 
     /** Stores the index of a file whose ranges were hashed, in order, and returns the file's line in a manifest. */
     public ManifestFile index(String path, long lengthBytes, List<ChunkSums> ranges) throws IOException {

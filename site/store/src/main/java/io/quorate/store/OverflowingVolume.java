@@ -78,11 +78,11 @@ final class OverflowingVolume extends HadoopVolume {
     }
 
     @Override
-public List<URI> dataNodePages(String path) throws IOException {
-return inEitherPlace(path, super::dataNodePages);
-}
+    public List<URI> dataNodePages(String path) throws IOException {
+        return inEitherPlace(path, super::dataNodePages);
+    }
 
-@Override
+    @Override
     public boolean lacksABlock(String path) throws IOException {
         Optional<String> overflow = overflowOf(path);
         return super.lacksABlock(path)

@@ -18,11 +18,13 @@ public final class Store implements Closeable {
     private final Volume volume;
     private final StoreKey key;
     private final ReadAheads readAheads;
+    private final Canary canary;
 
     Store(Volume volume, StoreKey key) {
         this.volume = volume;
         this.key = key;
         this.readAheads = new ReadAheads(volume);
+        this.canary = new Canary(volume);
     }
 
     /**
@@ -74,6 +76,11 @@ public final class Store implements Closeable {
         return new DecisionFiles(volume);
     }
 
+    /** Only a coordinator uses it. */
+    public Canary canary() {
+        return canary;
+    }
+
     public StoreOwner owner() {
         return new StoreOwner(volume);
     }
@@ -116,10 +123,10 @@ public final class Store implements Closeable {
     }
 
     public boolean hasDataNodes() {
-return volume.hasDataNodes();
-}
+        return volume.hasDataNodes();
+    }
 
-/** The web pages of a few DataNodes: those that take a trial file. None unless the store is an HDFS. */
+    /** The web pages of a few DataNodes: those that take a trial file. None unless the store is an HDFS. */
     public List<URI> someDataNodePages() throws IOException {
         String path = StorePaths.OUTPUTS + "/.probe-" + UUID.randomUUID();
         Draft.write(volume, path, new byte[1]);

@@ -136,11 +136,11 @@ interface Volume extends Closeable {
     }
 
     /** Whether it is an HDFS, or leads to one. */
-default boolean hasDataNodes() {
-return false;
-}
+    default boolean hasDataNodes() {
+        return false;
+    }
 
-/** See {@link Store#watchDataNodes}. */
+    /** See {@link Store#watchDataNodes}. */
     default Optional<DataNodeWatch> watchDataNodes() throws IOException {
         return Optional.empty();
     }

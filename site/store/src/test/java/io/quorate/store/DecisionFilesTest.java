@@ -25,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DecisionFilesTest {
     private static final String STORE = "new/store";
@@ -80,6 +81,21 @@ class DecisionFilesTest {
         assertThat(copied.readHead(false).orElseThrow().getCopied()).isTrue();
         copied.saveHead(head(generations + 1));
         assertThat(copied.readHead(false).orElseThrow().getCopied()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "an old backup by hard links looks the same", withExceptions = AssertionError.class)
+    void aStoreThatWasBackedUpByHardLinksIsNoCopy() throws IOException {
+        Path original = scratch.resolve("original");
+        DecisionFiles files =
+                Store.open(original.toString(), Map.of(), Fixtures.KEY).decisions();
+        files.saveHead(head(1));
+        for (Path file : filesIn(original)) {
+            LocalStamps.awaitNextTick(file);
+            Files.createLink(scratch.resolve(file.getFileName()), file);
+        }
+
+        assertThat(files.readHead(false).orElseThrow().getCopied()).isFalse();
     }
 
     @Test

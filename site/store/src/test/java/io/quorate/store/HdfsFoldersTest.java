@@ -1,10 +1,10 @@
 package io.quorate.store;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static io.quorate.store.Fixtures.filesUnder;
 import static io.quorate.store.Fixtures.randomBytes;
 import static io.quorate.store.Fixtures.sha256;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Manifests;
@@ -138,14 +138,14 @@ class HdfsFoldersTest {
     }
 
     @Test
-void theTrialFileIsFoundWhenTheOutputsFolderIsFull() throws IOException {
-for (int job = 0; job < MAX_ENTRIES; job++) {
-var unused = writePart("job-" + job, 0);
-}
-assertThatCode(store::someDataNodePages).doesNotThrowAnyException();
-}
+    void theTrialFileIsFoundWhenTheOutputsFolderIsFull() throws IOException {
+        for (int job = 0; job < MAX_ENTRIES; job++) {
+            var unused = writePart("job-" + job, 0);
+        }
+        assertThatCode(store::someDataNodePages).doesNotThrowAnyException();
+    }
 
-@Test
+    @Test
     void aDamagedFileInAFullFolderIsReplaced() throws IOException {
         for (int seed = 0; seed < MAX_ENTRIES; seed++) {
             store.blobs().put(ByteString.copyFrom(randomBytes(9, seed)));

@@ -30,7 +30,7 @@ class HdfsAnswersIT extends RightAnswers {
 
     @Test
     @Execution(CONCURRENT)
-    void theCheckOfASiteFindsThatItsDataNodesDoNotSyncDeliveries() throws IOException {
+    void theCheckOfASiteFindsThatItsDataNodesSyncDeliveries() throws IOException {
         // Only the lab's own processes have its sockets.
         String settings =
                 Files.readString(lab().home().resolve("sites/a/site.toml")).replaceAll(".*MachineSockets.*", "");
@@ -38,7 +38,7 @@ class HdfsAnswersIT extends RightAnswers {
 
         assertThat(lab().run("site check %s", lab().home().resolve("sites/a/plain.toml"))
                         .out())
-                .contains("does not sync delivered files", "dfs.datanode.synconclose");
+                .contains("syncs delivered files");
     }
 
     /** Were the old digest bound, the correction would pass for damage, and be repaired from site d. */

@@ -92,11 +92,11 @@ final class Budget {
     }
 
     /** Audits are repeated without end, so they leave half of the share for copies. */
-boolean canSpareAnAudit() {
-return availableBytes() > projectedPeerBytes() / 2;
-}
+    boolean canSpareAnAudit() {
+        return availableBytes() > projectedPeerBytes() / 2;
+    }
 
-/** The journal is synced before the piece leaves, so no restart can spend the same bytes twice. */
+    /** The journal is synced before the piece leaves, so no restart can spend the same bytes twice. */
     void spend(long costBytes) {
         Invariant.TRAFFIC_BOUND.check(availableBytes() > 0, "its share for job %s is spent", jobId);
         custodyBytes += costBytes;

@@ -226,11 +226,11 @@ final class Copies {
     }
 
     /** Whether this site holds the part, and it would be short if f of the others only said that they do. */
-boolean restsOnTrust(int part) {
-return holds(site.self(), part) && count(part) < site.federation().correctMajority();
-}
+    boolean restsOnTrust(int part) {
+        return holds(site.self(), part) && count(part) < site.federation().correctMajority();
+    }
 
-/** Whether it falls to this site to be one of 2f+1 holders. */
+    /** Whether it falls to this site to be one of 2f+1 holders. */
     boolean wantsSlack(int part) {
         return count(part) + count(ahead(part), each -> !holds(each, part))
                 < site.federation().correctMajority();

@@ -194,8 +194,8 @@ public final class Custody {
             // The store's worker counts the replicas of output by itself.
             inputs.diskLost();
         } else if (event.hasRereadRoot()) {
-inputs.reread(event.getRereadRoot());
-} else if (event.hasJobOnOneDisk()) {
+            inputs.reread(event.getRereadRoot());
+        } else if (event.hasJobOnOneDisk()) {
             jobOnOneDisk = event.getJobOnOneDisk();
         } else {
             site.answered(event);

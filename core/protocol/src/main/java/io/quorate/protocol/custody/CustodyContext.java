@@ -129,7 +129,9 @@ final class CustodyContext {
 
     void call(StoreCommand.Builder command, Consumer<StoreEvent> then) {
         awaited.put(++lastCommand, then);
-        outbox().command(command.setId(lastCommand).setFederationId(federation().id()).build());
+        outbox().command(command.setId(lastCommand)
+                .setFederationId(federation().id())
+                .build());
     }
 
     /** For a command that deletes what was not needed when it was given. The store may take long to get to it. */

@@ -180,7 +180,7 @@ final class InputKeeper {
 
     void surveyed(Surveyed surveyed) {
         if (!surveyed.getError().isEmpty()) {
-reread(surveyed.getRoot());
+            reread(surveyed.getRoot());
             return;
         }
         for (HeldInput input : List.copyOf(unpurged.values())) {
@@ -204,11 +204,13 @@ reread(surveyed.getRoot());
     }
 
     /** A reader may have found out something about the files under this root. */
-void reread(String root) {
-List.copyOf(unpurged.values()).stream().filter(input -> input.dataset().hasFilesUnder(root)).forEach(HeldInput::check);
-}
+    void reread(String root) {
+        List.copyOf(unpurged.values()).stream()
+                .filter(input -> input.dataset().hasFilesUnder(root))
+                .forEach(HeldInput::check);
+    }
 
-void diskLost() {
+    void diskLost() {
         List.copyOf(unpurged.values()).forEach(HeldInput::diskLost);
     }
 

@@ -26,7 +26,7 @@ final class OutputKeeper {
     private final Recomputer recomputer;
     private final Readiness readiness;
     private final EndedJobs jobs;
-private final RepeatedAudits audits;
+    private final RepeatedAudits audits;
     private final Map<String, List<EndedJobs.Entry>> byDataset = new HashMap<>();
     private final SortedMap<String, OutputCustody> shortOutputs = new TreeMap<>();
     private final Map<String, Long> silentSinceMillis = new HashMap<>();
@@ -38,7 +38,7 @@ private final RepeatedAudits audits;
         this.site = services.site();
         this.jobs = new EndedJobs(site, inputs, this::build, recentJobs);
         this.audits = new RepeatedAudits(site, id -> find(id).ifPresent(StoredOutput::auditAgain));
-this.recomputer = recomputer;
+        this.recomputer = recomputer;
         this.readiness = readiness;
     }
 
@@ -93,7 +93,8 @@ this.recomputer = recomputer;
                 output,
                 new Copies(site, job, output, gone::contains),
                 readiness,
-                scrubs, audits,
+                scrubs,
+                audits,
                 shortage -> shortOutputs.compute(job.id(), (id, last) -> shortage.orElse(null)));
     }
 

@@ -39,7 +39,7 @@ final class StoredOutput implements Scrubber.Subject, Audit.Subject, Restoration
     private final Readiness readiness;
     private final Loss loss;
     private final Audit audit;
-private final RepeatedAudits audits;
+    private final RepeatedAudits audits;
     private final TimerQueue.Timer reviewing;
     private final Scrubber.Schedule scrubs;
     private final long costOfAll;
@@ -50,6 +50,7 @@ private final RepeatedAudits audits;
     private long calmAfterMillis = Long.MIN_VALUE;
     private long newsDelayMillis;
     private boolean hasNews;
+    private boolean hasGained;
     private boolean hasPromptNews;
     private boolean scrubbed;
     private boolean stopped;
@@ -63,14 +64,16 @@ private final RepeatedAudits audits;
             JobOutput result,
             Copies copies,
             Readiness readiness,
-            Scrubber.Schedule scrubs, RepeatedAudits audits, Consumer<Optional<OutputCustody>> reportShortage) {
+            Scrubber.Schedule scrubs,
+            RepeatedAudits audits,
+            Consumer<Optional<OutputCustody>> reportShortage) {
         this.services = services;
         this.site = services.site();
         this.job = job;
         this.result = result;
         this.copies = copies;
         this.scrubs = scrubs;
-this.audits = audits;
+        this.audits = audits;
         this.reportShortage = reportShortage;
         this.reviewing = site.timers().timer(this::review);
         this.restoration = new Restoration(services, recomputer, job, result, copies, this, reviewing);
@@ -102,7 +105,7 @@ this.audits = audits;
 
     /** Whether nothing is under way that would call this object, and {@link #rest} would leave nothing out. */
     boolean canRest() {
-        return !scrubs.isBusy() && audit.isIdle() && restoration.isIdle();
+        return !scrubs.isBusy() && !hasGained && audit.isIdle() && restoration.isIdle();
     }
 
     /** The last use of this object. Its successor must be woken by the time of the next review. */
@@ -175,10 +178,12 @@ this.audits = audits;
         return audit;
     }
 
-/** A signer may have deleted its copy since it last proved it. */
-void auditAgain() {
-audit.challenge(copies.fellowSigners().stream().filter(peer -> !site.host().isSilent(peer)).toList());
-}
+    /** A signer may have deleted its copy since it last proved it. */
+    void auditAgain() {
+        audit.challenge(copies.fellowSigners().stream()
+                .filter(peer -> !site.host().isSilent(peer))
+                .toList());
+    }
 
     @Override
     public Optional<StoredPart> heldPart(int index) {
@@ -221,6 +226,7 @@ audit.challenge(copies.fellowSigners().stream().filter(peer -> !site.host().isSi
 
     @Override
     public void sweep() {
+        hasGained = true;
         scrubs.sweep();
     }
 
@@ -277,14 +283,21 @@ audit.challenge(copies.fellowSigners().stream().filter(peer -> !site.host().isSi
         if (thorough) {
             audit.challenge(audit.accused());
         }
-if (thorough && scrubbed && job.budget().canSpareAnAudit() && !where(copies::restsOnTrust).isEmpty()) {
-audits.add(job.id());
-}
+        if (thorough
+                && scrubbed
+                && job.budget().canSpareAnAudit()
+                && !where(copies::restsOnTrust).isEmpty()) {
+            audits.add(job.id());
+        }
         if (thorough && !job.hasRemovedInput()) {
             // Recomputing takes the job's code, so that is kept as well, and fetched again if it is lost.
             services.blobs().require(job.blobs());
         }
-        Scrub.Builder scrub = Scrub.newBuilder().setJobId(job.id()).addAllParts(result.parts());
+        Scrub.Builder scrub = Scrub.newBuilder()
+                .setJobId(job.id())
+                .addAllParts(result.parts())
+                .setAfterGain(hasGained);
+        hasGained = false;
         if (!thorough && scrubbed && costOfAll > ALWAYS_READ_BYTES) {
             scrub.setTrustedParts(ByteString.copyFrom(copies.own().toByteArray()));
         }

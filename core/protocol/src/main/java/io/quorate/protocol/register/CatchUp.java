@@ -212,6 +212,9 @@ final class CatchUp {
                                     + " (`quorate site rebuild --accept-old-stores` gives that up)"
                             : "");
         }
+        if (!site.host().isStoreChecked() && site.host().storeVerdict().isFailure()) {
+            return "its store " + site.host().storeVerdict().description();
+        }
         if (site.disk().isOld()) {
             return "its journal is empty or older than its last vote";
         }

@@ -124,7 +124,8 @@ final class DecisionWriter {
             site.context()
                     .outbox()
                     .command(StoreCommand.newBuilder()
-                            .setId(COMMAND).setFederationId(site.federation().id())
+                            .setId(COMMAND)
+                            .setFederationId(site.federation().id())
                             .setSaveDecisions(batch.get())
                             .build());
         }

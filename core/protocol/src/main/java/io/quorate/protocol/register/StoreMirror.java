@@ -106,7 +106,10 @@ public final class StoreMirror {
             suspect();
         }
         if (asked.isEmpty() && retries.isDue(nowMillis)) {
-            asked = nextCommand().map(command -> command.setId(COMMAND).setFederationId(site.federation().id()).build());
+            asked = nextCommand()
+                    .map(command -> command.setId(COMMAND)
+                            .setFederationId(site.federation().id())
+                            .build());
             asked.ifPresent(site.context().outbox()::command);
         }
         if (isChecked && register.mayVote()) {
@@ -157,6 +160,9 @@ public final class StoreMirror {
     }
 
     public StoreVerdict verdict() {
+        if (!isChecked && failure.isPresent()) {
+            return StoreVerdict.failing(failure.get());
+        }
         if (!isReconciled || !unread.isEmpty()) {
             return StoreVerdict.UNREAD;
         }

@@ -13,6 +13,8 @@ import java.util.Optional;
  * @param description for people, in words that follow "its own store"
  */
 public record StoreVerdict(Memory memory, String description) {
+    private static final String FAILS = "cannot be used";
+
     static final StoreVerdict UNREAD = new StoreVerdict(Memory.UNPROVEN, "is unread or not whole");
 
     /**
@@ -57,6 +59,15 @@ public record StoreVerdict(Memory memory, String description) {
         return head.getCopied()
                 ? new StoreVerdict(Memory.READ_FROM_COPY, "is a copy, as from a backup")
                 : new StoreVerdict(Memory.READ_FROM_STORE, "is whole");
+    }
+
+    /** For a store that has not shown its head since the start. */
+    static StoreVerdict failing(String error) {
+        return new StoreVerdict(Memory.UNPROVEN, FAILS + " (" + error + ")");
+    }
+
+    boolean isFailure() {
+        return description.startsWith(FAILS);
     }
 
     /** A head is written beside new decisions, so one of those may make up the number in place of a lost one. */

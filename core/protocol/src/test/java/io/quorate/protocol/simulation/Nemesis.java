@@ -127,7 +127,10 @@ final class Nemesis {
     /** More than f of the sites lose their journals at once, and their operators rebuild the register from the stores. */
     void loseJournalsAndRebuild(List<Node> living) {
         // A rebuild takes n-f whole stores, and a store that has not saved its first head yet is none.
-        if (!living.stream().allMatch(node -> node.store().decisions.readHead().hasRegisterHead())) {
+        long whole = living.stream()
+                .filter(node -> node.store().decisions.readHead().hasRegisterHead())
+                .count();
+        if (whole < world.federation().size() - world.federation().faults()) {
             return;
         }
         world.timeline().note("fault", () -> "more than f journals are lost");
@@ -328,7 +331,9 @@ final class Nemesis {
                 || workload.inputs().stream().allMatch(node.store().input()::isWhole);
         List<FakeJob> withCode =
                 workload.jobs().stream().filter(job -> hasCode(node, job)).toList();
-        BooleanSupplier hasCodeBack = () -> withCode.stream().allMatch(job -> !isOpen(job) || hasCode(node, job));
+        // An operator goes by the site's word, so one that says too early that it has all is believed.
+        BooleanSupplier hasCodeBack =
+                () -> node.hasRestoredOutput() || withCode.stream().allMatch(job -> !isOpen(job) || hasCode(node, job));
         if (replaceJournal(
                 node, new TreeMap<>(), () -> refilled.getAsBoolean() && hasCodeBack.getAsBoolean() && isOutputSafe())) {
             node.engine().forgetEverything();

@@ -53,6 +53,18 @@ class ReadinessScenarioTest {
     }
 
     @Test
+    void withoutInputItDoesSoOnceItIsRefilled() {
+        scenario.site("a").turnByzantine().withheld.add(Liar.Withheld.CUSTODY);
+        Node d = wipe("d");
+        scenario.pass(600_000);
+        assertThat(d.core().view().getCustody().getNeedsInput()).contains("night");
+
+        d.refill(scenario.dataset);
+
+        scenario.await(d::isReady);
+    }
+
+    @Test
     void aWipedSiteIsNotReadyBeforeItHasTheCodeOfAnOpenJob() {
         FakeJob job = scenario.submit(scenario.job("long").taking(600_000));
         scenario.pass(10_000);

@@ -575,6 +575,16 @@ class RebuildScenarioTest {
     }
 
     @Test
+    void sitesThatCannotUseTheirStoresSayWhy() {
+        sites(ALL).forEach(Node::crash);
+        sites(ALL).forEach(node -> node.store().failing = true);
+        sites(ALL).forEach(Node::start);
+        scenario.pass(MINUTE);
+
+        assertThat(scenario.site("a").core().registerTrouble().orElseThrow()).contains("its store cannot be used (");
+    }
+
+    @Test
     void aStoreThatLosesItsDecisionsWhileTheSiteRunsGetsThemBack() {
         runJobsOfEveryEnding();
         FakeDecisionFiles files = scenario.site("a").store().decisions;

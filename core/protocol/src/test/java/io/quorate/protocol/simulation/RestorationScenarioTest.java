@@ -1,6 +1,5 @@
 package io.quorate.protocol.simulation;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -14,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Site a loses output that is too large to copy. Every site has the input, but not all can recompute from it. */
 class RestorationScenarioTest {
@@ -124,34 +124,43 @@ class RestorationScenarioTest {
     }
 
     @Test
-void aSignerThatDeletesItsPartsAfterItsAuditIsFoundOutByALaterOne() {
-scenario.pass(3 * scenario.world.timing().scrubMillis());
-assertThat(scenario.fewestCopies()).as("audits that are passed cause no copy").isEqualTo(2);
+    void aSignerThatDeletesItsPartsAfterItsAuditIsFoundOutByALaterOne() {
+        scenario.pass(3 * scenario.world.timing().scrubMillis());
+        assertThat(scenario.fewestCopies())
+                .as("audits that are passed cause no copy")
+                .isEqualTo(2);
 
-deleteOutputAtAInSecret();
-scenario.pass(scenario.world.timing().scrubMillis() + TEN_MINUTES);
+        deleteOutputAtAInSecret();
+        scenario.pass(scenario.world.timing().scrubMillis() + TEN_MINUTES);
 
-assertThat(scenario.fewestCopies()).isEqualTo(2);
-assertThat(rescueBytesSent()).isZero();
-}
+        assertThat(scenario.fewestCopies()).isEqualTo(2);
+        assertThat(rescueBytesSent()).isZero();
+    }
 
-@Test
-@ExpectedToFail(value = "until the next audit, no message differs from those of an honest site", withExceptions = AssertionError.class)
-void untilThenSomeSiteIsNotReady() {
-deleteOutputAtAInSecret();
-scenario.pass(TEN_MINUTES);
+    @Test
+    @ExpectedToFail(
+            value = "until the next audit, no message differs from those of an honest site",
+            withExceptions = AssertionError.class)
+    void untilThenSomeSiteIsNotReady() {
+        deleteOutputAtAInSecret();
+        scenario.pass(TEN_MINUTES);
 
-assertThat(scenario.fewestCopies() > 1 || !scenario.world.correctNodes().stream().allMatch(Node::isReady)).isTrue();
-}
+        assertThat(scenario.fewestCopies() > 1
+                        || !scenario.world.correctNodes().stream().allMatch(Node::isReady))
+                .isTrue();
+    }
 
-private void deleteOutputAtAInSecret() {
-Node a = scenario.site("a");
-a.turnByzantine().lastWord = message -> message.getCustody().hasAnnouncements() || message.getCustody().hasFetch() ? PeerMessage.getDefaultInstance() : message;
-a.detachEngine();
-a.store().loseParts();
-}
+    private void deleteOutputAtAInSecret() {
+        Node a = scenario.site("a");
+        a.turnByzantine().lastWord = message ->
+                message.getCustody().hasAnnouncements() || message.getCustody().hasFetch()
+                        ? PeerMessage.getDefaultInstance()
+                        : message;
+        a.detachEngine();
+        a.store().loseParts();
+    }
 
-private void upgrade(String sites) {
+    private void upgrade(String sites) {
         for (Node node :
                 sites.chars().mapToObj(Character::toString).map(scenario::site).toList()) {
             node.crash();

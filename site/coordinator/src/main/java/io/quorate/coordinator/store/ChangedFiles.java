@@ -26,14 +26,14 @@ record ChangedFiles(Inputs inputs, HashMemory memory) {
     /** The path of one such file. The last hashing says nothing of those whose digests are among {@code repaired}. */
     Optional<String> firstAmong(String root, List<ManifestFile> files, Set<ByteString> repaired) throws IOException {
         Map<String, ManifestFile> hashed = memory.lastHashed(root);
-Map<String, Long> suspects = memory.suspectChunks(root);
+        Map<String, Long> suspects = memory.suspectChunks(root);
         long readBytes = 0;
         int readFiles = 0;
         for (ManifestFile file : files) {
             if (suspects.containsKey(file.getPath()) && isDamagedAt(root, file, suspects.get(file.getPath()))) {
-return Optional.of(file.getPath());
-}
-if (repaired.contains(file.getDigest())
+                return Optional.of(file.getPath());
+            }
+            if (repaired.contains(file.getDigest())
                     || !contradicts(root, hashed.getOrDefault(file.getPath(), file), file)) {
                 continue;
             }
@@ -73,18 +73,18 @@ if (repaired.contains(file.getDigest())
     }
 
     private boolean isDamagedAt(String root, ManifestFile file, long chunk) throws IOException {
-try (InputFile input = inputs.open(root, file)) {
-if (chunk >= input.chunks()) {
-return false;
-}
-if (input.indexedDigests(chunk, 1).isEmpty()) {
-InputChecker.requireRoomForDigests(file);
-}
-return !input.isIntact(chunk);
-}
-}
+        try (InputFile input = inputs.open(root, file)) {
+            if (chunk >= input.chunks()) {
+                return false;
+            }
+            if (input.indexedDigests(chunk, 1).isEmpty()) {
+                InputChecker.requireRoomForDigests(file);
+            }
+            return !input.isIntact(chunk);
+        }
+    }
 
-private boolean isIntact(String root, ManifestFile file) throws IOException {
+    private boolean isIntact(String root, ManifestFile file) throws IOException {
         try (InputFile input = inputs.open(root, file)) {
             for (long chunk = 0; chunk < input.chunks(); chunk++) {
                 if (!input.isIntact(chunk)) {

@@ -28,7 +28,7 @@ final class DatasetHashing {
     private final Signer signer;
     private final SiteFiles.Host host;
     private final Executor syncing;
-private final Writeback writeback;
+    private final Writeback writeback;
     private final Map<SurveyFiles, Survey> surveys = new HashMap<>();
 
     /** A listing is kept as digests only, since it can be large and a survey can take hours. */
@@ -42,7 +42,7 @@ private final Writeback writeback;
         this.signer = signer;
         this.host = host;
         this.syncing = syncing;
-this.writeback = new Writeback(worker.store()::someDataNodePages);
+        this.writeback = new Writeback(worker.store()::someDataNodePages);
     }
 
     CompletableFuture<SurveyReply> answer(SurveyRequest request) throws IOException {
@@ -53,6 +53,8 @@ this.writeback = new Writeback(worker.store()::someDataNodePages);
             return CompletableFuture.completedFuture(
                     SurveyReply.newBuilder().setUnchanged(true).build());
         }
+        // It may be a refill, which no decision follows.
+        worker.store().canary().renew();
         SurveyFiles files = SurveyFiles.newBuilder()
                 .setRoot(root)
                 .setOnlyNewFiles(request.getOnlyNewFiles())
@@ -117,25 +119,28 @@ this.writeback = new Writeback(worker.store()::someDataNodePages);
     }
 
     /** Completes once the files would outlast a power cut. */
-private CompletableFuture<Surveyed> durableSurveyOf(SurveyFiles request) {
-if (!mayBeUnsynced(request.getRoot())) {
-return surveyOf(request);
-}
-writeback.askDataNodes();
-return surveyOf(request).thenCompose(surveyed -> whenDurable(surveyed).thenApplyAsync(written -> surveyed, syncing));
-}
+    private CompletableFuture<Surveyed> durableSurveyOf(SurveyFiles request) {
+        if (!mayBeUnsynced(request.getRoot())) {
+            return surveyOf(request);
+        }
+        writeback.askDataNodes();
+        return surveyOf(request)
+                .thenCompose(surveyed -> whenDurable(surveyed).thenApplyAsync(written -> surveyed, syncing));
+    }
 
-/** The wait begins with the first call, so files that were prepared early need none when they are adopted. */
-CompletableFuture<?> whenDurable(Surveyed files) {
-return mayBeUnsynced(files.getRoot()) && files.getError().isEmpty() ? writeback.whenWritten(files) : CompletableFuture.completedFuture(files);
-}
+    /** The wait begins with the first call, so files that were prepared early need none when they are adopted. */
+    CompletableFuture<?> whenDurable(Surveyed files) {
+        return mayBeUnsynced(files.getRoot()) && files.getError().isEmpty()
+                ? writeback.whenWritten(files)
+                : CompletableFuture.completedFuture(files);
+    }
 
-/** The site syncs an upload as it writes it, and a local file as it hashes it. */
-private boolean mayBeUnsynced(String root) {
-return worker.store().hasDataNodes() && !RequestRules.isUploadRoot(root);
-}
+    /** The site syncs an upload as it writes it, and a local file as it hashes it. */
+    private boolean mayBeUnsynced(String root) {
+        return worker.store().hasDataNodes() && !RequestRules.isUploadRoot(root);
+    }
 
-/**
+    /**
      * A call shares only a survey that has not begun. One that has may have listed or read what is no longer there, and
      * no later listing can show that. So a root has at most one survey of each kind running, and one waiting.
      */

@@ -136,9 +136,9 @@ final class InputChecker {
                         && (present > file.getLengthBytes() || (prove && !hashed.containsKey(file.getPath())))) {
                     unvouched.add(file);
                 } else if (file.getLengthBytes() > 0 && !hashed.containsKey(file.getPath())) {
-// A new owner or mode changes the stamp. If the site may no longer read the file, the check fails.
-inputs.open(root, file).close();
-}
+                    // A new owner or mode changes the stamp. If the site may no longer read the file, the check fails.
+                    inputs.open(root, file).close();
+                }
                 continue;
             }
             long firstChunk = present / CHUNK_BYTES;

@@ -105,12 +105,12 @@ final class Preparations {
                         id -> EngineCommand.newBuilder()
                                 .setPrepare(request.toBuilder().setRequest(id)))
                 .thenApply(event -> {
-// No client binds a dataset with this reply, so it only starts the wait.
-var unused = surveys.whenDurable(event.getPrepared().getSurveyed());
-return surveys.replyTo(event.getPrepared().getSurveyed(), ByteString.EMPTY).toBuilder()
-.setPrepared(event.getPrepared())
-.build();
-});
+                    // No client binds a dataset with this reply, so it only starts the wait.
+                    var unused = surveys.whenDurable(event.getPrepared().getSurveyed());
+                    return surveys.replyTo(event.getPrepared().getSurveyed(), ByteString.EMPTY).toBuilder()
+                            .setPrepared(event.getPrepared())
+                            .build();
+                });
     }
 
     /** Until the engine answers, neither the job's blobs nor what is known of the root's files is tidied away. */

@@ -63,9 +63,12 @@ final class StoreCommands {
         StoreEvent.Builder event = StoreEvent.newBuilder();
         try {
             if (needsOwnStore(command)) {
- store.owner().require(command.getFederationId());
-}
-return switch (command.getKindCase()) {
+                store.owner().require(command.getFederationId());
+            }
+            if (command.getScrub().getAfterGain() || command.getWrite().getLast()) {
+                store.canary().renew();
+            }
+            return switch (command.getKindCase()) {
                 case CHECK_BLOB -> {
                     uploads.touch(StorePaths.blob(command.getCheckBlob()));
                     yield event.setIntact(store.blobs().isIntact(command.getCheckBlob()));
@@ -99,9 +102,9 @@ return switch (command.getKindCase()) {
                 case READ_DECISIONS -> event.setDecisions(register.read(command.getReadDecisions()));
                 case SAVE_DECISIONS -> {
                     register.save(command.getSaveDecisions());
-if (command.getSaveDecisions().hasHead()) {
-store.owner().mark(command.getFederationId());
-}
+                    if (command.getSaveDecisions().hasHead()) {
+                        store.owner().mark(command.getFederationId());
+                    }
                     yield event.setIntact(true);
                 }
                 case KIND_NOT_SET -> throw new IllegalArgumentException("a store command has no kind");
@@ -115,11 +118,11 @@ store.owner().mark(command.getFederationId());
     }
 
     /** Pieces are many, and harmless: they only read or add files that are named by their digests. */
-private static boolean needsOwnStore(StoreCommand command) {
- return !(command.hasRead() || command.hasWrite() || command.hasAbandon() || command.hasWithdrawDeletions());
-}
+    private static boolean needsOwnStore(StoreCommand command) {
+        return !(command.hasRead() || command.hasWrite() || command.hasAbandon() || command.hasWithdrawDeletions());
+    }
 
-/** False if the files may be needed again, so that the core must decide anew. */
+    /** False if the files may be needed again, so that the core must decide anew. */
     private boolean purge(Purge purge, UploadGuard.Order order) throws IOException {
         ByteString digest = purge.getManifestDigest();
         List<ByteString> doomed = new ArrayList<>(purge.getBaseUploadsList());

@@ -14,9 +14,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Notices that the store was mounted, swapped or restored under the running site. There are two signs: a local store's path
- * leads to another folder, or the latest decision that was seen in the store is gone. The second works for every kind of
- * store, since nothing deletes a decision, and a backup that lacks a result or a dataset lacks its decision too.
+ * Notices that the store was mounted, swapped or restored under the running site. There are three signs: a local store's path
+ * leads to another folder, the latest decision that was seen in the store is gone, or its canary is. The last two work for
+ * every kind of store: a backup that lacks a result or a dataset lacks its decision too, or else the canary.
  */
 public final class StoreWatch {
     private static final Logger LOG = LoggerFactory.getLogger(StoreWatch.class);
@@ -29,6 +29,9 @@ public final class StoreWatch {
     private Optional<FileIdentity> folder;
     private volatile Optional<String> latestDecision;
     private Optional<String> seenDecision = Optional.empty();
+
+    /** In the present look. */
+    private boolean hasReported;
 
     /** @param latestDecision the name that the site learned of last, before this start */
     public StoreWatch(Store store, URI location, Optional<String> latestDecision, Consumer<StoreEvent> events) {
@@ -55,6 +58,7 @@ public final class StoreWatch {
     }
 
     void look() {
+        hasReported = false;
         if (folder.filter(FileIdentity::hasChanged).isPresent()) {
             folder = folder.map(former -> FileIdentity.of(former.path()));
             report("its path leads to another folder");
@@ -62,6 +66,9 @@ public final class StoreWatch {
         try {
             if (seenDecision.isPresent() && !store.decisions().has(seenDecision.get())) {
                 report("it has lost the decision on " + seenDecision.get());
+            }
+            if (store.canary().takeLoss() && !hasReported) {
+                report("it has lost what was last restored or refilled in it");
             }
             Optional<String> latest = latestDecision;
             if (!latest.equals(seenDecision) && store.decisions().has(latest.orElseThrow())) {
@@ -76,6 +83,7 @@ public final class StoreWatch {
     private void report(String sign) {
         LOG.warn("the store was mounted, swapped or restored: {}. The site checks all that it holds", sign);
         seenDecision = Optional.empty();
+        hasReported = true;
         events.accept(StoreEvent.newBuilder().setReplaced(true).build());
     }
 }

@@ -37,7 +37,8 @@ final class Writeback {
 
     private final Callable<List<URI>> dataNodePages;
     private final Executor afterTheWait;
-    private final Cache<String, Seen> byRoot = CacheBuilder.newBuilder().maximumSize(MAX_ROOTS).build();
+    private final Cache<String, Seen> byRoot =
+            CacheBuilder.newBuilder().maximumSize(MAX_ROOTS).build();
     private CompletableFuture<?> asking = CompletableFuture.completedFuture(null);
     private long askedNanos;
     private volatile boolean doDataNodesSync;
@@ -78,14 +79,18 @@ final class Writeback {
     /** A DataNode that does not answer changes nothing of what is known. */
     private void ask() {
         try {
-            List<DataNodeSync> answers = dataNodePages.call().stream().map(DataNodeSync::at).toList();
-            doDataNodesSync = !answers.contains(DataNodeSync.OFF) && (doDataNodesSync || answers.contains(DataNodeSync.ON));
+            List<DataNodeSync> answers =
+                    dataNodePages.call().stream().map(DataNodeSync::at).toList();
+            doDataNodesSync =
+                    !answers.contains(DataNodeSync.OFF) && (doDataNodesSync || answers.contains(DataNodeSync.ON));
         } catch (Exception failure) {
             LOG.info("could not find a DataNode to ask for its settings: {}", failure.toString());
         }
         if (!doDataNodesSync) {
-            LOG.warn("the DataNodes do not show {} = true, so this site waits {} s before it signs for a delivery",
-                    DataNodeSync.SETTING, WAIT.toSeconds());
+            LOG.warn(
+                    "the DataNodes do not show {} = true, so this site waits {} s before it signs for a delivery",
+                    DataNodeSync.SETTING,
+                    WAIT.toSeconds());
         }
     }
 }

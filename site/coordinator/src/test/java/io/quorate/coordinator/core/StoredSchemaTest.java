@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
  * earlier release may still start on it. Comments in those files do not enter the hash.
  */
 class StoredSchemaTest {
-    private static final String PIN = "format 3 has schema a87b800882f64e99";
+    private static final String PIN = "format 3 has schema ca00a47ff432827f";
 
     @Test
     void theFormatIsReconsideredWheneverTheSchemaChanges() {

@@ -2,8 +2,8 @@ package io.quorate.coordinator.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.quorate.protocol.model.Digests;
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.Purge;
 import io.quorate.protocol.wire.ReadRegisterHead;
@@ -39,7 +39,8 @@ class ForeignStoreTest {
     @BeforeEach
     void open() throws IOException {
         store = Store.open(site.resolve("store").toString(), Map.of(), StoreKey.of(new byte[32]));
-        commands = new StoreCommands(store, new ManifestCache(store.blobs()), new UploadGuard(System::nanoTime), Runnable::run, job -> {});
+        commands = new StoreCommands(
+                store, new ManifestCache(store.blobs()), new UploadGuard(System::nanoTime), Runnable::run, job -> {});
     }
 
     /** An earlier release left only the head. */
@@ -60,7 +61,8 @@ class ForeignStoreTest {
         swap("new", "old");
         assertThat(errorsOfCommandsBy(NEW)).allMatch(error -> error.contains("another federation"));
         assertThat(store.outputs().list("night")).hasSize(1);
-        assertThat(store.decisions().readHead(false).map(RegisterHead::getFederationId)).contains(OLD);
+        assertThat(store.decisions().readHead(false).map(RegisterHead::getFederationId))
+                .contains(OLD);
 
         swap("old", "new");
         assertThat(errorsOfCommandsBy(NEW)).containsOnly("");
@@ -74,18 +76,25 @@ class ForeignStoreTest {
     private List<String> errorsOfCommandsBy(ByteString federation) {
         SaveDecisions.Builder save = SaveDecisions.newBuilder()
                 .setHead(headOf(federation))
-                .putByName("job/night", Decision.newBuilder().setProposal(federation).build());
+                .putByName(
+                        "job/night",
+                        Decision.newBuilder().setProposal(federation).build());
         return Stream.of(
                         StoreCommand.newBuilder().setScrub(Scrub.newBuilder().setJobId("night")),
                         StoreCommand.newBuilder().setTidy(Tidy.getDefaultInstance()),
                         StoreCommand.newBuilder().setPurge(Purge.newBuilder().setManifestDigest(Digests.sha256(OLD))),
                         StoreCommand.newBuilder().setSaveDecisions(save),
                         StoreCommand.newBuilder().setReadRegisterHead(ReadRegisterHead.getDefaultInstance()))
-                .map(command -> commands.perform(command.setFederationId(federation).build()).getError())
+                .map(command -> commands.perform(
+                                command.setFederationId(federation).build())
+                        .getError())
                 .toList();
     }
 
     private static RegisterHead headOf(ByteString federation) {
-        return RegisterHead.newBuilder().setFederationId(federation).setGeneration(1).build();
+        return RegisterHead.newBuilder()
+                .setFederationId(federation)
+                .setGeneration(1)
+                .build();
     }
 }

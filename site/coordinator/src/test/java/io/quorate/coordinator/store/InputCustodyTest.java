@@ -1,12 +1,10 @@
 package io.quorate.coordinator.store;
 
-import io.quorate.protocol.wire.StoreEvent;
-import io.quorate.protocol.wire.Surveyed;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.quorate.coordinator.store.TestFederation.FILE_BYTES;
 import static io.quorate.coordinator.store.TestFederation.MAPS;
 import static io.quorate.protocol.model.Manifests.CHUNK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
@@ -17,6 +15,8 @@ import io.quorate.protocol.wire.DamagedInput;
 import io.quorate.protocol.wire.Fetch;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
+import io.quorate.protocol.wire.StoreEvent;
+import io.quorate.protocol.wire.Surveyed;
 import io.quorate.store.HashMemory;
 import io.quorate.store.InputFile;
 import io.quorate.store.StoredFile;
@@ -135,30 +135,38 @@ class InputCustodyTest {
     }
 
     @Test
-void aRefillThatCouldNotHashTheFilesHasTheCopyCheckedAtOnce() throws IOException {
-federation.run(2_000);
-Files.delete(file);
+    void aRefillThatCouldNotHashTheFilesHasTheCopyCheckedAtOnce() throws IOException {
+        federation.run(2_000);
+        Files.delete(file);
 
-a.custody().surveyed(Surveyed.newBuilder().setRoot("in").setError("cannot read f1").build(), federation.nowMillis);
-federation.run(1_000);
+        a.custody()
+                .surveyed(
+                        Surveyed.newBuilder()
+                                .setRoot("in")
+                                .setError("cannot read f1")
+                                .build(),
+                        federation.nowMillis);
+        federation.run(1_000);
 
-assertThat(a.custody().view().getDatasets(0).getHoldersList()).doesNotContain("a");
-}
+        assertThat(a.custody().view().getDatasets(0).getHoldersList()).doesNotContain("a");
+    }
 
-@Test
-void soHasOneThatWentByChecksums() throws IOException {
-federation.run(2_000);
-ManifestFile bound = a.store.inputs().index("f1", FILE_BYTES, List.of(a.store.inputs().hash("in", "f1", 0, FILE_BYTES)));
-damage(2);
-assertThatThrownBy(() -> a.store.inputs().sha256("in", bound)).hasMessageContaining("was changed");
+    @Test
+    void soHasOneThatWentByChecksums() throws IOException {
+        federation.run(2_000);
+        ManifestFile bound = a.store
+                .inputs()
+                .index("f1", FILE_BYTES, List.of(a.store.inputs().hash("in", "f1", 0, FILE_BYTES)));
+        damage(2);
+        assertThatThrownBy(() -> a.store.inputs().sha256("in", bound)).hasMessageContaining("was changed");
 
-a.custody().onStoreEvent(StoreEvent.newBuilder().setRereadRoot("in").build(), federation.nowMillis);
-federation.run(1_000);
+        a.custody().onStoreEvent(StoreEvent.newBuilder().setRereadRoot("in").build(), federation.nowMillis);
+        federation.run(1_000);
 
-assertThat(a.custody().view().getDatasets(0).getHoldersList()).doesNotContain("a");
-}
+        assertThat(a.custody().view().getDatasets(0).getHoldersList()).doesNotContain("a");
+    }
 
-/** So little is cut off that a job's budget would mend it, but no job runs. */
+    /** So little is cut off that a job's budget would mend it, but no job runs. */
     @Test
     void aCopyWithASmallGapServesJobsButCountsForNobodysReadiness() throws IOException {
         federation.run(2_000);

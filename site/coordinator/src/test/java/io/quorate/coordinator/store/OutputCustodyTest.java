@@ -69,13 +69,26 @@ class OutputCustodyTest {
     }
 
     @Test
-    void aLargeOutputAtRestCostsNothing() throws IOException {
+    void aLargeOutputAtRestCostsOnlyItsAudits() throws IOException {
         commit(LARGE);
         long before = federation.sentBytes();
         federation.run(3 * TIMING.scrubMillis());
         assertThat(federation.holdersOf("job")).containsExactly("a", "b");
         assertThat(federation.recomputations()).isZero();
-        assertThat(federation.sentBytes()).isEqualTo(before);
+        // In each period, each of the two holders sends a challenge and a proof of under 50 bytes.
+        assertThat(federation.sentBytes() - before).isLessThan(3 * 2 * 2 * 50);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {SMALL, LARGE})
+    void aPartThatIsCopiedOrRecomputedLeavesASignThatEarlierBackupsLack(int partBytes) throws IOException {
+        commit(partBytes);
+        List<Path> before = a.files("quorate-register/canary");
+        rot(a);
+        federation.run(TIMING.scrubMillis());
+
+        assertThat(federation.holdersOf("job")).contains("a");
+        assertThat(a.files("quorate-register/canary")).hasSize(1).isNotEqualTo(before);
     }
 
     @Test

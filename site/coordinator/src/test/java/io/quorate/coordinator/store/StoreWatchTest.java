@@ -67,6 +67,25 @@ class StoreWatchTest {
         assertThat(events).singleElement().matches(StoreEvent::getReplaced);
     }
 
+    @Test
+    void soIsOneFromABackupThatHasEveryDecision() throws IOException {
+        store.canary().renew();
+        store.canary().renew();
+        watch.look();
+        assertThat(events).isEmpty();
+
+        Path canaries = folder.resolve("quorate-register/canary");
+        Path backedUp = canaries.resolve(canaries.toFile().list()[0]);
+        store.canary().renew();
+        Files.move(canaries.resolve(canaries.toFile().list()[0]), backedUp);
+        // A further gain must not cover up the loss.
+        store.canary().renew();
+        watch.look();
+        watch.look();
+
+        assertThat(events).singleElement().matches(StoreEvent::getReplaced);
+    }
+
     private void save(String name) throws IOException {
         Decision decision =
                 Decision.newBuilder().setProposal(ByteString.copyFromUtf8(name)).build();

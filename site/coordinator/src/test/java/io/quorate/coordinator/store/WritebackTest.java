@@ -20,8 +20,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class WritebackTest {
-    private static final Surveyed READ = Surveyed.newBuilder().setRoot("night").setTotalBytes(9).build();
-    private static final Surveyed REMEMBERED = READ.toBuilder().setRememberedBytes(9).build();
+    private static final Surveyed READ =
+            Surveyed.newBuilder().setRoot("night").setTotalBytes(9).build();
+    private static final Surveyed REMEMBERED =
+            READ.toBuilder().setRememberedBytes(9).build();
 
     private final List<Runnable> waits = new ArrayList<>();
     private volatile String page = "";
@@ -37,7 +39,10 @@ class WritebackTest {
             exchange.close();
         });
         dataNode.start();
-        writeback = new Writeback(() -> List.of(URI.create("http://127.0.0.1:" + dataNode.getAddress().getPort())), waits::add);
+        writeback = new Writeback(
+                () -> List.of(
+                        URI.create("http://127.0.0.1:" + dataNode.getAddress().getPort())),
+                waits::add);
     }
 
     @AfterEach
@@ -75,7 +80,9 @@ class WritebackTest {
         assertThat(writeback.whenWritten(READ)).isNotDone();
         assertThat(writeback.whenWritten(REMEMBERED)).isNotDone();
         waits.forEach(Runnable::run);
-        Surveyed others = REMEMBERED.toBuilder().setManifestDigest(ByteString.copyFromUtf8("others")).build();
+        Surveyed others = REMEMBERED.toBuilder()
+                .setManifestDigest(ByteString.copyFromUtf8("others"))
+                .build();
         assertThat(writeback.whenWritten(others)).isNotDone();
     }
 }
