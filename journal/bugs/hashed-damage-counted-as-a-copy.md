@@ -14,7 +14,7 @@ The site's check believed its last hashing only for a file of the bound length a
 
 ## What stays open
 
-If a broken link keeps the folder from being surveyed, refill finds damage by checksums and exits 4, but the site keeps no record of that. It learns of the damage when a job reads it.
+If a broken link keeps the folder from being surveyed, refill finds damage by checksums and exits 4, but the site keeps no record of that. That has [since been mended](refills-findings-were-not-kept.md).
 
 ## The test
 

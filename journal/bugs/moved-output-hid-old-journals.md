@@ -15,6 +15,7 @@ Release 0.1.0 kept decisions in the journals alone. With every journal restored 
 |---|---|
 | Remember the suspicion after the output is gone | That was the former rule. It stopped sound sites with another federation's output for good, and `soundJournalsOfAnEarlierReleaseServeAgainOnceStrayOutputIsMovedAway` forbids it |
 | Tell this federation's output from another's | A part holds only the job's bytes, and no signature or federation's ID |
+| Serve, but remember the moved jobs' IDs as spent | Considered, and not built. Datasets and jobs without output leave no such trace, so the journal would still be served as sound |
 | Ask the peers | Done already. One answering peer with a current journal shows the decision or a mark, and the journal then stays old |
 
 The two cases can so have equal journals, stores and messages. A rule that serves in one serves in the other, and only the operators know which they are in.

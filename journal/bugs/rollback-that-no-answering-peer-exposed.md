@@ -25,6 +25,9 @@ Having a quorum record each vote before it counts would tell the runs apart, but
 
 Such a site counts among the f until the names that were open are bound, so a name is bound twice only with a second fault.
 
+With that second fault no protocol helps, not even one that records votes first. While c is slow, a, b and d bind a value, as they must, since c might be dark. Then a is put back, b lies by going back too, and d turns slow.
+Sites a, b and c now have exactly the disks and messages of a run in which d was dark from the start and nothing was asked. There they must bind another client's value, so they do here.
+
 ## The tests
 
 `RebuildScenarioTest.aSiteThatWasRolledBackWaitsForTheOnlyPeerThatHasItsVote` is expected to fail.

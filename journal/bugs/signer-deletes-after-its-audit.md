@@ -9,12 +9,23 @@ A review of the protocol suspected it, and a model tried it in the simulation, o
 | is correct | The output had two copies again |
 | claims to have the parts still | The output had one copy, and every site said `ready` |
 
-## The verdict
+## The cause
 
-It is real, it loses nothing while at most f sites are faulty, and no audit can mend it.
+Signers audited each other once, after the commit. The first verdict was to leave that, since no audit is a guarantee. But a deletion then stayed hidden for good, where a correct site's loss is found within the hour.
 
-Of f+1 signers, one is correct, and has the parts. To lose that copy while the liar lies takes f+1 faulty sites at once.
-An audit shows only that a site had the bytes when it was asked. A liar can keep them, pass any number of audits, and then refuse to send them, which to everyone else is the same as deleting them.
-So repeating audits, or auditing old jobs after a restart, would change no guarantee. Only more copies would: a job with 2f+1 replicas has them, at the price of the added work.
+## The fix
 
-Nothing was changed.
+The audit is repeated after each periodic scrub, for output with fewer than 2f+1 copies. A site begins one every 8 s at most, so a mute peer keeps few jobs in memory. They end once half of the site's share of the job's traffic is spent.
+
+## What no audit can mend
+
+An audit shows only that a site had the bytes when it was asked. Take a liar that deletes them just after an answer, and an honest site. Until the next question both send the same messages, so the others say `ready` beside both or neither.
+A liar can also keep the bytes, pass every audit, and refuse to send them. Neither loses anything while at most f sites are faulty: of f+1 signers one is correct.
+
+## The tests
+
+`RestorationScenarioTest.aSignerThatDeletesItsPartsAfterItsAuditIsFoundOutByALaterOne`. `untilThenSomeSiteIsNotReady` is expected to fail.
+
+## What it costs
+
+About 170 bytes an hour for each large output, and each signer reads up to four of its parts once more.

@@ -370,7 +370,7 @@ public final class Custody {
 
     private void removeDataset(String name) {
         inputs.removed(name, !started);
-        outputs.inputRemoved(name);
+        outputs.inputRemoved(name, !started);
     }
 
     private void open(String id, JobBinding binding) {
