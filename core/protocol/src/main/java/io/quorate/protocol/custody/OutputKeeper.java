@@ -123,13 +123,13 @@ final class OutputKeeper {
 
     /** The dataset's files stay until each output that came from them is seen to have its copies. */
     void inputRemoved(String dataset, boolean atStart) {
-for (EndedJobs.Entry job : byDataset.getOrDefault(dataset, List.of())) {
-job.keepInput();
-if (!atStart) {
-// The last scrub may be an hour old.
-job.scrubAnew();
-}
-}
+        for (EndedJobs.Entry job : byDataset.getOrDefault(dataset, List.of())) {
+            job.keepInput();
+            if (!atStart) {
+                // The last scrub may be an hour old.
+                job.scrubAnew();
+            }
+        }
     }
 
     /** Who could recompute has changed. */

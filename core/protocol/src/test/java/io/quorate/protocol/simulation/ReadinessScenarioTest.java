@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator takes "ready" as leave to take down the next site. Sites a and b have signed for output too large to copy. */
 class ReadinessScenarioTest {
@@ -137,6 +138,21 @@ class ReadinessScenarioTest {
         scenario.site("d").crash();
         scenario.site("d").start();
         scenario.pass(4 * scenario.world.timing().scrubMillis());
+
+        assertThat(scenario.site("d").core().view().getCustody().getRestoring()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the site waits three scrub periods, in case it once held the part",
+            withExceptions = AssertionError.class)
+    void notEvenForTenMinutes() {
+        scenario.world.client().remove(scenario.dataset);
+        scenario.pass(60_000);
+        denyCopiesTo("a", "d");
+        scenario.site("d").crash();
+        scenario.site("d").start();
+        scenario.pass(600_000);
 
         assertThat(scenario.site("d").core().view().getCustody().getRestoring()).isEmpty();
     }

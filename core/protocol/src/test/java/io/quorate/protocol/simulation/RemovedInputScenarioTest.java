@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RemovedInputScenarioTest {
     private final Scenario scenario = new Scenario();
@@ -26,6 +27,19 @@ class RemovedInputScenarioTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aJobThatACutOffSiteTookFailsOnceTheOthersHaveDeletedItsInput(boolean withMoreFaults) {
+        assertThat(outcomeOfALateJob(/* deletesInput= */ true, withMoreFaults).hasFailed())
+                .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "sites that have purged a dataset fail its jobs", withExceptions = AssertionError.class)
+    void itCommitsIfTheAdoptedFilesAreStillThere() {
+        assertThat(outcomeOfALateJob(/* deletesInput= */ false, /* withMoreFaults= */ false)
+                        .hasCommitted())
+                .isTrue();
+    }
+
+    private Proposal outcomeOfALateJob(boolean deletesInput, boolean withMoreFaults) {
         FakeJob job = scenario.job("late");
         scenario.world.define(job);
         scenario.world.nodes().forEach(node -> node.upload(job.specification().getCodeDigest()));
@@ -42,8 +56,10 @@ class RemovedInputScenarioTest {
                         .build());
         scenario.world.client().remove(scenario.dataset);
         scenario.pass(60_000);
-        List.of("b", "c", "d")
-                .forEach(site -> scenario.site(site).store().input().wipe());
+        if (deletesInput) {
+            List.of("b", "c", "d")
+                    .forEach(site -> scenario.site(site).store().input().wipe());
+        }
         if (withMoreFaults) {
             scenario.site("c").crash();
             scenario.site("c").start();
@@ -52,7 +68,7 @@ class RemovedInputScenarioTest {
         }
         scenario.world.network().reconnect(scenario.site("a"));
 
-        assertThat(scenario.outcome(job).hasFailed()).isTrue();
+        return scenario.outcome(job);
     }
 
     /** A site that keeps asking for what its peers have deleted uses up its ration there, and then waits for what it needs. */

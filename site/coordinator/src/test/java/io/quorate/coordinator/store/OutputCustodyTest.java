@@ -444,18 +444,18 @@ class OutputCustodyTest {
     }
 
     @Test
-void theCopiesAreReadAgainBeforeTheirInputIsDeleted() throws IOException {
-commit(LARGE);
-federation.run(TIMING.scrubMillis());
-a.store.outputs().deleteAll("job");
+    void theCopiesAreReadAgainBeforeTheirInputIsDeleted() throws IOException {
+        commit(LARGE);
+        federation.run(TIMING.scrubMillis());
+        a.store.outputs().deleteAll("job");
 
-federation.remove("night");
-federation.run(120_000);
+        federation.remove("night");
+        federation.run(120_000);
 
-assertThat(federation.fewestCopies("job")).isGreaterThan(1);
-}
+        assertThat(federation.fewestCopies("job")).isGreaterThan(1);
+    }
 
-@Test
+    @Test
     void aCancelledJobLeavesNoParts() throws IOException {
         federation.compute("job", SMALL, INTERMEDIATE_BYTES);
         federation.cancel("job");

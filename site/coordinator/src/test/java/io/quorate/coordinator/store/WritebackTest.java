@@ -3,6 +3,7 @@ package io.quorate.coordinator.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.net.InetAddresses;
 import com.google.protobuf.ByteString;
 import com.sun.net.httpserver.HttpServer;
 import io.quorate.protocol.wire.Surveyed;
@@ -32,7 +33,7 @@ class WritebackTest {
 
     @BeforeEach
     void startADataNodesPage() throws IOException {
-        dataNode = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+        dataNode = HttpServer.create(new InetSocketAddress(InetAddresses.forString("127.0.0.1"), 0), 0);
         dataNode.createContext("/conf", exchange -> {
             exchange.sendResponseHeaders(200, 0);
             exchange.getResponseBody().write(page.getBytes(UTF_8));
