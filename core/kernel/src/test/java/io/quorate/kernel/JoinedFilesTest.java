@@ -1,6 +1,7 @@
 package io.quorate.kernel;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16BE;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -20,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One table of what may have been joined to a text, against mappers of lines and those that find their own records. */
 class JoinedFilesTest extends InputFixture {
@@ -106,10 +106,26 @@ class JoinedFilesTest extends InputFixture {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void aTableOfEvenRowsWithAnEmptyLastFieldIsRead() {
         assertThatCode(() -> read(ofSplits, "a", "a customer\0D\0N\0\n".repeat(100)))
                 .doesNotThrowAnyException();
+    }
+
+    @Test
+    void soIsOneOfCodesAndAmounts() throws Exception {
+        StringBuilder table = new StringBuilder();
+        for (int row = 0; row < 30; row++) {
+            table.append(String.join("\0", "DEUTDEFF", "EUR", Integer.toString(10_000 + 997 * row), "\n"));
+        }
+        assertThat(read(ofSplits, "a", table.toString())).isEqualTo(table.toString());
+    }
+
+    @Test
+    void wideTextWhoseBytesAreAllAsciiStillFailsTheJob() throws Exception {
+        for (String line : List.of("あいうえおかきくけこさしすせそたちつてと\n", "中山\n", "中山,7\n")) {
+            String stored = new String(line.repeat(100).getBytes(UTF_16BE), ISO_8859_1);
+            assertThatThrownBy(() -> read(ofSplits, "a", stored)).hasMessageContaining("UTF-16");
+        }
     }
 
     @Test

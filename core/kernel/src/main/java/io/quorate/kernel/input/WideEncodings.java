@@ -33,6 +33,9 @@ final class WideEncodings {
     /** Ideographs show only as bytes that are no UTF-8. So do other alphabets in single bytes, so this counts only at a zero beside a LF. */
     private static final int LEAST_BAD_BYTES = 8;
 
+    /** A chance of one in 16 million. */
+    private static final int LEAST_EVIDENCE_BITS = 24;
+
     private WideEncodings() {}
 
     /** Whether the bytes near {@code index}, among those from {@code start} up to {@code limit}, have a zero and wide text. */
@@ -109,8 +112,29 @@ final class WideEncodings {
         if (count(new String(bytes, 1, bytes.length - 1, encoding), "\n\r") >= lineEnds) {
             return false;
         }
+        if (!isAlphabetic && spellsAsciiBeyondChance(bytes, text)) {
+            return false;
+        }
         return 2 * lineEnds >= lineFeedBytes
                 || (isNoUtf8(bytes) && (isAlphabetic || text.chars().noneMatch(unit -> unit >> 8 == '\n')));
+    }
+
+    /**
+     * Rows of an even length that end in a zero are also well-formed lines of ideographs. But both bytes of a real one are
+     * ASCII once in four, and lower-case letters or spaces once in 32. Kana and punctuation, below U+3100, often are.
+     */
+    private static boolean spellsAsciiBeyondChance(byte[] bytes, String text) {
+        int evidenceBits = text.chars()
+                .filter(unit -> unit >= 0x3100)
+                .distinct()
+                .map(unit -> isLowerCaseOrSpace(unit >> 8) && isLowerCaseOrSpace(unit & 0xFF) ? 5 : 2)
+                .sum();
+        return evidenceBits >= LEAST_EVIDENCE_BITS
+                && !NO_FIELD_TEXT.matcher(new String(bytes, UTF_8)).find();
+    }
+
+    private static boolean isLowerCaseOrSpace(int character) {
+        return character == ' ' || (character >= 'a' && character <= 'z');
     }
 
     /** Whether over one in 32 bytes is a control other than white space, or is no part of a character. */
