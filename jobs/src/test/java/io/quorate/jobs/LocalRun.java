@@ -35,7 +35,7 @@ final class LocalRun {
     private Map<Integer, List<Frame>> shuffle = new HashMap<>();
     private int tasks;
 
-    record MemoryDataset(List<byte[]> contents) implements InputFiles {
+    record MemoryDataset(List<byte[]> contents) implements NumberedFiles {
         @Override
         public int files() {
             return contents.size();

@@ -248,7 +248,7 @@ final class TaskCosts {
         void read(long positionBytes, byte[] target, int offset, int length) throws IOException;
     }
 
-    private record OneFile(long length, Reader reader) implements InputFiles {
+    private record OneFile(long length, Reader reader) implements NumberedFiles {
         @Override
         public int files() {
             return 1;

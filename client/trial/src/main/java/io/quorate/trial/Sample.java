@@ -2,6 +2,7 @@ package io.quorate.trial;
 
 import io.quorate.api.HiddenFiles;
 import io.quorate.kernel.InputFiles;
+import io.quorate.kernel.SampleExchange;
 import io.quorate.kernel.Split;
 import io.quorate.kernel.input.DatasetFile;
 import java.io.IOException;
@@ -150,5 +151,15 @@ final class Sample implements InputFiles {
             open.seek(positionBytes);
             open.readFully(target, offset, length);
         }
+    }
+
+    @Override
+    public Map<Chunk, byte[]> readTogether(List<Chunk> chunks) {
+        return Map.of();
+    }
+
+    @Override
+    public SampleExchange samples() {
+        return SampleExchange.NONE;
     }
 }

@@ -14,23 +14,15 @@ public interface InputFiles {
 
     long lengthBytes(int file);
 
-    /** The size at which the job cuts these files into splits. By default they are not cut. */
-    default long splitBytes() {
-        return Long.MAX_VALUE;
-    }
+    /** The size at which the job cuts these files into splits. */
+    long splitBytes();
 
-    /** Inside the dataset, after its name and a slash if the job has several. Files without names go by their numbers. */
-    default String path(int file) {
-        return Integer.toString(file);
-    }
+    /** Inside the dataset, after its name and a slash if the job has several. */
+    String path(int file);
 
-    default String datasetName(int file) {
-        return "input";
-    }
+    String datasetName(int file);
 
-    default String pathInDataset(int file) {
-        return path(file);
-    }
+    String pathInDataset(int file);
 
     /**
      * Reads exactly these bytes, which lie within the file, checked against the manifest. The kernel
@@ -40,14 +32,10 @@ public interface InputFiles {
     void read(int file, long positionBytes, byte[] target, int offset, int length) throws IOException;
 
     /** Reads scattered chunks side by side, where that is faster. It may leave any out, and does those that fail. */
-    default Map<Chunk, byte[]> readTogether(List<Chunk> chunks) throws IOException {
-        return Map.of();
-    }
+    Map<Chunk, byte[]> readTogether(List<Chunk> chunks) throws IOException;
 
     /** Leads to the other processes that sample this dataset for the same job. */
-    default SampleExchange samples() {
-        return SampleExchange.NONE;
-    }
+    SampleExchange samples();
 
     default DatasetFile file(int file) {
         return new DatasetFile(

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toList;
 import io.quorate.api.Bytes;
 import io.quorate.api.Counter;
 import io.quorate.api.Plan;
+import io.quorate.api.SplitMapper;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,7 +18,8 @@ import java.util.TreeMap;
 
 /**
  * Keys that the mapper emits for windows spread over the whole dataset, each as often as its bytes deserve.
- * Nothing in it depends on the machine or on the split size, so every map of a job finds the same ranges.
+ * A {@link SplitMapper} gets {@link WholeSplits} instead. Nothing in it depends on the machine, so every map of a job finds
+ * the same ranges.
  */
 final class KeySample extends TaskContext {
     private static final int WINDOW_BYTES = 8 * 1024;
@@ -74,14 +76,16 @@ final class KeySample extends TaskContext {
             Task task, boolean bySize, Plan plan, InputFiles whole, int partitions, List<Split> windows)
             throws IOException, JobFailure {
         KeySample sample = new KeySample(task, bySize);
-        InputFiles dataset = new SampledDataset(whole, windows, task.resources().memoryBytes());
-        JobRunner.map(
-                plan,
-                dataset,
-                plan.raw() ? windows : joinInCompressedFiles(windows, dataset),
-                Split::lengthBytes,
-                sample,
-                partitions);
+        if (task.blame().call(() -> plan.mapper().get() instanceof SplitMapper)) {
+            for (Split split : WholeSplits.around(windows, whole)) {
+                JobRunner.map(plan, whole, List.of(split), Split::lengthBytes, sample, partitions);
+            }
+        } else {
+            InputFiles dataset =
+                    new SampledDataset(whole, windows, task.resources().memoryBytes());
+            List<Split> readable = plan.raw() ? windows : joinInCompressedFiles(windows, dataset);
+            JobRunner.map(plan, dataset, readable, Split::lengthBytes, sample, partitions);
+        }
         sample.keys.sort(Arrays::compareUnsigned);
         return sample.keys;
     }

@@ -92,4 +92,14 @@ final class SampledDataset implements InputFiles {
     public String pathInDataset(int file) {
         return dataset.pathInDataset(file);
     }
+
+    @Override
+    public Map<Chunk, byte[]> readTogether(List<Chunk> chunks) throws IOException {
+        return dataset.readTogether(chunks);
+    }
+
+    @Override
+    public SampleExchange samples() {
+        return dataset.samples();
+    }
 }

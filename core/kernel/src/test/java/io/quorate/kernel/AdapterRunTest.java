@@ -28,7 +28,7 @@ class AdapterRunTest {
     private final List<Object> seen = new ArrayList<>();
 
     /** Each file is a dataset of its own, and has two splits of one line. */
-    private record EqualFiles(int files) implements InputFiles {
+    private record EqualFiles(int files) implements NumberedFiles {
         @Override
         public long lengthBytes(int file) {
             return 4;
@@ -69,6 +69,10 @@ class AdapterRunTest {
                         .filter(Method::isDefault)
                         .map(Method::getName))
                 .containsExactlyInAnyOrder("emit", "emitAll");
+        assertThat(Stream.of(InputFiles.class.getMethods())
+                        .filter(Method::isDefault)
+                        .map(Method::getName))
+                .containsExactly("file");
     }
 
     @Test

@@ -79,7 +79,7 @@ abstract class InputFixture {
 
     InputFiles dataset(String name, String stored) {
         InputFiles bytes = Tasks.dataset(stored);
-        return new InputFiles() {
+        return new NumberedFiles() {
             @Override
             public int files() {
                 return 1;

@@ -26,7 +26,7 @@ class SharedSamplesTest {
     private final Map<String, byte[]> offered = new HashMap<>();
 
     /** What one process sees. */
-    private final class Watched implements InputFiles, SampleExchange {
+    private final class Watched implements NumberedFiles, SampleExchange {
         final Set<Long> readSingly = new TreeSet<>();
         int readTogether;
         long unreadablePosition = -1;

@@ -106,7 +106,7 @@ final class Tasks {
 
     /** One file. */
     static InputFiles dataset(long fileBytes, Content content) {
-        return new InputFiles() {
+        return new NumberedFiles() {
             @Override
             public int files() {
                 return 1;

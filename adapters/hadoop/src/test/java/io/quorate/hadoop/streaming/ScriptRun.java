@@ -10,6 +10,7 @@ import io.quorate.kernel.InputFiles;
 import io.quorate.kernel.JobFailure;
 import io.quorate.kernel.LoadedJob;
 import io.quorate.kernel.Resources;
+import io.quorate.kernel.SampleExchange;
 import io.quorate.kernel.Split;
 import io.quorate.kernel.TaskOutput;
 import java.io.ByteArrayOutputStream;
@@ -127,5 +128,25 @@ final class ScriptRun implements InputFiles {
     @Override
     public void read(int file, long positionBytes, byte[] target, int offset, int length) throws IOException {
         System.arraycopy(Files.readAllBytes(pathOf(path(file))), (int) positionBytes, target, offset, length);
+    }
+
+    @Override
+    public String datasetName(int file) {
+        return "input";
+    }
+
+    @Override
+    public String pathInDataset(int file) {
+        return path(file);
+    }
+
+    @Override
+    public Map<Chunk, byte[]> readTogether(List<Chunk> chunks) {
+        return Map.of();
+    }
+
+    @Override
+    public SampleExchange samples() {
+        return SampleExchange.NONE;
     }
 }

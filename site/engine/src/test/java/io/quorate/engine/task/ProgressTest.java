@@ -9,6 +9,7 @@ import io.quorate.kernel.FaultHook;
 import io.quorate.kernel.InputFiles;
 import io.quorate.kernel.LoadedJob;
 import io.quorate.kernel.Resources;
+import io.quorate.kernel.SampleExchange;
 import io.quorate.kernel.Split;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -51,6 +52,16 @@ class ProgressTest {
         @Override
         public long lengthBytes(int file) {
             return LINES.length;
+        }
+
+        @Override
+        public Map<Chunk, byte[]> readTogether(List<Chunk> chunks) {
+            return Map.of();
+        }
+
+        @Override
+        public SampleExchange samples() {
+            return SampleExchange.NONE;
         }
 
         @Override
