@@ -151,8 +151,19 @@ final class QueryTask {
     }
 
     private void createOutput(Fragment fragment) throws SQLException {
+        String statement = "CREATE OR REPLACE TEMP TABLE output AS " + fragment.sql();
         try {
-            db.execute("CREATE TEMP TABLE output AS " + fragment.sql());
+            executeOrSortInSlices(statement, fragment);
+        } catch (SQLException e) {
+            throw TaskDatabase.lacksMemory(e) || TaskDatabase.isDisksFault(e)
+                    ? e
+                    : RepeatableErrors.of(db, statement, e);
+        }
+    }
+
+    private void executeOrSortInSlices(String statement, Fragment fragment) throws SQLException {
+        try {
+            db.execute(statement);
         } catch (SQLException e) {
             if (!TaskDatabase.lacksMemory(e)) {
                 throw e;

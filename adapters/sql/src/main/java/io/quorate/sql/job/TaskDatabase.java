@@ -46,11 +46,18 @@ final class TaskDatabase {
         return failure.getMessage().startsWith(OUT_OF_MEMORY);
     }
 
+    static boolean isDisksFault(SQLException failure) {
+        String message = failure.getMessage().lines().findFirst().orElse("");
+        return message.startsWith(FAILED_COMMIT)
+                || (message.startsWith("IO Error") && DiskErrors.in(message).isPresent());
+    }
+
     /** Runs the work. The message of DuckDB's failure starts with the given place. */
     static void run(AdapterContext context, long memoryBytes, String place, DatabaseWork work) {
         Path folder = context.spillFolder();
         try (DuckDb db = new DuckDb(folder, memoryBytes, context::progress)) {
-            db.execute("SET disabled_optimizers = '" + REWRITERS + "'; SET lock_configuration = true");
+            db.execute("SET disabled_optimizers = '" + REWRITERS + "'; SET allowed_configs = ['memory_limit'];"
+                    + " SET lock_configuration = true");
             work.run(db);
         } catch (IOException e) {
             throw context.machineTrouble(e);
@@ -61,8 +68,7 @@ final class TaskDatabase {
             if (lacksMemory(e)) {
                 throw new OutOfMemoryError("in DuckDB: " + message);
             }
-            if (message.startsWith(FAILED_COMMIT)
-                    || (message.startsWith("IO Error") && DiskErrors.in(message).isPresent())) {
+            if (isDisksFault(e)) {
                 throw context.machineTrouble(new IOException(message, e));
             }
             throw new InvalidInputException(place + message);

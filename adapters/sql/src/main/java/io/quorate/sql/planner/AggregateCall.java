@@ -1,6 +1,7 @@
 package io.quorate.sql.planner;
 
 import static io.quorate.sql.planner.AllowedFunctions.words;
+import static java.util.function.UnaryOperator.identity;
 
 import io.quorate.sql.RefusedQueryException;
 import io.quorate.sql.SqlText;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -40,13 +42,13 @@ record AggregateCall(List<Accumulator> accumulators, Function<List<Symbol>, Scal
     /**
      * One of DuckDB's aggregates, over the call's arguments.
      *
-     * @param moreArguments SQL that follows those
+     * @param operands gives its own arguments for the list of those
      * @param needsOrder whether it must be given its rows in a fixed order
      * @param merge computes it from the values that it has for parts of the rows, if that can be done
      */
     record Accumulator(
             String function,
-            String moreArguments,
+            UnaryOperator<Sql> operands,
             String type,
             boolean needsOrder,
             Optional<Function<Symbol, Sql>> merge) {
@@ -56,8 +58,7 @@ record AggregateCall(List<Accumulator> accumulators, Function<List<Symbol>, Scal
                     Sql.of(
                             SqlText.identifier(function),
                             distinct ? "(DISTINCT " : "(",
-                            Sql.list(arguments),
-                            moreArguments),
+                            operands.apply(Sql.list(arguments))),
                     needsOrder ? SortKey.clause(SortKey.total(order, arguments)) : "",
                     ")",
                     filter.map(condition -> Sql.of(" FILTER (WHERE ", condition, ")"))
@@ -71,20 +72,24 @@ record AggregateCall(List<Accumulator> accumulators, Function<List<Symbol>, Scal
         if (JOINING.contains(name)) {
             String separator = SqlText.literal(
                     call.get("function_data").get("separator").json().getAsString());
-            return plain(new Accumulator(name, ", " + separator, type, true, Optional.empty()));
+            return plain(new Accumulator(name, list -> Sql.of(list, ", ", separator), type, true, Optional.empty()));
         }
         Expressions.requireAllArguments(call);
         if (COUNTS.contains(name)) {
             return plain(count(name));
         }
         if (SUMS.contains(name)) {
-            return plain(sum(name, type));
+            return addsDoubles(call)
+                    ? new AggregateCall(
+                            FloatingSums.accumulators(), values -> new Scalar(FloatingSums.total(values), type))
+                    : plain(sum(name, type));
         }
         if (SELF_MERGING.contains(name)) {
-            return plain(new Accumulator(name, "", type, false, Optional.of(part -> Sql.of(name, "(", part, ")"))));
+            return plain(
+                    new Accumulator(name, identity(), type, false, Optional.of(part -> Sql.of(name, "(", part, ")"))));
         }
         if (CHOOSING.contains(name) || name.equals(MEDIAN)) {
-            return plain(new Accumulator(name, "", type, CHOOSING.contains(name), Optional.empty()));
+            return plain(new Accumulator(name, identity(), type, CHOOSING.contains(name), Optional.empty()));
         }
         if (MEANS.contains(name)) {
             return mean(Expressions.typeOf(call.children().get(0)));
@@ -111,7 +116,7 @@ record AggregateCall(List<Accumulator> accumulators, Function<List<Symbol>, Scal
     }
 
     private static AggregateCall plain(Accumulator only) {
-        // A sum of infinities is a NaN, which a projection makes canonical.
+        // The median of infinities may be a NaN, which a projection makes canonical.
         return new AggregateCall(
                 List.of(only),
                 values -> new Scalar(
@@ -121,27 +126,28 @@ record AggregateCall(List<Accumulator> accumulators, Function<List<Symbol>, Scal
 
     private static Accumulator count(String function) {
         return new Accumulator(
-                function, "", "BIGINT", false, Optional.of(part -> Sql.of("coalesce(sum(", part, "), 0)")));
+                function, identity(), "BIGINT", false, Optional.of(part -> Sql.of("coalesce(sum(", part, "), 0)")));
     }
 
     private static Accumulator sum(String function, String type) {
-        boolean rounds = SqlTypes.isFloating(type);
-        return new Accumulator(
-                function,
-                "",
-                type,
-                rounds,
-                Optional.of(part -> Sql.of("sum(", part, rounds ? Sql.of(" ORDER BY ", part) : "", ")")));
+        return new Accumulator(function, identity(), type, false, Optional.of(part -> Sql.of("sum(", part, ")")));
     }
 
     /** DuckDB divides in {@code long double}, which differs between processors. This divides two whole numbers as doubles. */
     private static AggregateCall mean(String type) {
-        if (!SqlTypes.isExact(type) && !SqlTypes.isFloating(type)) {
+        if (SqlTypes.isFloating(type)) {
+            return new AggregateCall(
+                    Relation.concat(FloatingSums.accumulators(), List.of(count("count"))),
+                    values -> new Scalar(
+                            Sql.of("(", FloatingSums.total(values), " / ", values.get(values.size() - 1), ")"),
+                            "DOUBLE"));
+        }
+        if (!SqlTypes.isExact(type)) {
             throw RefusedQueryException.unsupported("the function avg of " + type);
         }
         boolean isDecimal = type.startsWith("DECIMAL");
         String scale = isDecimal ? type.replaceAll(".*,|\\)", "") : "0";
-        String sumType = isDecimal ? "DECIMAL(38," + scale + ")" : SqlTypes.isExact(type) ? "HUGEINT" : "DOUBLE";
+        String sumType = isDecimal ? "DECIMAL(38," + scale + ")" : "HUGEINT";
         return new AggregateCall(List.of(sum("sum", sumType), count("count")), values -> {
             Object unscaled =
                     isDecimal ? Sql.of("replace(", Sql.cast(values.get(0), "VARCHAR"), ", '.', '')") : values.get(0);
@@ -154,7 +160,8 @@ record AggregateCall(List<Accumulator> accumulators, Function<List<Symbol>, Scal
     private static AggregateCall spread(String name) {
         int lost = name.endsWith("_pop") ? 0 : 1;
         return new AggregateCall(
-                List.of(new Accumulator("list", "", SORTED_VALUES, true, Optional.empty()), count("count")), values -> {
+                List.of(new Accumulator("list", identity(), SORTED_VALUES, true, Optional.empty()), count("count")),
+                values -> {
                     Sql quotient = Sql.of("list_sum(", values.get(0), ") / ", values.get(1));
                     // Rounding must not move the mean of equal values away from them.
                     Sql atLeastMin = Sql.of("greatest(", quotient, ", list_min(", values.get(0), "))");

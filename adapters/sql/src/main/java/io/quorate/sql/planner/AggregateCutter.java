@@ -10,7 +10,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** Cuts GROUP BY and DISTINCT. Where partial results can be merged, each task aggregates its own rows before the exchange. */
-record AggregateCutter(FragmentGraph graph, boolean splitsFloatingSums) {
+record AggregateCutter(FragmentGraph graph) {
     /** A guess, for want of statistics. */
     private static final int ROWS_PER_GROUP = 4;
 
@@ -135,9 +135,7 @@ record AggregateCutter(FragmentGraph graph, boolean splitsFloatingSums) {
                 Sql sql = Sql.cast(accumulator.call(distinct, arguments, order, filter), value.type());
                 values.add(value);
                 whole.put(value, sql);
-                if (accumulator.merge().isPresent()
-                        && !distinct
-                        && ((asked.isEmpty() && splitsFloatingSums) || !accumulator.needsOrder())) {
+                if (accumulator.merge().isPresent() && !distinct) {
                     Symbol part = graph.newSymbol(value.type());
                     partial.put(part, new Scalar(sql, part.type()).canonical());
                     merged.put(value, Sql.cast(accumulator.merge().get().apply(part), value.type()));

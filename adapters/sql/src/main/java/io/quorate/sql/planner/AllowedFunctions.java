@@ -21,6 +21,7 @@ public final class AllowedFunctions {
             regexp_matches regexp_full_match regexp_extract regexp_replace string_split list_value array_extract
             json_extract_string ->>
             year quarter month week day dayofmonth dayofweek isodow dayofyear isoyear yearweek decade century
+            millennium era weekday weekofyear
             hour minute second millisecond microsecond epoch epoch_ms epoch_us dayname monthname last_day
             date_part datepart date_trunc datetrunc date_diff datediff date_sub make_date make_timestamp to_timestamp
             strftime strptime try_strptime to_years to_months to_weeks to_days to_hours to_minutes to_seconds

@@ -15,6 +15,9 @@ import java.util.stream.IntStream;
 
 /** The allow-list of operators. It walks DuckDB's optimised plan from the scans up, and cuts it where rows must move. */
 final class PlanCutter {
+    /** DuckDB takes no higher LIMIT in SQL, though its plan gives one for LIMIT ALL. */
+    private static final long ENDLESS_ROWS = 1L << 62;
+
     private final FragmentGraph graph;
     private final ScanCutter scans;
     private final AggregateCutter aggregates;
@@ -23,14 +26,10 @@ final class PlanCutter {
     /** For each correlated subquery that is being cut, innermost first: the outer columns that it refers to. */
     private final Deque<Relation> outerRows = new ArrayDeque<>();
 
-    PlanCutter(
-            FragmentGraph graph,
-            Map<String, QueryTable> tablesByFile,
-            List<Fragment.TableScan> allScans,
-            boolean splitsFloatingSums) {
+    PlanCutter(FragmentGraph graph, Map<String, QueryTable> tablesByFile, List<Fragment.TableScan> allScans) {
         this.graph = graph;
         this.scans = new ScanCutter(graph, tablesByFile, allScans);
-        this.aggregates = new AggregateCutter(graph, splitsFloatingSums);
+        this.aggregates = new AggregateCutter(graph);
     }
 
     Relation cut(PlanNode operator) {
@@ -134,7 +133,7 @@ final class PlanCutter {
         Relation rows = input(operator, 0);
         OptionalLong limit = count(operator.get("limit_val"));
         long offset = count(operator.get("offset_val")).orElse(0);
-        if (limit.isEmpty()) {
+        if (limit.isEmpty() || limit.getAsLong() >= ENDLESS_ROWS - offset) {
             return slice(graph.gather(rows), " OFFSET " + offset);
         }
         RowEstimate size = RowEstimate.of(Math.min(rows.rows(), (double) limit.getAsLong() + offset));

@@ -123,22 +123,21 @@ public final class QueryPlanner implements AutoCloseable {
                 .forEach(table -> StatementCheck.requireKnownHeader(syntaxOf(query), table));
         requireNoClock(query);
         PlanNode root = optimisedPlan(query);
-        DecimalRemainders.mark(root, query, syntaxOf(query), text -> logicalPlan(text, false));
+        DecimalRemainders.mark(root, query, this::syntaxOf, text -> logicalPlan(text, false));
         List<String> names = TableColumn.names(ask(() -> db.describe(query)));
-        boolean splitsSums = FloatingSums.maySplit(root);
         // Only a finished plan shows which columns are read, and so break ties.
         FragmentGraph draft = new FragmentGraph(fewRows);
-        List<Fragment.TableScan> scans = draft
-                .finish(new PlanCutter(draft, tablesByFile, List.of(), splitsSums).cut(root), names, format)
-                .fragments()
-                .stream()
-                .flatMap(fragment -> fragment.scan().stream())
-                .toList();
+        List<Fragment.TableScan> scans =
+                draft
+                        .finish(new PlanCutter(draft, tablesByFile, List.of()).cut(root), names, format)
+                        .fragments()
+                        .stream()
+                        .flatMap(fragment -> fragment.scan().stream())
+                        .toList();
         // Giving more to single tasks saves exchanges, and so rounds.
         for (double few = fewRows; ; few = Math.max(1, few) * 4) {
             FragmentGraph graph = new FragmentGraph(few);
-            QueryPlan plan =
-                    graph.finish(new PlanCutter(graph, tablesByFile, scans, splitsSums).cut(root), names, format);
+            QueryPlan plan = graph.finish(new PlanCutter(graph, tablesByFile, scans).cut(root), names, format);
             root.requireAllRead();
             boolean isLastTry = few > (double) Long.MAX_VALUE;
             if (isLastTry && new ChainLayout(plan).lastRound() > maxRounds) {

@@ -11,6 +11,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 
 /**
  * Cuts one operator's window functions. Where SQL leaves the order of tied rows open, they are numbered in the input's
@@ -24,6 +25,8 @@ final class WindowCutter {
     private static final Set<String> OF_THE_FRAME = words("first_value last_value nth_value");
 
     static final Set<String> NAMES = Set.copyOf(concat(concat(RANKS, POSITIONAL), OF_THE_FRAME));
+
+    private static final String WHOLE_PARTITION = " ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING";
 
     private record WindowOrder(List<Symbol> partitions, List<SortKey> order) {}
 
@@ -121,7 +124,7 @@ final class WindowCutter {
                     && call.startsAtFirstRow()
                     && call.node.text("end").equals("CURRENT_ROW_RANGE");
             if (!call.countsRows() && !call.spansPartition() && !isFirstOfPartition) {
-                throw RefusedQueryException.unsupported(name + " over this frame", "give the window a frame of ROWS");
+                return chooseAmongPeers(call, frame, ignoresNulls);
             }
         }
         return define(
@@ -131,21 +134,48 @@ final class WindowCutter {
                 Expressions.typeOf(call.node));
     }
 
+    /** The frame needs its ties, and the choice must have none. So the frame gives a row's number, and that gives the value. */
+    private Symbol chooseAmongPeers(WindowCall call, Sql frame, boolean ignoresNulls) {
+        boolean isNth = call.name().equals("nth_value");
+        if (isNth && ignoresNulls) {
+            throw RefusedQueryException.unsupported(
+                    "nth_value with IGNORE NULLS over this frame", "give the window a frame of ROWS");
+        }
+        Symbol value = call.arguments.get(0);
+        Symbol number = rowNumber(call.window);
+        Sql counted = ignoresNulls ? Sql.of("CASE WHEN ", value, " IS NOT NULL THEN ", number, " END") : Sql.of(number);
+        Function<String, Symbol> edge =
+                function -> define(Sql.of(function, "(", counted, ")"), call.window, frame, "BIGINT");
+        Sql chosen = Sql.of(edge.apply(call.name().equals("last_value") ? "max" : "min"));
+        if (isNth) {
+            Symbol place = call.arguments.get(1);
+            Sql length = Sql.of(edge.apply("max"), " - ", chosen, " + 1");
+            chosen = Sql.of("CASE WHEN ", place, " BETWEEN 1 AND ", length, " THEN ", chosen, " + ", place, " - 1 END");
+        }
+        return define(
+                Sql.of("nth_value(", value, ", ", chosen, ")"),
+                withoutTies(call.window),
+                Sql.of(WHOLE_PARTITION),
+                Expressions.typeOf(call.node));
+    }
+
     private Symbol addAggregate(WindowCall call) {
         AggregateCall aggregate = AggregateCall.of(call.node);
+        if (aggregate.accumulators().stream().anyMatch(AggregateCall.Accumulator::needsOrder)) {
+            throw RefusedQueryException.unsupported("the function " + call.node.text("name") + " over a window");
+        }
+        boolean addsDoubles = AggregateCall.addsDoubles(call.node);
+        if (addsDoubles && !call.spansPartition()) {
+            throw RefusedQueryException.unsupported(
+                    "the function " + call.node.text("name") + " of DOUBLE over a moving frame",
+                    "cast its argument to DECIMAL");
+        }
+        // With DISTINCT, DuckDB would work out the long sum again for each row.
+        boolean marks = call.node.is("distinct") && addsDoubles;
+        Optional<Symbol> filter = marks ? Optional.of(markDistinct(call)) : call.filter;
         List<Symbol> values = new ArrayList<>();
         for (AggregateCall.Accumulator accumulator : aggregate.accumulators()) {
-            if (accumulator.needsOrder() && (accumulator.merge().isEmpty() || !call.spansPartition())) {
-                String what = "the function " + call.node.text("name");
-                throw accumulator.merge().isEmpty()
-                        ? RefusedQueryException.unsupported(what + " over a window")
-                        : RefusedQueryException.unsupported(
-                                what + " of DOUBLE over a moving frame", "cast its argument to DECIMAL");
-            }
-            // With both DISTINCT and an order, DuckDB computes the whole frame again for each row.
-            Sql function = call.node.is("distinct") && accumulator.needsOrder()
-                    ? accumulator.call(false, call.arguments, List.of(), Optional.of(markDistinct(call)))
-                    : accumulator.call(call.node.is("distinct"), call.arguments, List.of(), call.filter);
+            Sql function = accumulator.call(call.node.is("distinct") && !marks, call.arguments, List.of(), filter);
             WindowOrder window = call.countsRows()
                     ? withoutTies(call.window)
                     : call.spansPartition() ? new WindowOrder(call.window.partitions, List.of()) : call.window;
@@ -208,7 +238,7 @@ final class WindowCutter {
 
     private Sql frame(WindowCall call) {
         if (call.spansPartition()) {
-            return Sql.of(" ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING");
+            return Sql.of(WHOLE_PARTITION);
         }
         boolean countsGroups = call.node.text("start").endsWith("_GROUPS")
                 || call.node.text("end").endsWith("_GROUPS");

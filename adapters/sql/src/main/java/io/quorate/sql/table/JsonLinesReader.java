@@ -16,7 +16,6 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -98,10 +97,12 @@ final class JsonLinesReader implements FormatReader {
         String unknown = "NOT list_contains(" + list(names.stream()) + ", name)";
         String advice = " is in no file's first rows; name the keys to read with --columns";
         if (!table.source().declared().isEmpty()) {
-            String lowered = list(names.stream().map(name -> name.toLowerCase(Locale.ROOT)));
-            unknown += " AND list_contains(" + lowered + ", lower(name))"
+            // Both sides by DuckDB, since Java has other rules. By way of the upper case, both small sigmas become one.
+            String folded = "lower(upper(name))";
+            String allFolded = "list_transform(" + list(names.stream()) + ", lambda declared: lower(upper(declared)))";
+            unknown += " AND list_contains(" + allFolded + ", " + folded + ")"
                     + " AND NOT list_contains(keys, " + list(names.stream()) + "[list_position("
-                    + lowered + ", lower(name))])";
+                    + allFolded + ", " + folded + ")])";
             advice = " has another case in --columns; spell the two alike";
         }
         return "CASE WHEN list_unique(keys) < len(keys) THEN 'this object has a key twice; remove one' ELSE 'the key '"

@@ -22,8 +22,10 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -80,6 +82,7 @@ final class ParquetReader implements FormatReader {
         // A stored column of this name hides DuckDB's own, so the first split reads such a file whole.
         boolean splits = TableColumn.find(table.schema().stored(), ROW_NUMBER).isEmpty();
         List<TableColumn> ofFile = db.describe("FROM " + rows);
+        Set<String> oldTimestamps = new LinkedHashSet<>();
         long firstRow = 0;
         long ownRows = 0;
         long startBytes = 0;
@@ -96,6 +99,9 @@ final class ParquetReader implements FormatReader {
                         requireExactType(chunk, ofFile);
                         copy(chunk.startBytes, chunk.lengthBytes);
                         requireSoundPages(chunk);
+                        if (chunk.physicalType.equals(Int96Days.TYPE)) {
+                            oldTimestamps.add(chunk.column);
+                        }
                     }
                     // DuckDB may ask a row group's Bloom filter before it looks at its row numbers.
                     copy(chunk.filterStartBytes, chunk.filterLengthBytes);
@@ -105,6 +111,9 @@ final class ParquetReader implements FormatReader {
         String select = "SELECT " + FormatReader.selectList(columns, column -> "file." + identifier(column.name()))
                 + " FROM " + rows + " AS file";
         String range = " WHERE " + ROW_NUMBER + " >= " + firstRow + " AND " + ROW_NUMBER + " < " + (firstRow + ownRows);
+        if (!oldTimestamps.isEmpty()) {
+            requireReadableDays(oldTimestamps, rows + (splits ? range : ""));
+        }
         return ownRows == 0 ? Optional.empty() : Optional.of(splits ? select + range : select);
     }
 
@@ -113,6 +122,28 @@ final class ParquetReader implements FormatReader {
         if (!chunk.physicalType.equals("DOUBLE") && ofFile.contains(new TableColumn(chunk.column, "DOUBLE"))) {
             throw new InvalidInputException(split.path() + ": column " + chunk.column + " is a decimal of more than 38"
                     + " digits, which cannot be read exactly; write it with at most 38, or as text");
+        }
+    }
+
+    /** Meanwhile, the copy has a second footer after its own. */
+    private void requireReadableDays(Set<String> columns, String ownRows) throws IOException, SQLException {
+        try (RandomAccessFile target = new RandomAccessFile(copy.toFile(), "rw")) {
+            byte[] footer = Int96Days.footerShowingBytes(split, footerStart(), split.fileLengthBytes() - TRAILER_BYTES);
+            target.seek(split.fileLengthBytes());
+            target.write(footer);
+            target.writeInt(Integer.reverseBytes(footer.length));
+            target.write(MAGIC);
+            for (String column : columns) {
+                if (Boolean.parseBoolean(
+                        db.value("SELECT bool_or(" + Int96Days.overflows(column) + ") FROM " + ownRows))) {
+                    throw new InvalidInputException(
+                            split.path() + ": column " + column + " has a timestamp before 4714 BC"
+                                    + " or after the year 293000, which cannot be read as INT96; write it as INT64");
+                }
+            }
+            target.setLength(split.fileLengthBytes());
+        } catch (ThriftStruct.MalformedException e) {
+            throw damaged();
         }
     }
 
@@ -158,6 +189,13 @@ final class ParquetReader implements FormatReader {
     }
 
     private void copyFooter() throws IOException {
+        long start = footerStart();
+        Files.deleteIfExists(copy);
+        copy(0, MAGIC.length);
+        copy(start, split.fileLengthBytes() - start);
+    }
+
+    private long footerStart() {
         long trailerStart = split.fileLengthBytes() - TRAILER_BYTES;
         if (trailerStart < MAGIC.length || !endsWithMagic(split)) {
             throw damaged();
@@ -166,9 +204,7 @@ final class ParquetReader implements FormatReader {
                 Integer.toUnsignedLong(ByteBuffer.wrap(ByteCursor.bytesAt(split, trailerStart, Integer.BYTES))
                         .order(ByteOrder.LITTLE_ENDIAN)
                         .getInt());
-        Files.deleteIfExists(copy);
-        copy(0, MAGIC.length);
-        copy(trailerStart - footerBytes, footerBytes + TRAILER_BYTES);
+        return trailerStart - footerBytes;
     }
 
     private void copy(long startBytes, long lengthBytes) throws IOException {

@@ -5,34 +5,23 @@ import io.quorate.sql.TableColumn;
 import io.quorate.sql.TableSchema;
 import io.quorate.sql.TableSchema.FileFormat;
 import io.quorate.sql.TableSource;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.Set;
 
 /** Joins the schemas of a table's files into one, or names two files that do not belong in one table. */
 public final class SchemaMerger {
     /** JSON whose keys are data would otherwise have a column for each row. */
     private static final int MAX_COLUMNS = 2_000;
 
-    private static final List<List<String>> PARQUET_WIDENINGS = List.of(
-            List.of("TINYINT", "SMALLINT", "INTEGER", "BIGINT"),
-            List.of("UTINYINT", "USMALLINT", "UINTEGER", "UBIGINT"),
-            List.of("UTINYINT", "SMALLINT", "INTEGER", "BIGINT"),
-            List.of("USMALLINT", "INTEGER", "BIGINT"),
-            List.of("UINTEGER", "BIGINT"),
-            List.of("FLOAT", "DOUBLE"));
-
-    private static final Pattern DECIMAL = Pattern.compile("DECIMAL\\((\\d+),(\\d+)\\)");
-
-    /** The most that a decimal of DuckDB has. */
-    private static final int MAX_DIGITS = 38;
-
     private final TableSource source;
     private final Map<String, TableColumn> stored = new LinkedHashMap<>();
     private final Map<String, TableColumn> folders = new LinkedHashMap<>();
+    private final Map<String, Set<String>> parquetTypes = new HashMap<>();
     private Optional<TableSchema> first = Optional.empty();
     private final Map<String, TableSchema> blanks = new LinkedHashMap<>();
     private String firstPath = "";
@@ -106,27 +95,15 @@ public final class SchemaMerger {
         return new TableColumn(
                 known.name(),
                 format == FileFormat.PARQUET
-                        ? widerInParquet(known.type(), added.type())
-                                .orElseThrow(
-                                        () -> unlike(path, "types for " + known.name(), known.type(), added.type()))
+                        ? widerInParquet(path, known, added)
                         : TextTypes.wider(known.type(), added.type()));
     }
 
-    /** The narrowest type that holds every value of both, if there is one. */
-    private static Optional<String> widerInParquet(String one, String other) {
-        List<Matcher> decimals = List.of(DECIMAL.matcher(one), DECIMAL.matcher(other));
-        if (!decimals.stream().allMatch(Matcher::matches)) {
-            return TextTypes.widerAmong(PARQUET_WIDENINGS, one, other);
-        }
-        int wholeDigits = 0;
-        int scale = 0;
-        for (Matcher decimal : decimals) {
-            int ownScale = Integer.parseInt(decimal.group(2));
-            wholeDigits = Math.max(wholeDigits, Integer.parseInt(decimal.group(1)) - ownScale);
-            scale = Math.max(scale, ownScale);
-        }
-        int digits = wholeDigits + scale;
-        return digits > MAX_DIGITS ? Optional.empty() : Optional.of("DECIMAL(" + digits + "," + scale + ")");
+    private String widerInParquet(String path, TableColumn known, TableColumn added) {
+        Set<String> types = parquetTypes.computeIfAbsent(known.name(), name -> new HashSet<>(Set.of(known.type())));
+        types.add(added.type());
+        return ParquetWidening.of(types)
+                .orElseThrow(() -> unlike(path, "types for " + known.name(), known.type(), added.type()));
     }
 
     private InvalidInputException unlike(String path, String what, Object expected, Object found) {

@@ -5,7 +5,6 @@ import static io.quorate.sql.SqlText.literal;
 import io.quorate.api.InvalidInputException;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.Collectors;
 
 /**
@@ -167,16 +166,13 @@ final class TextTypes {
 
     /** The narrowest type that holds the texts of both. */
     static String wider(String one, String other) {
-        return widerAmong(WIDENINGS, one, other).orElse(one.equals(TEXT) || other.equals(TEXT) ? TEXT : UNCLEAR);
-    }
-
-    static Optional<String> widerAmong(List<List<String>> widenings, String one, String other) {
         if (one.equals(other) || one.equals(UNKNOWN) || other.equals(UNKNOWN)) {
-            return Optional.of(one.equals(UNKNOWN) ? other : one);
+            return one.equals(UNKNOWN) ? other : one;
         }
-        return widenings.stream()
+        return WIDENINGS.stream()
                 .filter(chain -> chain.contains(one) && chain.contains(other))
                 .map(chain -> chain.get(Math.max(chain.indexOf(one), chain.indexOf(other))))
-                .findFirst();
+                .findFirst()
+                .orElse(one.equals(TEXT) || other.equals(TEXT) ? TEXT : UNCLEAR);
     }
 }

@@ -6,16 +6,18 @@ import java.util.Optional;
 
 /**
  * The integers and inner structs of a struct in Thrift's compact protocol, by their fields' numbers. This reads only the
- * types that the header of a Parquet page has. A job's jar has no library that could.
+ * types that the header of a Parquet page and an element of its schema have. A job's jar has no library that could.
  */
 record ThriftStruct(Map<Integer, Long> integers, Map<Integer, ThriftStruct> structs) {
     private static final int STOP = 0;
     private static final int TRUE = 1;
     private static final int FALSE = 2;
+    private static final int I8 = 3;
     private static final int I16 = 4;
     private static final int I32 = 5;
     private static final int I64 = 6;
     private static final int BINARY = 8;
+    private static final int LIST = 9;
     private static final int STRUCT = 12;
 
     /** A page's header has three levels. Damaged bytes must not exhaust the stack. */
@@ -37,10 +39,10 @@ record ThriftStruct(Map<Integer, Long> integers, Map<Integer, ThriftStruct> stru
         ThriftStruct struct = new ThriftStruct(new HashMap<>(), new HashMap<>());
         int field = 0;
         for (int tag = readByte(in); tag != STOP; tag = readByte(in)) {
-            int step = tag >> 4;
-            field = step == 0 ? (int) readZigzag(in) : field + step;
+            field = fieldAfter(field, tag, in);
             switch (tag & 0xF) {
                 case TRUE, FALSE -> {}
+                case I8 -> struct.integers.put(field, (long) (byte) readByte(in));
                 case I16, I32, I64 -> struct.integers.put(field, readZigzag(in));
                 case BINARY -> {
                     for (long left = readVarint(in); left > 0; left--) {
@@ -52,6 +54,27 @@ record ThriftStruct(Map<Integer, Long> integers, Map<Integer, ThriftStruct> stru
             }
         }
         return struct;
+    }
+
+    /** Reads a struct up to the first element of a list, and returns how many there are. Only integers may come before it. */
+    static long enterList(ByteCursor in, int wantedField) throws MalformedException {
+        for (int field = 0; ; ) {
+            int tag = readByte(in);
+            field = fieldAfter(field, tag, in);
+            if (field == wantedField && (tag & 0xF) == LIST) {
+                int size = readByte(in) >> 4;
+                return size == 0xF ? readVarint(in) : size;
+            }
+            if ((tag & 0xF) != I32) {
+                throw new MalformedException();
+            }
+            var unused = readVarint(in);
+        }
+    }
+
+    private static int fieldAfter(int previous, int tag, ByteCursor in) throws MalformedException {
+        int step = tag >> 4;
+        return step == 0 ? (int) readZigzag(in) : previous + step;
     }
 
     Optional<Long> integer(int field) {

@@ -36,6 +36,7 @@ class FunctionsAgainstDuckDbTest {
             regexp_matches(s, 'X', 'i'), regexp_matches(s, 'xx$'), regexp_full_match(s, '.*X', 'i'), regexp_extract(s, '(,)(x*)', 2), regexp_replace(s, 'x', 'y', 'g')
             split_part(s, ',', 2), array_extract(string_split(s, ','), 1), json_extract_string('{"k":' || a || '}', '$.k'), ('[' || b || ']') ->> 0
             year(day), quarter(day), month(day), week(day), day(day), dayofmonth(day), dayofweek(day), isodow(day), dayofyear(day), isoyear(day), yearweek(day), decade(day), century(day)
+            millennium(day), era(day), weekday(day), weekofyear(day)
             hour(ts), minute(ts), second(ts), millisecond(ts), microsecond(ts), epoch(ts), epoch_ms(ts), epoch_us(ts), dayname(day), monthname(day), last_day(day), hour(zoned)
             date_part('year', ts), datepart('epoch', day), extract(dow FROM day), date_trunc('month', day), datetrunc('hour', zoned), date_diff('day', day, ts), datediff('month', day, ts), date_sub('day', day, ts)
             make_date(2027, 1, a + 2), make_timestamp(b), to_timestamp(b), strftime(ts, '%d.%m.%Y %H'), strptime(day::VARCHAR, list_value('%d.%m.%Y', '%Y-%m-%d')), try_strptime(s, '%Y')

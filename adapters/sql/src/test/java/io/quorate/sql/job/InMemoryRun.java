@@ -87,7 +87,7 @@ final class InMemoryRun {
         emitted.clear();
     }
 
-    private AdapterContext context(int index, int partitions) throws IOException {
+    AdapterContext context(int index, int partitions) throws IOException {
         Path folder = scratch.resolve("task");
         if (Files.exists(folder)) {
             MoreFiles.deleteRecursively(folder);

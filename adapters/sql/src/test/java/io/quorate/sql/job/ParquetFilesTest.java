@@ -148,4 +148,35 @@ class ParquetFilesTest extends TableFixture {
         warehouse.execute("COPY (SELECT 1 AS Δ, 200 AS δ) TO '" + file("a.parquet") + "'");
         assertTable("", "Δ INTEGER, δ INTEGER", "1,200\n");
     }
+
+    /** Arrow writes a time before 1970 with negative nanoseconds. */
+    @ParameterizedTest
+    @CsvSource({
+        "2440588, 1000, 1970-01-01 00:00:00.000001",
+        "2440588, -1000000000, 1969-12-31 23:59:59",
+        "5373484, 0, 9999-12-31 00:00:00",
+        "5373485, 0, 10000-01-01 00:00:00",
+        "0, 0, 4714-11-24 (BC) 00:00:00"
+    })
+    void aTimestampOfTwelveBytesIsRead(int julianDay, long nanoseconds, String shown) throws Exception {
+        Files.write(file("a.parquet"), int96(julianDay, nanoseconds));
+        assertTable("", "booked TIMESTAMP", (shown + "\n").repeat(PAGES));
+    }
+
+    /** Spark's days for the years 290000 and -66114, which DuckDB takes for -226413 and 2027, and one of the year 600000. */
+    @ParameterizedTest
+    @ValueSource(ints = {-105_862_232, -22_426_500, -1, 220_866_560})
+    void oneWhoseDayWouldOverflowIsRefused(int julianDay) throws Exception {
+        Files.write(file("a.parquet"), int96(julianDay, 0));
+        assertFails("", "SELECT max(booked) FROM t", "t/a.parquet", "column booked", "INT96");
+        assertThat(warehouse.csv("SELECT count(*) FROM t", Cutting.USUAL)).isEqualTo(PAGES + "\n");
+    }
+
+    private static byte[] int96(int julianDay, long nanoseconds) throws IOException {
+        ByteBuffer value = ByteBuffer.allocate(12)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .putLong(nanoseconds)
+                .putInt(julianDay);
+        return parquet(new SchemaElement("booked").setType(Type.INT96), value.array(), false, -1);
+    }
 }

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Queries whose plan hides something that the text says, or that are unusually long or deep. */
 class QueryFormsTest {
@@ -65,9 +64,6 @@ class QueryFormsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the search for remainders of decimals rewrites the two spellings differently",
-            withExceptions = AssertionError.class)
     void aGroupsCastMayBeSpeltInTwoWaysBesideARemainder() {
         assertThatCode(() -> assertPlainDuckDbsRows(
                         "SELECT CAST(k AS DOUBLE), sum(n) % 7.5 FROM t GROUP BY k::DOUBLE ORDER BY 1"))
@@ -165,5 +161,51 @@ class QueryFormsTest {
     void aQueryMayHaveMoreCorrelatedSubqueriesThanAJobHasRounds() throws Exception {
         assertPlainDuckDbsRows("SELECT n, "
                 + repeated("(SELECT count(*) FROM t o WHERE o.k = t.k AND o.n > #)", ", ", 12) + " FROM t ORDER BY n");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT cast(k /* as */ + length(' as ') as float8), sum(n) % 0.0 FROM t GROUP BY (k + length(' as '))::DOUBLE ORDER BY 1",
+                "SELECT CAST(alias AS DOUBLE) % lot, alias % lot FROM (SELECT n::HUGEINT AS alias, lot FROM t) ORDER BY alias",
+                "SELECT 'é', CAST(CAST(CAST(n AS HUGEINT) AS DOUBLE)::DOUBLE AS DOUBLE) % lot, n::HUGEINT % lot FROM t ORDER BY n"
+            })
+    void aCastBesideARemainderMayHoldAnything(String query) throws Exception {
+        assertPlainDuckDbsRows(query);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ALL OFFSET 3", "NULL OFFSET 3", "ALL", "4611686018427387903 OFFSET 3"})
+    void aLimitMayBeEndless(String limit) throws Exception {
+        assertThat(warehouse.cutRows("SELECT n FROM t ORDER BY n LIMIT " + limit, Cutting.USUAL))
+                .isEqualTo(warehouse.plainRows("SELECT n FROM t ORDER BY n" + limit.replaceFirst("\\w+", "")));
+    }
+
+    /** Tied rows count as sorted by the columns that are read, which a list can say in plain DuckDB. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ORDER BY lot",
+                "PARTITION BY k ORDER BY lot DESC",
+                "PARTITION BY lot ORDER BY k RANGE BETWEEN 2 PRECEDING AND 1 PRECEDING",
+                "ORDER BY f GROUPS BETWEEN CURRENT ROW AND 1 FOLLOWING"
+            })
+    void aValueMayBeChosenFromAFrameOfPeers(String window) throws Exception {
+        String rest = " FROM t WINDOW w AS (" + window + ") ORDER BY n";
+        List<String> expected = warehouse.plainRows("SELECT n, a[1], a[-1], a[3], a[k], b[1], b[-1] FROM (SELECT n, k,"
+                + " list(f ORDER BY place) OVER w AS a, list(f ORDER BY place) FILTER (f NOTNULL) OVER w AS b"
+                + rest.replace(" t ", " (SELECT *, rank() OVER (" + window + ") * 100 + n AS place FROM t) ") + ")");
+        String query =
+                "SELECT n, first_value(f) OVER w, last_value(f) OVER w, nth_value(f, 3) OVER w, nth_value(f, k) OVER w,"
+                        + " first_value(f IGNORE NULLS) OVER w, last_value(f IGNORE NULLS) OVER w" + rest;
+        for (Cutting cutting : List.of(Cutting.USUAL, new Cutting(2, 1 << 30, 0))) {
+            assertThat(warehouse.cutRows(query, cutting)).hasSize(40).isEqualTo(expected);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"millennium", "era", "weekday", "weekofyear"})
+    void aRarePartOfADateIsExtracted(String part) throws Exception {
+        assertPlainDuckDbsRows("SELECT extract(" + part + " FROM settled), " + part + "(settled) FROM t ORDER BY n");
     }
 }

@@ -45,7 +45,7 @@ class RefusalsTest {
             SELECT list(a) FROM t | the function list
             SELECT max(a, 2) FROM t | INTEGER[]
             SELECT sum(f) OVER (ORDER BY a) FROM t | cast its argument to DECIMAL
-            SELECT last_value(b) OVER (ORDER BY a) FROM t | a frame of ROWS
+            SELECT nth_value(b, 2 IGNORE NULLS) OVER (ORDER BY a) FROM t | a frame of ROWS
             SELECT sum(b) OVER (ORDER BY a ROWS 1 PRECEDING EXCLUDE TIES) FROM t | EXCLUDE
             SELECT to_days(a) FROM t | INTERVAL
             SELECT s FROM t ORDER BY s COLLATE nocase | COLLATE
