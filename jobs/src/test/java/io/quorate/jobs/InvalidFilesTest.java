@@ -43,7 +43,6 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No bank drops out of a night unnoticed. The files are named by their numbers. */
 class InvalidFilesTest {
@@ -119,6 +118,27 @@ class InvalidFilesTest {
                                     .result(),
                             ISO_8859_1))
                     .isEqualTo(NaiveSettlement.settle(lines.subList(0, lines.size() - 1)));
+        }
+    }
+
+    /** Many archives of one payment have neither a comma nor a LF, so the line that they are appended to stays valid. */
+    @Test
+    void aShortArchiveThatEndsTheLastLineStopsTheNight() throws Exception {
+        for (String payment : valid(60).lines().toList()) {
+            for (byte[] packed : List.of(gzip(payment.getBytes(ISO_8859_1)), deflate(payment.getBytes(ISO_8859_1)))) {
+                String file = valid(3).strip() + new String(packed, ISO_8859_1);
+                assertThatThrownBy(() -> run(Map.of(), 1, 5_000, ONE_STRIPE, bytes(file)))
+                        .isInstanceOf(JobFailure.class)
+                        .hasMessageContaining("compressed data");
+            }
+        }
+    }
+
+    @Test
+    void otherBytesAtTheEndOfAnUnendedLineAreItsLastField() {
+        for (String end : List.of("Z\u00fcrich", "\u001f\u008b", "x\u009c\0\1", "PK\3\4")) {
+            assertThatCode(() -> run(Map.of("max.rejected", "0"), 1, 5_000, ONE_STRIPE, bytes(valid(3).strip() + end)))
+                    .doesNotThrowAnyException();
         }
     }
 
@@ -281,13 +301,12 @@ class InvalidFilesTest {
                 .contains("line 1: ", "UTF-16 or UTF-32", "corrected file", "-D max.rejected=N");
     }
 
+    /** It may hold payments, and has no lines that a report could count. */
     @Test
-    @ExpectedToFail(
-            value = "a file that the kernel refuses stops the night under every limit",
-            withExceptions = AssertionError.class)
-    void underALimitOfAHundredPercentNotEvenAFileThatNoJobReadsStopsTheNight() {
-        assertThatCode(() -> run(Map.of("max.rejected", "100%"), 3, 5_000, ONE_STRIPE, bytes(valid(9), PDF)))
-                .doesNotThrowAnyException();
+    void aFileThatNoJobReadsStopsTheNightEvenUnderALimitOfAHundredPercent() {
+        assertThatThrownBy(() -> run(Map.of("max.rejected", "100%"), 3, 5_000, ONE_STRIPE, bytes(valid(9), PDF)))
+                .isInstanceOf(JobFailure.class)
+                .hasMessageContaining("the input file 1 is in the format PDF");
     }
 
     @Test

@@ -11,7 +11,7 @@ import java.util.Arrays;
  *
  * <p>Ordinary lines pass through a {@link TextScan}. Byte lines may hold anything in a field, so compressed data counts
  * there only at a line's start, in a line that the mapper rejects, or, if the job judges files, where it runs on into the
- * next line. That also spares valid lines a search of every byte.
+ * next line or the file's end. That also spares valid lines a search of every byte.
  */
 public final class LineReader implements AutoCloseable {
     private static final int CHUNK_BYTES = DatasetFile.CHUNK_BYTES;
@@ -280,9 +280,9 @@ public final class LineReader implements AutoCloseable {
         }
     }
 
-    /** Data that was appended to a line without a LF passes for its last field, up to the first LF in that data. */
+    /** Data that was appended to a line without a LF passes for its last field, up to its first LF or the file's end. */
     private void refuseStreamThatRunsOn(int start, int end) {
-        if (!AppendedStreams.startsPlain(buffer, end + 1, limit)) {
+        if (end == limit || !AppendedStreams.startsPlain(buffer, end + 1, limit)) {
             refuseStreamIn(start, end);
         }
     }
