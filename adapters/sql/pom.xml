@@ -15,7 +15,7 @@
 
   <properties>
     <!-- They compare hundreds of queries with plain DuckDB, and the command's module should not wait for that. -->
-    <tier2.tests>*AgainstDuckDbTest</tier2.tests>
+    <tier2.tests>*AgainstDuckDbTest,TaskResourcesTest</tier2.tests>
   </properties>
 
   <dependencies>

@@ -24,8 +24,14 @@ record WideRowSort(DuckDb db, String target) {
                 .mapToObj(place -> ", value" + place)
                 .collect(Collectors.joining());
         db.execute("CREATE TEMP TABLE " + target + " AS " + fragment.sql() + " LIMIT 0");
-        db.execute("CREATE TEMP TABLE slice(sort_key" + columns + ") AS "
-                + fragment.query().withSortKeys());
+        // Makes the sorts inside the fragment, as for a window, merge 2,048 rows at a time instead of 122,880.
+        db.execute("PRAGMA verify_parallelism");
+        try {
+            db.execute("CREATE TEMP TABLE slice(sort_key" + columns + ") AS "
+                    + fragment.query().withSortKeys());
+        } finally {
+            db.execute("PRAGMA disable_verify_parallelism");
+        }
         moveSorted("slice");
     }
 

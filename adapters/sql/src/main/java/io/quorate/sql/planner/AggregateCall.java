@@ -5,6 +5,7 @@ import static java.util.function.UnaryOperator.identity;
 
 import io.quorate.sql.RefusedQueryException;
 import io.quorate.sql.SqlText;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -54,6 +55,9 @@ record AggregateCall(List<Accumulator> accumulators, Function<List<Symbol>, Scal
             Optional<Function<Symbol, Sql>> merge) {
         /** The call, up to where a window's OVER would follow. */
         Sql call(boolean distinct, List<Symbol> arguments, List<SortKey> order, Optional<Symbol> filter) {
+            if (CHOOSING.contains(function) && arguments.size() == 2) {
+                return firstByWeight(arguments.get(0), arguments.get(1), order, filter);
+            }
             return Sql.of(
                     Sql.of(
                             SqlText.identifier(function),
@@ -63,6 +67,18 @@ record AggregateCall(List<Accumulator> accumulators, Function<List<Symbol>, Scal
                     ")",
                     filter.map(condition -> Sql.of(" FILTER (WHERE ", condition, ")"))
                             .orElse(Sql.of()));
+        }
+
+        /** Given an order, DuckDB's {@code arg_max} and its kin hold every row in memory, and {@code first} only one. */
+        private Sql firstByWeight(Symbol value, Symbol weight, List<SortKey> order, Optional<Symbol> filter) {
+            SortKey byWeight = new SortKey(weight, function.contains("max") ? "DESC NULLS LAST" : SortKey.ASCENDING);
+            List<Sql> conditions = new ArrayList<>(List.of(Sql.of(weight, " IS NOT NULL")));
+            if (!function.endsWith("_null")) {
+                conditions.add(Sql.of(value, " IS NOT NULL"));
+            }
+            filter.ifPresent(passes -> conditions.add(Sql.of(passes)));
+            List<SortKey> keys = SortKey.total(Relation.concat(List.of(byWeight), order), List.of(value));
+            return Sql.of("first(", value, SortKey.clause(keys), ") FILTER (WHERE ", Sql.all(conditions), ")");
         }
     }
 

@@ -208,4 +208,14 @@ class QueryFormsTest {
     void aRarePartOfADateIsExtracted(String part) throws Exception {
         assertPlainDuckDbsRows("SELECT extract(" + part + " FROM settled), " + part + "(settled) FROM t ORDER BY n");
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"arg_min", "arg_max", "min_by", "max_by", "arg_min_null", "arg_max_null"})
+    void aChoiceByWeightTreatsNullsAndTiesAsDuckDbDoes(String function) throws Exception {
+        assertPlainDuckDbsRows(
+                ("SELECT n % 9, #(f, n), #(n, f), #(f, k ORDER BY n DESC), #(n, lot) FILTER (k = 1), #(f, f),"
+                                + " #(n, f) FILTER (f IS NULL), #(f, n) FILTER (f IS NULL), #(n, f / (k - 1)), #(settled, written)"
+                                + " FROM t GROUP BY 1 ORDER BY 1")
+                        .replace("#", function));
+    }
 }

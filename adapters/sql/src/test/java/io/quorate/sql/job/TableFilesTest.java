@@ -438,7 +438,7 @@ class TableFilesTest extends TableFixture {
         warehouse.execute("COPY (SELECT 'b' AS s, 5000000000 AS n) TO '" + file("b.parquet") + "'");
         warehouse.adopt("t", "");
         assertThat(warehouse.csv("FROM t", Cutting.USUAL)).isEqualTo("1,a\n5000000000,b\n");
-        warehouse.execute("COPY (SELECT 1.5 AS n, 'a' AS s) TO '" + file("c.parquet") + "'");
+        warehouse.execute("COPY (SELECT 1.5::DOUBLE AS n, 'a' AS s) TO '" + file("c.parquet") + "'");
         assertFails("", "FROM t", "t/c.parquet", "types for n");
         Files.write(file("c.parquet"), Arrays.copyOf(Files.readAllBytes(file("a.parquet")), 60));
         assertFails("", "FROM t", "t/c.parquet", "cut short");

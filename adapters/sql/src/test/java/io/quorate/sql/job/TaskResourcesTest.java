@@ -2,6 +2,7 @@ package io.quorate.sql.job;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.abort;
 
@@ -17,6 +18,9 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a task does when it is short of memory or of scratch space. */
 class TaskResourcesTest {
@@ -87,6 +91,34 @@ class TaskResourcesTest {
             assertThat(withLittle).isInstanceOf(InvalidInputException.class).hasMessageContaining("has no rate");
             assertThat(catchThrowable(() -> checksum(warehouse, query, 2L << 30)))
                     .hasMessage(withLittle.getMessage());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT n, md5(lag(s) OVER (ORDER BY k)) FROM wide",
+                "SELECT n, md5(lag(s) OVER (PARTITION BY k = 0 ORDER BY s)) FROM wide",
+                "SELECT k, arg_max(s, n % 7), arg_min_null(s, n % 3) FROM wide GROUP BY k"
+            })
+    void soDoWindowsAndChoicesOverThem(String query, @TempDir Path folder) throws Exception {
+        assertSameWithLittleMemory(query, folder);
+    }
+
+    @Test
+    @ExpectedToFail(value = "DuckDB holds the rows of all groups in memory", withExceptions = AssertionError.class)
+    void andAnAggregateThatSortsThemInEachGroup(@TempDir Path folder) throws Exception {
+        assertSameWithLittleMemory("SELECT k, string_agg(n ORDER BY s) FROM wide GROUP BY k", folder);
+    }
+
+    private static void assertSameWithLittleMemory(String select, Path folder) throws Exception {
+        try (Warehouse warehouse = new Warehouse(folder, 8)) {
+            warehouse.create("t", 1, "SELECT range AS n FROM range(130000)");
+            String query = "WITH wide AS (SELECT n, n % 1000 AS k, repeat(md5(n::VARCHAR), 40) AS s FROM t) " + select;
+            long expected = checksum(warehouse, query, 2L << 30);
+            assertThatCode(() ->
+                            assertThat(checksum(warehouse, query, 150 << 20)).isEqualTo(expected))
+                    .doesNotThrowAnyException();
         }
     }
 
