@@ -51,6 +51,7 @@ At first each operator broke ties by the columns that it read. That repeats, so 
 
 Likewise a sum of doubles took one step in one place and two in another, so `HAVING sum(x) IN (SELECT sum(x) ...)` lost 3 of 6 rows. Now it
 takes two only if no other operator could add the same values. An exact accumulator would scale too, but DuckDB has none. Neither cost was measured.
+That was wrong: [its whole numbers of any length serve](adding-doubles.md), and have replaced the sorted sums.
 
 ## Large queries
 

@@ -18,5 +18,5 @@ where 64 bytes of UTF-8 follow, or a table of Hive's with a field that ends in x
 **Wrong guesses.** I first took bytes that are no UTF-8 near any last zero for ideographs, which refused Cyrillic and GBK tables with zeros between their fields. And the trailers of xz and zip
 were called UTF-16, until the end of a file was judged after its last bytes had been searched.
 
-**What remains.** An archive with neither a comma nor a LF that is appended to an unended valid line leaves a file of valid lines, and passes. By arithmetic that is two in five archives of
+**What remains.** An archive with neither a comma nor a LF that is appended to an unended valid line leaves a file of valid lines. That [is now found](bugs/short-archive-passed-for-a-last-field.md) unless a LF follows it. By arithmetic that is two in five archives of
 110 bytes, which hold one payment, and one in 3,000 of a kibibyte. In byte lines that nobody rejects, as in `sort -D byte.lines=true`, only a line's start counts. A line that is too long is searched for 16 MiB.

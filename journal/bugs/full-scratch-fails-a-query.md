@@ -17,7 +17,7 @@ With `SET`, once the database is open, DuckDB meets the full disk, and the query
 
 ## The test
 
-`TaskResourcesTest.onlyTheDiskLimitsWhatDuckDbSpills` checks only the setting, so it fails on the release but would pass with the first attempt. Filling a disk takes a mount, so the fix was shown only by hand, on a lab with small disks.
+`TaskResourcesTest.aFullDiskIsReportedAsThatAndNotAsALackOfMemory` fills a mount of 20 MiB, and fails with the first attempt. `onlyTheDiskLimitsWhatDuckDbSpills` checks only the setting, but needs no bubblewrap.
 
 ## What it costs
 

@@ -11,8 +11,8 @@ Three files hold a column as `UTINYINT`, `TINYINT` and `BIGINT`. The table is re
 
 ## The fix
 
-None yet.
+`ParquetWidening` chooses the narrowest type that holds all the files' types. Integers also widen to decimals, so `UBIGINT` beside a signed type is `DECIMAL(20,0)`.
 
 ## The test
 
-`UnusualTablesTest.parquetIntegersAreWidenedInAnyOrderOfFiles`, which is expected to fail.
+`UnusualTablesTest.parquetIntegersAreWidenedInAnyOrderOfFiles` and `theWiderTypeIsTheSameInEveryOrder`.

@@ -11,8 +11,8 @@ It was found by a model that tried to break the fixes of SQL.
 
 ## The fix
 
-None yet.
+Both become a cast of a text. DuckDB's parser says which `AS` ends the operand.
 
 ## The test
 
-`QueryFormsTest.aGroupsCastMayBeSpeltInTwoWaysBesideARemainder`, which is expected to fail.
+`QueryFormsTest.aGroupsCastMayBeSpeltInTwoWaysBesideARemainder` and `aCastBesideARemainderMayHoldAnything`.

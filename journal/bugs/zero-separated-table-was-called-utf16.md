@@ -20,5 +20,8 @@ The end of a file is not judged if it is a narrow LF. Amid sound UTF-8, the wide
 
 Up to five wide ASCII characters that are joined to an unended line pass. Rows with only fields of one character, or six of them, are still refused where a zero touches a LF or the last line is unended.
 
-One case is open, in the separate check of a file's head: rows that all have the same even length and an empty last field are called UTF-16BE, since they are also well-formed lines of ideographs.
-The new test met it, and no fix was tried. `aTableOfEvenRowsWithAnEmptyLastFieldIsRead` shows it, and is expected to fail.
+The separate check of a file's head called rows UTF-16BE if all had an even length and an empty last field, since they are also well-formed lines of ideographs.
+They now pass if the head is sound UTF-8, and real ideographs would spell so much ASCII only once in 16 million, by an estimate that takes them for evenly spread: twelve different pairs of characters, or five of lower-case letters.
+Kana do not count, since `あいう` is `0B0D0F`. The tests are `aTableOfEvenRowsWithAnEmptyLastFieldIsRead`, `soIsOneOfCodesAndAmounts` and `wideTextWhoseBytesAreAllAsciiStillFailsTheJob`.
+
+A table whose fields all have one character is byte for byte a text in UTF-16, which must fail the job. So it stays refused.
