@@ -13,7 +13,14 @@ Models that had not written the code tested `a76fefc3` from outside, and others 
 | 16 GiB, a site dark at its first statement | 11.3, 11.1, 11.1 | 12.0, 10.8, 11.0 |
 | 256 MiB, no fault | 1.37, 1.33, 1.29 | 1.33, 1.30, 1.38 |
 
-No cost in time shows. With a site dark, the core-seconds a GB were 11.2 to 11.8 before and 11.4 to 11.9 after. HDFS, Hadoop jobs, streaming and SQL were not timed in this way.
+No cost in time shows. With a site dark, the core-seconds a GB were 11.2 to 11.8 before and 11.4 to 11.9 after. HDFS was not timed in this way.
+
+`LARGE=128 SEED=4703 testing/bench/commands`, three times in turn, shows what a JVM for each task costs a Hadoop job. The other commands took about as long as before.
+
+| Seconds | `a76fefc3` | `9703419e` |
+|---|---|---|
+| `hadoop`, 1 MiB | 5.96, 5.86, 6.07 | 7.74, 8.11, 8.38 |
+| `hadoop`, 128 MiB | 10.56, 10.73, 10.64 | 11.95, 13.30, 12.74 |
 
 ## Checks from outside
 
