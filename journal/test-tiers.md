@@ -55,6 +55,19 @@ So each process of an engine's test has a session too. A wrapper that did the sa
 
 The clients' 30 s were a bug as well: `hadoop` did not apply its `--timeout` of 4 minutes to the submission.
 
+## Fault tests that no build ran
+
+A model that read the history found three that ran only on request. The drills had found two bugs in their first two runs, so all three are now in tier 2.
+Their limits and workloads are those of the former long variants.
+
+| Test | Seconds, at a load of 45 to 80 on 32 cores | Margin |
+|---|---|---|
+| `EnduranceIT`, 1,000 jobs | about 380 | Coordinators grew by at most 530 KB of 1,075 allowed, executors by 1.4 MB of 8. Threads varied by 7 of 25, and open files not at all |
+| `OutsideCheckIT.soDoThoseThatNeedTheDrills` | 512 | |
+| `ShuffleServiceTest`, with the silent service | 85 | |
+
+The drills run after the other check in the same JVM, not beside it: that module was not the longest, and one more lab at the start of tier 2 would add to its worst load.
+
 ## Wrong guesses
 
 - **That the outside check, with its "90 seconds of faults", could show the promises in tier 1.** It took 958 s under load. The embedded fault suites took

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Spark's external shuffle service in real workers, with authentication. Each test begins with four maps done on a1. */
@@ -154,7 +153,6 @@ class ShuffleServiceTest {
 
     /** Each fetch from the service must time out first, which takes over a minute in all. */
     @Test
-    @EnabledIfSystemProperty(named = "quorate.thorough", matches = "true")
     void aSilentServiceBesideALiveExecutorCostsOnlyTime() throws Exception {
         signal("STOP");
         try {

@@ -22,16 +22,13 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 
 /**
- * Jobs in a row leave nothing behind but their records. A few show that for scratch space;
- * {@code -Dquorate.thorough=true} runs 1,000, and judges heap, threads, open files and class loaders too.
- * That once showed a leak of 11.5 KB a job (journal/ended-jobs-on-disk.md). The property lengthens other tests as well, with
- * no measured gain. It is off to keep the build under an hour. Turn it on before a release.
+ * Jobs in a row leave nothing behind but their records. It takes 1,000 to tell a leak of a few kilobytes a job from the
+ * heap's noise (journal/ended-jobs-on-disk.md).
  */
 @Order(31)
 class EnduranceIT {
-    private static final boolean THOROUGH = Boolean.getBoolean("quorate.thorough");
-    private static final int STAGES = THOROUGH ? 10 : 2;
-    private static final int JOBS_PER_STAGE = THOROUGH ? 100 : 4;
+    private static final int STAGES = 10;
+    private static final int JOBS_PER_STAGE = 100;
 
     /** Pools and caches fill during the first jobs. */
     private static final int WARM_STAGE = 2;
@@ -52,7 +49,7 @@ class EnduranceIT {
     private static final long SLACK_HEAP_BYTES = 8 << 20;
     private static final Duration PATIENCE = Duration.ofMinutes(3);
 
-    private final Lab lab = Lab.shared(THOROUGH ? Labs.CLUSTER + " --rtt 0ms" : Labs.CLUSTER);
+    private final Lab lab = Lab.shared(Labs.CLUSTER + " --rtt 0ms");
 
     @Test
     void jobsInARowLeaveMemoryThreadsFilesAndScratchSpaceFlat() {
@@ -69,21 +66,16 @@ class EnduranceIT {
                 assertThat(scratchFiles())
                         .filteredOn(file -> file.getPath().matches(PROBES_FILE))
                         .hasSize(EXECUTORS * 3);
-                if (THOROUGH) {
-                    stages.add(footprints());
-                    scratchFiles.add(scratchFiles().size());
-                    System.out.println((stage + 1) * JOBS_PER_STAGE + " jobs: " + scratchFiles.get(stage)
-                            + " scratch files; " + stages.get(stage));
-                }
+                stages.add(footprints());
+                scratchFiles.add(scratchFiles().size());
+                System.out.println((stage + 1) * JOBS_PER_STAGE + " jobs: " + scratchFiles.get(stage)
+                        + " scratch files; " + stages.get(stage));
             }
         }
 
-        if (THOROUGH) {
-            assertThat(scratchFiles.get(STAGES - 1)).isLessThan(scratchFiles.get(WARM_STAGE) + SLACK_THREADS_OR_FILES);
-            stages.get(STAGES - 1)
-                    .forEach((name, last) ->
-                            assertFlat(name, stages.get(WARM_STAGE).get(name), last));
-        }
+        assertThat(scratchFiles.get(STAGES - 1)).isLessThan(scratchFiles.get(WARM_STAGE) + SLACK_THREADS_OR_FILES);
+        stages.get(STAGES - 1)
+                .forEach((name, last) -> assertFlat(name, stages.get(WARM_STAGE).get(name), last));
     }
 
     /** Each has a parameter of its own, so that no two share their classes. */

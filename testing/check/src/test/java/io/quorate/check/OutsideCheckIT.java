@@ -28,6 +28,17 @@ class OutsideCheckIT {
     }
 
     @Test
+    void soDoThoseThatNeedTheDrills() throws Exception {
+        Judgement judgement = check(0, "--seed", "1", "--duration", "0s", "--large", "0", "--drills");
+
+        for (Promise promise : Promise.values()) {
+            if (promise.needsDrills()) {
+                assertThat(judgement.on(promise).word()).as(judgement.report()).isEqualTo("held");
+            }
+        }
+    }
+
+    @Test
     void sitesThatLeakOneSegmentAreCaught() throws Exception {
         Judgement judgement = check(5, "--seed", "1", "--duration", "0s", "--break", "lie a --how leak");
 
