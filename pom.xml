@@ -20,6 +20,7 @@
   <modules>
     <module>api</module>
     <module>core/kernel</module>
+    <module>testing/prerequisites</module>
     <module>core/sandbox</module>
     <module>jobs</module>
     <module>client/trial</module>
@@ -166,6 +167,12 @@
       <dependency>
         <groupId>io.quorate</groupId>
         <artifactId>quorate-powercut</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
+      </dependency>
+      <dependency>
+        <groupId>io.quorate</groupId>
+        <artifactId>quorate-prerequisites</artifactId>
         <version>${project.version}</version>
         <scope>test</scope>
       </dependency>

@@ -22,5 +22,10 @@
       <groupId>com.google.guava</groupId>
       <artifactId>guava</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.quorate</groupId>
+      <artifactId>quorate-prerequisites</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -19,6 +19,11 @@
       <artifactId>quorate-generator</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.quorate</groupId>
+      <artifactId>quorate-prerequisites</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -64,6 +64,11 @@
       <artifactId>quorate-jobs</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.quorate</groupId>
+      <artifactId>quorate-prerequisites</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -19,5 +19,10 @@
       <artifactId>junit-jupiter</artifactId>
       <scope>compile</scope>
     </dependency>
+    <dependency>
+      <groupId>io.quorate</groupId>
+      <artifactId>quorate-prerequisites</artifactId>
+      <scope>compile</scope>
+    </dependency>
   </dependencies>
 </project>

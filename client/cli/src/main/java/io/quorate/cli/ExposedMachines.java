@@ -23,7 +23,7 @@ final class ExposedMachines {
         return namesOf(view, MachineView::getExposesStore)
                 .map(
                         names -> "tasks have no sandbox on " + names
-                                + ": Hadoop and streaming jobs cannot run there, or, if engine.task_sandbox is \"optional\", can delete the store");
+                                + ": Hadoop and streaming jobs cannot run there");
     }
 
     private static Optional<String> namesOf(SiteView view, Predicate<MachineView> which) {

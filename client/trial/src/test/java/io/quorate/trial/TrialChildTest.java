@@ -1,5 +1,6 @@
 package io.quorate.trial;
 
+import io.quorate.prerequisites.Prerequisites;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -45,7 +46,8 @@ class TrialChildTest {
     }
 
     private static Verdict inSandbox(Trial trial) throws IOException {
-        assumeTrue(ChildSandbox.ofThisHost().sandbox() != ChildSandbox.NONE);
+        ChildSandbox.Best best = ChildSandbox.ofThisHost();
+Prerequisites.require(best.sandbox() != ChildSandbox.NONE, "a test of a trial's sandbox, since " + best.obstacle());
         return trial.runApart(warning -> {
             throw new AssertionError(warning);
         });

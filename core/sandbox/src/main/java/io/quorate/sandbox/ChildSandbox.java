@@ -25,13 +25,17 @@ import java.util.concurrent.Executors;
  */
 public enum ChildSandbox {
     WHOLE,
-    /** For a host that allows no PID namespace with a {@code /proc} of its own. */
-    SHARED_PROCESSES,
+    /**
+     * The same, but a task fails if it writes to {@code /proc}. Linux makes a new one no more open than one that it already shows
+     * in full, and the sandbox of an engine that runs as root has only a read-only one. The {@link Keeper} mounts it, since
+     * bubblewrap cannot.
+     */
+    READ_ONLY_PROC,
     NONE;
 
     public static final String NEEDS =
             "bubblewrap 0.11 or newer, unshare, mount, ip and perl, and Linux 5.11 or newer with"
-                    + " seccomp, ptrace, and user, mount and network namespaces allowed";
+                    + " seccomp, ptrace, and user, mount, PID and network namespaces allowed, and no mount over a part of /proc";
 
     /** Only what the child is told. Its rights to the host's files are those of the user who starts it. */
     private static final String NOBODY = "65534";
@@ -70,9 +74,10 @@ public enum ChildSandbox {
             command.addAll(List.of("--tmp-overlay", "/tmp"));
             command.addAll(kernelFolders());
             command.add("true");
+            OwnNumbers numbers = OwnNumbers.besideThisHost();
             try (Keeper keeper = new Keeper()) {
                 Process trial = startLasting(new ProcessBuilder(command).redirectErrorStream(true));
-                keeper.trace(trial, numbers());
+                keeper.trace(trial, numbers, this == READ_ONLY_PROC);
                 String said = new String(trial.getInputStream().readAllBytes(), UTF_8).strip();
                 // This throws if the keeper was what failed.
                 keeper.beginTask();
@@ -81,10 +86,6 @@ public enum ChildSandbox {
         } catch (IOException e) {
             return Optional.of(e.toString());
         }
-    }
-
-    private Optional<OwnNumbers> numbers() throws IOException {
-        return this == WHOLE ? Optional.of(OwnNumbers.besideThisHost()) : Optional.empty();
     }
 
     /** @param script what the outer layer runs. It must leave stdin and stdout alone, and become its arguments */
@@ -97,15 +98,13 @@ public enum ChildSandbox {
         words.addAll(List.of("--uid", NOBODY, "--gid", NOBODY));
         // Libraries look their host's name up, and only this one needs no network for that.
         words.addAll(List.of("--unshare-uts", "--hostname", "localhost"));
-        if (this == WHOLE) {
-            words.addAll(List.of("--unshare-pid", "--die-with-parent"));
-        }
+        words.addAll(List.of("--unshare-pid", "--die-with-parent"));
         return words;
     }
 
     /** Root needs no capability to write the kernel's settings, and bubblewrap leaves them open. */
-    private static List<String> kernelFolders() {
-        return List.of("--dev", "/dev", "--proc", "/proc", "--ro-bind", "/proc/sys", "/proc/sys");
+    private List<String> kernelFolders() {
+        return this == READ_ONLY_PROC ? List.of("--dev", "/dev", "--ro-bind", "/proc", "/proc") : List.of("--dev", "/dev", "--proc", "/proc", "--ro-bind", "/proc/sys", "/proc/sys");
     }
 
     /**
@@ -119,7 +118,7 @@ public enum ChildSandbox {
     public ConfinedProcess start(ProcessBuilder builder, Path control, List<Path> shared, List<Path> scratch)
             throws IOException {
         if (this == NONE) {
-            return new ConfinedProcess(startLasting(builder), this, Optional.empty());
+            return new ConfinedProcess(startLasting(builder), Optional.empty());
         }
         PrivateNetwork network = PrivateNetwork.besideThisHost();
         Overlays overlays = new Overlays(Mounts.read(), WritablePlaces.recent());
@@ -137,18 +136,18 @@ public enum ChildSandbox {
             keeper.note(overlays);
             Files.writeString(
                     script, ScratchMemory.MOUNT + overlays.script() + network.script() + Keeper.filterScript());
-            Optional<OwnNumbers> numbers = numbers();
+            OwnNumbers numbers = OwnNumbers.besideThisHost();
             Process process = startLasting(builder.command(command));
-            keeper.trace(process, numbers);
+            keeper.trace(process, numbers, this == READ_ONLY_PROC);
             return new ConfinedProcess(
-                    process, this, Optional.of(new ConfinedProcess.Services(network, overlays, keeper)));
+                    process, Optional.of(new ConfinedProcess.Services(network, overlays, keeper)));
         } catch (IOException e) {
             keeper.close();
             throw e;
         }
     }
 
-    private static List<String> mounts(Overlays overlays, List<Path> shared, List<Path> scratch) throws IOException {
+    private List<String> mounts(Overlays overlays, List<Path> shared, List<Path> scratch) throws IOException {
         List<String> mounts = new ArrayList<>(overlays.of(Path.of("/")));
         mounts.addAll(kernelFolders());
         mounts.addAll(overlays.ofSharedMemory());

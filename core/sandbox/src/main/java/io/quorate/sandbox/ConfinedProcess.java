@@ -31,7 +31,6 @@ public final class ConfinedProcess implements Closeable {
     record Services(PrivateNetwork network, Overlays overlays, Keeper keeper) {}
 
     private final Process process;
-    private final ChildSandbox sandbox;
     private final Optional<Services> services;
     private final Optional<Keeper> keeper;
     private final ScratchMemory memory;
@@ -43,9 +42,8 @@ public final class ConfinedProcess implements Closeable {
     private volatile long sizeBytes;
     private volatile boolean outgrewItsSize;
 
-    ConfinedProcess(Process process, ChildSandbox sandbox, Optional<Services> services) {
+    ConfinedProcess(Process process, Optional<Services> services) {
         this.process = process;
-        this.sandbox = sandbox;
         this.services = services;
         this.keeper = services.map(Services::keeper);
         this.memory = new ScratchMemory(process.pid());
@@ -56,15 +54,10 @@ public final class ConfinedProcess implements Closeable {
         return process;
     }
 
-    /** The command's own process, once it runs. Bubblewrap stays its parent, and in a PID namespace its grandparent too. */
+    /** The command's own process, once it runs. Bubblewrap stays its parent and its grandparent. */
     public ProcessHandle command() {
-        int above = switch (sandbox) {
-            case WHOLE -> 2;
-            case SHARED_PROCESSES -> 1;
-            case NONE -> 0;
-        };
         ProcessHandle found = process.toHandle();
-        for (; above > 0; above--) {
+        for (int above = services.isPresent() ? 2 : 0; above > 0; above--) {
             found = found.children().findFirst().orElse(found);
         }
         return found;

@@ -60,12 +60,14 @@ final class Keeper implements Closeable {
         request("copied", overlays.copies());
     }
 
-    /** It lets all calls pass until it has entered. */
-    void trace(Process outerLayer, Optional<OwnNumbers> numbers) throws IOException {
+    /**
+     * It lets all calls pass until it has entered.
+     *
+     * @param mountsProc whether it gives the inner layer a read-only {@code /proc} of its own before bubblewrap sets that up
+     */
+    void trace(Process outerLayer, OwnNumbers numbers, boolean mountsProc) throws IOException {
         try {
-            if (numbers.isPresent()) {
-                request("numbers", List.of(numbers.get().first(), numbers.get().last()));
-            }
+            request("processes", List.of(numbers.first(), numbers.last(), mountsProc ? 1 : 0));
             request("trace", List.of(outerLayer.pid()));
         } catch (IOException e) {
             outerLayer.destroyForcibly();

@@ -30,10 +30,18 @@ sub copying {
     };
 }
 
+# Every JVM tries to choose what its core dump holds, and libraries name their threads. They go on alike without.
+sub changing_a_process {
+    my ($path) = @_;
+    return if $path =~ m{/(coredump_filter|comm)\z};
+    return sub { $_[0] == EROFS ? meet(WRITE => $path) : () };
+}
+
 sub open_file {
     my ($folder, $address, $flags) = @_;
     my $path = follow($folder, string_at($address), $flags & O_NOFOLLOW && $AT_SYMLINK_NOFOLLOW);
     return search('locks, sockets or shared memory') if $path =~ m{^/proc/(locks|sysvipc/.*|(.*/)?net/(tcp|udp|unix)6?)\z};
+    return changing_a_process($path) if $is_proc_read_only && $flags & O_ACCMODE && $path =~ m{^/proc/};
     return if $flags & $O_PATH || !is_shown($path);
     return meet(PIPE => $path) // ENXIO if is_cut_off($path, S_IFIFO);
     forget_listing($path);

@@ -1,7 +1,9 @@
 # The last part of the keeper's program: its loop. A request of Keeper.java is a line: a verb, and its arguments in hex.
 # Each gets one line back, with what the task has met.
 my ($ALL_WITHOUT_WAITING, $STOPS, $ENDS, $ONLY_TO_LOOK, $CLD_DUMPED, $WAIT_SECONDS) = (0x40000001, 2, 4, 0x1000000, 3, 0.02);
-my ($outer_process, $outer_pid, $has_joined, $needs_numbers, %is_lasting_process);
+# MS_RDONLY, MS_NOSUID, MS_NODEV and MS_NOEXEC.
+my $ONLY_TO_READ = 15;
+my ($outer_process, $outer_pid, $has_joined, $has_pid_namespace, %is_lasting_process);
 
 $| = 1;
 chdir '/' or die "/: $!\n";
@@ -12,12 +14,17 @@ call(rt_sigprocmask => 0, $mask, 0, 8) == 0 and open my $stops, '<&=', call(sign
 sub join_outer_layer { $has_joined ||= call(setns => $outer_process, $NAMESPACE{user}) == 0 || die "setns: $!\n" }
 
 # The first process of the PID namespace has just been born, so all others get such numbers.
-sub give_numbers {
-    $needs_numbers = 0;
+sub prepare_pid_namespace {
+    $has_pid_namespace = 1;
     join_outer_layer();
-    call(setns => call(pidfd_open => $thread, 0), $NAMESPACE{pid}) == 0
+    my $first_process = call(pidfd_open => $thread, 0);
+    call(setns => $first_process, $NAMESPACE{pid}) == 0
         && succeeds_inside(sub { open my $last, '>', 'proc/sys/kernel/ns_last_pid' or return; syswrite $last, $first_number })
         or die "it cannot set ns_last_pid\n";
+    return if !$is_proc_read_only;
+    my ($type, $place) = qw(proc /proc);
+    succeeds_inside(sub { call(setns => $first_process, $NAMESPACE{mount}) == 0 && call(mount => $type, $place, $type, $ONLY_TO_READ, 0) == 0 })
+        or die "it cannot mount a /proc for the task's processes\n";
 }
 
 my %verbs = (
@@ -25,7 +32,7 @@ my %verbs = (
     rebuilt => sub { $is_rebuilt{$_} = 1 for @_ },
     fixed => sub { $fixed{$_} = on_machine($_) for @_ },
     copied => sub { $copied{$_} = status(".$_")->{version} for @_ },
-    numbers => sub { $needs_numbers = ($first_number, $last_number) = @_ },
+    processes => sub { ($first_number, $last_number, $is_proc_read_only) = @_ },
     trace => sub {
         $thread = $outer_pid = 0 + $_[0];
         $outer_process = call(pidfd_open => $outer_pid, 0);
@@ -81,7 +88,7 @@ sub serve_stops {
     }
     for (@stopped) {
         ($thread, my $state) = @$_;
-        give_numbers() if $needs_numbers && readlink("proc/$thread/ns/pid") ne readlink 'proc/self/ns/pid';
+        prepare_pid_namespace() if !$has_pid_namespace && readlink("proc/$thread/ns/pid") ne readlink 'proc/self/ns/pid';
         resume($state);
     }
 }

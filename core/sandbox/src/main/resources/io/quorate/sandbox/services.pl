@@ -51,7 +51,7 @@ sub add_filter { return $_[0] & $NEW_LISTENER ? give_up() : () }
 sub search {
     my ($session) = content_of("proc/$thread/stat") =~ /.*\) \S+ \d+ \d+ (\d+)/s or return;
     my $is_guard = content_of("proc/$session/cmdline") =~ /\0quorate-guard\0\z/;
-    return $is_guard || $_[0] eq 'processes' && !$first_number ? () : meet(SEARCH => @_);
+    return $is_guard ? () : meet(SEARCH => @_);
 }
 
 sub ask_for_sockets { return as_int($_[1]) == $NETLINK_SOCK_DIAG ? search('sockets') : () }
@@ -59,7 +59,7 @@ sub ask_for_sockets { return as_int($_[1]) == $NETLINK_SOCK_DIAG ? search('socke
 # The task's processes have the numbers of OwnNumbers.java, until it has used those up. A negative number names a group.
 sub seek_process {
     my $number = abs as_int(@_);
-    return if !$first_number || $number <= 1 || -e "/proc/$number";
+    return if $number <= 1 || -e "/proc/$number";
     my $was_its_own = $number >= $first_number && $number <= $last_number;
     return -e "proc/$number" ? meet(CHANGED => "/proc/$number") : () if $was_its_own;
     my $has_used_them_up = succeeds_inside(sub { $$ < $first_number || $$ > $last_number });

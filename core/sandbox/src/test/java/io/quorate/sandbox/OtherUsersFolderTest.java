@@ -25,12 +25,7 @@ class OtherUsersFolderTest {
 
     @BeforeEach
     void lockAFolder() throws IOException {
-        boolean runs = System.getProperty("user.name").equals("root")
-                && ChildSandbox.ofThisHost().sandbox() == ChildSandbox.WHOLE;
-        if (!runs) {
-            System.err.println("SKIPPED: the tests of root's sandbox, which need root and a sandbox");
-        }
-        assumeTrue(runs);
+        Stage.requireRootAndASandbox();
         locked = Files.createDirectory(top.resolve("locked"));
         Files.setPosixFilePermissions(locked, PosixFilePermissions.fromString("rwx------"));
         Files.setAttribute(locked, "unix:uid", 4242);

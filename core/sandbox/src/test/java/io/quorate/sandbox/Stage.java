@@ -1,5 +1,6 @@
 package io.quorate.sandbox;
 
+import io.quorate.prerequisites.Prerequisites;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -24,18 +25,19 @@ final class Stage {
 
     private Stage() {}
 
+    static void requireRootAndASandbox() {
+        Prerequisites.require(System.getProperty("user.name").equals("root"), "a test of the sandbox that needs root");
+        ChildSandbox.Best best = ChildSandbox.ofThisHost();
+        Prerequisites.require(best.sandbox() == ChildSandbox.WHOLE, "a test of the sandbox, since " + best.obstacle());
+    }
+
     /**
      * Returns the script's working folder. In it, {@code $user} runs a command as an ordinary user, and {@code $java} a class.
      *
      * @param programs their names are the script's arguments
      */
     static Path run(Path folder, String script, Class<?>... programs) throws Exception {
-        boolean runs = System.getProperty("user.name").equals("root")
-                && ChildSandbox.ofThisHost().sandbox() == ChildSandbox.WHOLE;
-        if (!runs) {
-            System.err.println("SKIPPED: the tests of an ordinary user's sandbox, which need root and a sandbox");
-        }
-        assumeTrue(runs);
+        requireRootAndASandbox();
         Path top = folder.resolve("tmp/stage");
         List<String> command =
                 new ArrayList<>(List.of("unshare", "--mount", "--ipc", "sh", "-ec", START + script, "stage"));

@@ -1,5 +1,6 @@
 package io.quorate.release;
 
+import io.quorate.prerequisites.Prerequisites;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -39,7 +40,6 @@ class OperatingIT {
     static Path root;
 
     private static byte[] answer;
-    private static boolean sandboxed;
 
     @BeforeAll
     static void followTheGuide() throws IOException {
@@ -59,20 +59,12 @@ class OperatingIT {
             own.putAll(Map.of("SITE", site, "ADDRESS", freeAddress()));
             DESKS.put(site, new Desk(root.resolve(site), own));
         }
-        sandboxed = "required".equals(System.getProperty("quorate.tools"))
-                || DESKS.get("office")
-                                .run("bwrap --unshare-user --unshare-net --ro-bind / / true")
-                                .exitCode()
-                        == 0;
+        Prerequisites.require(
+                DESKS.get("office").run("bwrap --unshare-user --unshare-net --ro-bind / / true").exitCode() == 0,
+                "the operator's guide, since bwrap does not work here; .ci/run installs it");
         for (Guide.Step step : Guide.steps(GUIDE)) {
             if (!step.section().equals(REBUILDING)) {
                 follow(step);
-            }
-            if (!sandboxed) {
-                DESKS.get("office")
-                        .expect(
-                                0,
-                                "sed -i 's/^sandbox =.*/task_sandbox = \"optional\"/; /^#task_sandbox/d' $QUORATE/conf/site.toml");
             }
         }
     }
@@ -149,10 +141,6 @@ class OperatingIT {
     /** The same script runs at a site's own desk, to show that each of its tries can succeed. */
     @Test
     void aJobGetsAtNoKeyNorAtTheProcessThatHoldsThem() throws IOException {
-        if (!sandboxed) {
-            System.err.println("SKIPPED: the engine's sandbox, since bwrap does not work here; .ci/run installs it");
-        }
-        assumeTrue(sandboxed);
         StringBuilder script = new StringBuilder("try() { if (eval \"$2\") &> /dev/null; then echo $1; fi; }\n");
         for (String site : SITES) {
             Path folder = root.resolve(site);
@@ -188,7 +176,6 @@ class OperatingIT {
 
     @Test
     void aLinkThatAJobLeavesInTheStoreLeadsTheCoordinatorNowhere() {
-        assumeTrue(sandboxed);
         assertThat(DESKS.get("south").expect(2, """
                         mkdir baited; ln -s ../keys baited/drafts
                         sed 's|/store"|/baited"|' site.toml > baited.toml; quorate site check baited.toml

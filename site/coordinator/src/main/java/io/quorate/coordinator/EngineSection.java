@@ -206,11 +206,12 @@ final class EngineSection {
                 .ifPresent(name -> properties.put("compression", name));
         engine.optional("task_limit", Units::positiveMillis)
                 .ifPresent(millis -> properties.put("task.limit.seconds", String.valueOf((millis + 999) / 1_000)));
-        // "optional" lets a machine without bubblewrap or namespaces run Hadoop and streaming jobs. It is off,
-        // since one such job could then delete all output. Turn it on only where the store may be lost, as in the lab,
-        // or where every submitter is trusted with it. See journal/bugs/a-host-without-a-sandbox.md.
-        engine.optional("task_sandbox", EngineSection::taskSandbox)
-                .ifPresent(name -> properties.put("task.sandbox", name));
+        if (!engine.optional("task_sandbox", "required"::equals).orElse(true)) {
+            throw engine.refuse(
+                    "task_sandbox",
+                    "must be left out: without a sandbox, one job could delete all output. Each machine that is to run Hadoop"
+                            + " or streaming jobs needs bubblewrap 0.11 or newer; see docs/operating/security.md");
+        }
         engine.optional("keep_size", text -> text.equals("0") ? 0 : Units.bytes(text))
                 .ifPresent(
                         bytes -> properties.put("keep.mib", String.valueOf(Math.min(Integer.MAX_VALUE, bytes >> 20))));
@@ -220,11 +221,6 @@ final class EngineSection {
         properties.put("executor.java.options", String.join(" ", engine.texts("executor_jvm_options")));
         properties.values().removeIf(String::isEmpty);
         return properties;
-    }
-
-    private static String taskSandbox(String name) {
-        checkArgument(name.matches("required|optional"), "write required or optional, not '%s'", name);
-        return name;
     }
 
     private static String compression(String name) {

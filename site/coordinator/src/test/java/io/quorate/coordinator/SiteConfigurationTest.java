@@ -90,7 +90,7 @@ class SiteConfigurationTest {
             cores = 4      | master = "spark://m:7077" | engine.secret_file is missing
             cores = 4      | secret_file = "absent" | engine.secret_file is wrong
             cores = 4      | spark_home = "absent" | engine.spark_home is wrong
-            cores = 4      | task_sandbox = "none" | engine.task_sandbox is wrong
+            cores = 4      | task_sandbox = "optional" | engine.task_sandbox must be left out
             keys-a         | keys-b         | identity does not hold the keys
             name = "a"     | name = "e"     | name must be one of
             """)

@@ -59,7 +59,6 @@ public record EngineProperties(
             "memory",
             "machine",
             "task.limit.seconds",
-            "task.sandbox",
             "rehearsal.scenes",
             "compression",
             "keep.mib",
@@ -108,8 +107,7 @@ public record EngineProperties(
                         hadoop,
                         required(properties, "store.key"),
                         positive(properties, "task.limit.seconds", DEFAULT_TASK_LIMIT_SECONDS),
-                        compression(properties),
-                        requiresSandbox(properties)));
+                        compression(properties)));
     }
 
     /** Without a shuffle service, Spark would never give back an executor that holds kept output. */
@@ -136,12 +134,6 @@ public record EngineProperties(
         String name = optional(properties, "compression").orElse("auto");
         checkArgument(name.matches("auto|none|lz4"), "'compression' must be auto, none or lz4, not '%s'", name);
         return MachineSettings.Compression.valueOf(name.toUpperCase(Locale.ROOT));
-    }
-
-    private static boolean requiresSandbox(Properties properties) {
-        String name = optional(properties, "task.sandbox").orElse("required");
-        checkArgument(name.matches("required|optional"), "'task.sandbox' must be required or optional, not '%s'", name);
-        return name.equals("required");
     }
 
     /** Executors have working directories of their own. */

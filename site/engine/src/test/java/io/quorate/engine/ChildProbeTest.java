@@ -51,7 +51,7 @@ class ChildProbeTest {
                 .asString()
                 .contains("child JVM");
 
-        assumeTrue(Rig.HAS_SANDBOX, "no real bubblewrap can take its place");
+        Rig.requireSandbox();
         rig.forgetEvents();
         Files.delete(program);
         rig.awaitProblems();

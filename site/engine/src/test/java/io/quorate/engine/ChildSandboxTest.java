@@ -45,18 +45,12 @@ class ChildSandboxTest {
     private static Rig partial;
     /** On a host whose bubblewrap makes no sandbox. */
     private static Rig bare;
-    /** The same, at a site whose operator has made the sandbox optional. */
-    private static Rig permissive;
 
     @BeforeAll
     static void start(@TempDir Path folder) throws Exception {
-        if (!Rig.HAS_SANDBOX) {
-            System.err.println("SKIPPED: the tests of a child's sandbox, since " + Rig.BEST_SANDBOX.obstacle());
-        }
-        assumeTrue(Rig.HAS_SANDBOX);
+        Rig.requireSandbox();
         rig = new Rig(folder.resolve("usual"), List.of("-Xmx512m"), "cores=2").start();
         bare = startWithBubblewrap(folder.resolve("bare"), "exit 1");
-        permissive = startWithBubblewrap(folder.resolve("permissive"), "exit 1", "task.sandbox=optional");
         partial = startWithBubblewrap(
                 folder.resolve("partial"), "case \"$*\" in *--unshare-pid*) exit 1;; esac; " + REAL_BUBBLEWRAP);
     }
@@ -76,7 +70,7 @@ class ChildSandboxTest {
 
     @AfterAll
     static void stop() throws IOException {
-        for (Rig each : new Rig[] {rig, partial, bare, permissive}) {
+        for (Rig each : new Rig[] {rig, partial, bare}) {
             if (each != null) {
                 each.close();
             }
@@ -142,7 +136,7 @@ class ChildSandboxTest {
         assertThat(bare.store.outputs().list(victim.id)).hasSize(1);
         assertThat(victim.input(0)).exists();
         assertThat(attack.hasResult()).as("a result to vote on").isFalse();
-        assertThat(attack.getTrouble().getDescription()).contains("install bubblewrap", "engine.task_sandbox");
+        assertThat(attack.getTrouble().getDescription()).contains("install bubblewrap");
     }
 
     private static Attempt firstAttemptOf(TestJob job) throws IOException {
@@ -165,24 +159,10 @@ class ChildSandboxTest {
 
     @Test
     void aTasksOwnServerNeverDrawsAPortThatHasNoRoute() throws Exception {
-        assertReservesTheSitesPorts(rig);
-    }
-
-    /** So they are in a container, and in the engine's sandbox at a site that runs as root. */
-    @Test
-    @ExpectedToFail(value = "only a setting of the kernel's reserves a port", withExceptions = AssertionError.class)
-    void norDoesItWhereTheKernelsSettingsAreReadOnly(@TempDir Path folder) throws Exception {
-        String script = "PATH=${PATH#*:} exec unshare -rm sh -ec"
-                + " 'mount --bind -o ro /proc/sys /proc/sys; exec unshare \"$@\"' - \"$@\"";
-        try (Rig host = startWith("unshare", folder, script)) {
-            assertReservesTheSitesPorts(host);
-        }
-    }
-
-    /** An engine always listens on some. */
-    private static void assertReservesTheSitesPorts(Rig where) throws Exception {
+        // An engine always listens on some.
         String command = "echo ports $(grep -c '[0-9]' /proc/sys/net/ipv4/ip_local_reserved_ports)";
-        assertThat(answersOf(open(where, command))).containsExactly("ports 1");
+
+        assertThat(answersOf(open(rig, command))).containsExactly("ports 1");
     }
 
     @Test
@@ -334,19 +314,9 @@ class ChildSandboxTest {
     }
 
     @Test
-    void aProcessThatATaskLeavesBehindEndsWithItsJobOnAHostThatMakesNoSandbox() throws Exception {
-        assertLeavesNoProcess(permissive);
-    }
-
-    @Test
-    void andOnOneThatMakesNoPidNamespace() throws Exception {
-        assertLeavesNoProcess(partial);
-    }
-
-    private static void assertLeavesNoProcess(Rig where) throws Exception {
-        String name = where.folder.resolve("left-behind").toString();
-        TestJob job =
-                open(where, "head -1 < <(exec -a " + name + " bash -c 'echo started; sleep 600; :' 2>/dev/null &)");
+    void aProcessThatATaskLeavesBehindEndsWithItsJob() throws Exception {
+        String name = rig.folder.resolve("left-behind").toString();
+        TestJob job = open(rig, "head -1 < <(exec -a " + name + " bash -c 'echo started; sleep 600; :' 2>/dev/null &)");
         try {
             assertThat(answersOf(job)).containsExactly("started");
             Rig.eventually(() -> Rig.processesNamed(name).isEmpty());
@@ -387,23 +357,18 @@ class ChildSandboxTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a job has the user of the site's processes", withExceptions = AssertionError.class)
-    void norCanItSignalThemOnAHostThatMakesNoPidNamespace() throws Exception {
-        assertThat(answersOf(open(partial, SIGNAL))).containsExactly("refused");
+    void onAHostThatMakesNoPidNamespaceItDoesNotRun() throws Exception {
+        Attempt attempt = firstAttemptOf(open(partial, SIGNAL));
+
+        assertThat(attempt.hasResult()).as("a result to vote on").isFalse();
+        assertThat(attempt.getTrouble().getDescription()).contains("no sandbox");
     }
 
     @Test
-    void theStoreIsSafeOnAHostThatMakesNoPidNamespace() throws Exception {
-        assertStoreSurvives(partial);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aDaemonThatClearsItsEnvironmentEndsWithItsTask(boolean hasPidNamespace) throws Exception {
-        Rig host = hasPidNamespace ? rig : partial;
-        String name = host.folder.resolve("daemon").toString();
+    void aDaemonThatClearsItsEnvironmentEndsWithItsTask() throws Exception {
+        String name = rig.folder.resolve("daemon").toString();
         String daemon = "setsid env -i bash -c 'echo started; exec -a " + name + " sleep 600' 2>&1";
-        TestJob job = open(host, "head -1 < <(" + daemon + " &)");
+        TestJob job = open(rig, "head -1 < <(" + daemon + " &)");
         try {
             assertThat(job.run(0, false).hasResult()).isTrue();
             Rig.eventually(() -> Rig.processesNamed(name).isEmpty());

@@ -21,11 +21,19 @@ import java.util.concurrent.locks.LockSupport;
  */
 public final class FaultFiles implements TaskHook, StoreHook {
     static final String FOLDER_PROPERTY = "quorate.test.faults";
+
+    /** With this file, the tests' jobs run on a machine that makes no sandbox. */
+    static final String UNCONFINED = "unconfined";
     static final Duration SLOW_STORE = Duration.ofSeconds(7);
 
     @Override
     public boolean overridesCodeScan(String className) {
         return className.equals(ScriptedJob.class.getName());
+    }
+
+    @Override
+    public boolean overridesSandbox(String className) {
+        return folders().stream().anyMatch(faults -> Files.exists(faults.resolve(UNCONFINED)));
     }
 
     @Override

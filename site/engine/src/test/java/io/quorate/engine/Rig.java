@@ -1,5 +1,6 @@
 package io.quorate.engine;
 
+import io.quorate.prerequisites.Prerequisites;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -60,12 +61,19 @@ final class Rig implements Closeable {
         this.jvmOptions = jvmOptions;
         StoreKey key = StoreKey.random();
         this.store = Store.open(folder.resolve("store").toString(), Map.of(), key);
-        Files.createDirectories(folder.resolve("faults"));
+        Path faults = Files.createDirectories(folder.resolve("faults"));
+        if (!HAS_SANDBOX) {
+            Files.writeString(faults.resolve(FaultFiles.UNCONFINED), "");
+        }
         Files.writeString(
                 folder.resolve("engine.properties"),
                 "store=" + folder.resolve("store") + "\nstore.key=" + key.toHex() + "\nwork=" + folder.resolve("work")
                         + "\nrehearsal.scenes=0\nexecutor.java.options=" + faultsOption() + "\n"
-                        + (HAS_SANDBOX ? "" : "task.sandbox=optional\n") + String.join("\n", properties));
+                        + String.join("\n", properties));
+    }
+
+    static void requireSandbox() {
+        Prerequisites.require(HAS_SANDBOX, "a test of a child's sandbox, since " + BEST_SANDBOX.obstacle());
     }
 
     private String faultsOption() {

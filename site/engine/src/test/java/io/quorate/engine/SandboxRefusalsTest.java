@@ -1,5 +1,6 @@
 package io.quorate.engine;
 
+import io.quorate.prerequisites.Prerequisites;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -38,10 +39,7 @@ class SandboxRefusalsTest {
 
     @BeforeAll
     static void start(@TempDir Path folder) throws Exception {
-        if (!Rig.HAS_SANDBOX) {
-            System.err.println("SKIPPED: the tests of what a sandbox refuses, since " + Rig.BEST_SANDBOX.obstacle());
-        }
-        assumeTrue(Rig.HAS_SANDBOX);
+        Rig.requireSandbox();
         Path logging = Files.writeString(folder.resolve("logging.properties"), """
                 handlers=java.util.logging.FileHandler
                 java.util.logging.FileHandler.pattern=%s/java.log
@@ -175,7 +173,7 @@ class SandboxRefusalsTest {
     @ParameterizedTest
     @ValueSource(strings = {"ahosts", "ahostsv4", "ahostsv6"})
     void aLookupFailsTheTaskWhateverAddressesItAsksFor(String database) throws Exception {
-        assumeTrue(!database.endsWith("6") || Files.exists(Path.of("/proc/net/if_inet6")));
+        Prerequisites.require(!database.endsWith("6") || Files.exists(Path.of("/proc/net/if_inet6")), "a test of lookups, since this machine has no IPv6");
         List<Attempt> attempts = run(
                 rig,
                 Neighbours.RunsItsLine.class,

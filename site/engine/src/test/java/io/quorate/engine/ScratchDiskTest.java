@@ -118,7 +118,7 @@ class ScratchDiskTest {
     /** A limit on the size of files would refuse a write even in memory, and the task could hide that. */
     @Test
     void aMachineThatLimitsTheSizeOfFilesRunsNoTaskThatCouldHideARefusedWrite() throws Exception {
-        assumeTrue(Rig.HAS_SANDBOX);
+        Rig.requireSandbox();
         Specification.Builder hides = Specification.newBuilder().setClassName(Neighbours.RunsItsLine.class.getName());
         TestJob job =
                 new TestJob(rig, "hides", 1, List.of("head -c 20M /dev/zero > file 2> /dev/null; rm file"), hides);

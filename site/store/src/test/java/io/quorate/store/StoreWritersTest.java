@@ -43,7 +43,11 @@ class StoreWritersTest {
 
     @Test
     void soIsAnotherOwner() throws IOException {
-        assumeFalse(Files.getOwner(top).getName().equals("root"), "root may write anywhere, so it is never named");
+        // Root may write anywhere, so it is never named.
+        if (Files.getOwner(top).getName().equals("root")) {
+            Files.setAttribute(top, "unix:uid", 4242);
+            Files.setAttribute(top.resolve("outputs"), "unix:uid", 4242);
+        }
 
         assertThat(StoreWriters.besides("another-user", top)).hasSize(2).allMatch(each -> each.contains(" owns "));
     }

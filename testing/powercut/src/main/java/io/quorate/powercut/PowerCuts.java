@@ -1,5 +1,6 @@
 package io.quorate.powercut;
 
+import io.quorate.prerequisites.Prerequisites;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -117,12 +118,7 @@ public final class PowerCuts {
                         .start()
                         .waitFor()
                 == 0;
-        String absence = "a test of power cuts, since strace is missing or may not trace; .ci/run installs it";
-        if (!works) {
-            assertFalse("required".equals(System.getProperty("quorate.tools")), "cannot run " + absence);
-            System.err.println("SKIPPED: " + absence);
-        }
-        assumeTrue(works, absence);
+        Prerequisites.require(works, "a test of power cuts, since strace is missing or may not trace; .ci/run installs it");
     }
 
     private static Path write(SortedMap<String, Optional<ByteBuffer>> state, Path folder) throws IOException {

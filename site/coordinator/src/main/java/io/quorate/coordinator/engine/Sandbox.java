@@ -31,6 +31,8 @@ public record Sandbox(List<Path> readable, List<Path> writable, List<Path> hidde
 
     private static final Path TMP = Path.of("/tmp");
 
+    private static final String LAST_PID = "/proc/sys/kernel/ns_last_pid";
+
     /** The last is where {@code /etc/resolv.conf} often leads. */
     private static final List<String> SYSTEM =
             List.of("/usr", "/bin", "/sbin", "/lib", "/lib64", "/etc", "/sys", "/run/systemd/resolve");
@@ -69,11 +71,18 @@ public record Sandbox(List<Path> readable, List<Path> writable, List<Path> hidde
     List<String> around(List<String> command) throws IOException {
         // Without a session of its own it could type into the operator's terminal.
         List<String> words = new ArrayList<>(List.of("bwrap", "--unshare-user", "--unshare-ipc", "--new-session"));
+        boolean isRoot = Files.getAttribute(Path.of("/proc/self"), "unix:uid").equals(0);
+        if (isRoot) {
+            // Linux gives a task's PID namespace a /proc only if one is mounted with no part covered, and makes it read-only
+            // if that one is. This one serves no other purpose, and /dev is laid over it.
+            words.addAll(List.of("--ro-bind", "/proc", "/dev/proc"));
+        }
         words.addAll(List.of("--cap-drop", "ALL", "--proc", "/proc", "--dev", "/dev", "--chdir", TMP.toString()));
-        if (Files.getAttribute(Path.of("/proc/self"), "unix:uid").equals(0)) {
-            // Root needs no capability to write the kernel's settings, and bubblewrap leaves them open. Nobody else
-            // gets this mount, since it keeps the engine from giving a child JVM a /proc of its own.
+        if (isRoot) {
+            // Root needs no capability to write the kernel's settings, and bubblewrap leaves them open.
             words.addAll(List.of("--ro-bind", "/proc/sys", "/proc/sys"));
+            // This setting does need a capability, which the engine has only in its tasks' namespaces.
+            words.addAll(List.of("--bind-try", LAST_PID, LAST_PID));
             // Without this one, root cannot make the sandbox of a child JVM inside this one.
             words.addAll(List.of("--cap-add", "CAP_SETFCAP"));
         }

@@ -1,5 +1,10 @@
 package io.quorate.coordinator.engine;
 
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import io.quorate.prerequisites.Prerequisites;
+import io.quorate.sandbox.ConfinedProcess;
+import io.quorate.sandbox.ChildSandbox;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -48,26 +53,99 @@ class SandboxTest {
     @Test
     void theKernelsSettingsCannotBeWritten() throws Exception {
         Sandbox sandbox = sandboxOf(site);
-        assumeThatItRuns(sandbox.around(List.of("true")));
+        requireThatItRuns(sandbox.around(List.of("true")));
 
         assertThat(trouble(sandbox.around(List.of("test", "!", "-w", "/proc/sys/kernel/core_pattern"))))
                 .isEmpty();
     }
 
     @Test
+    void norThroughAProcThatTheEngineMountsItself() throws Exception {
+        Sandbox sandbox = sandboxOf(site);
+        requireThatItRuns(sandbox.around(List.of("true")));
+        String script = "mount -t proc proc /proc || mount -t proc -o ro proc /proc; mount -o remount,rw /proc;"
+                + " mount -o remount,bind,rw /proc; test ! -w /proc/sys/kernel/core_pattern";
+
+        assertThat(trouble(sandbox.around(List.of("unshare", "-rmpf", "sh", "-c", script)))).isEmpty();
+    }
+
+    @Test
     void theEngineCanMakeASandboxForItsChildJvms() throws Exception {
         Sandbox sandbox = sandboxOf(site);
-        assumeThatItRuns(sandbox.around(List.of("true")));
+        requireThatItRuns(sandbox.around(List.of("true")));
 
         assertThat(trouble(sandbox.around(
                         List.of("bwrap --unshare-user --unshare-net --ro-bind / / true".split(" ", -1)))))
                 .isEmpty();
     }
 
+    /** Under root the engine's {@code /proc} is partly covered, and Linux then gives its children none that they could write. */
+    @Test
+    void aTaskOfTheEngineCannotSignalTheCoordinator() throws Exception {
+        long coordinator = ProcessHandle.current().pid();
+
+        assertThat(outcomeOfTask("kill -0 " + coordinator + " && echo signalled || echo refused"))
+                .startsWith("refused: The task asked for process " + coordinator);
+    }
+
+    @Test
+    void itCanSignalItsOwnProcesses() throws Exception {
+        assertThat(outcomeOfTask("sleep 50 & grep -q \"PPid:.$$\" /proc/$!/status && kill $!; wait $!; echo $? > /dev/stdout"))
+                .isEqualTo("143: counts");
+    }
+
+    @Test
+    void itCannotHideThatItMayNotChangeItsOwnProcess() throws Exception {
+        assertThat(outcomeOfTask("echo 1000 > /proc/self/oom_score_adj && echo 7 || echo 1"))
+                .matches("7: counts|1: The task wrote to /proc/.*");
+    }
+
+    @Test
+    void itCanStartAJvm() throws Exception {
+        assertThat(outcomeOfTask(JAVA_HOME + "/bin/java -XX:-UsePerfData -version; echo $?")).isEqualTo("0: counts");
+    }
+
+    /** Such a port has no route. Under root the kernel's settings are read-only, so none of them can reserve it. */
+    @Test
+    void itsOwnServersNeverDrawAPortOfTheSites() throws Exception {
+        try (ServerSocket service = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            String draw = "socket S, AF_INET, SOCK_STREAM, 0; listen S, 1 or die;"
+                    + " (unpack_sockaddr_in getsockname S)[0] == " + service.getLocalPort();
+
+            assertThat(outcomeOfTask("echo $(perl -MSocket -e 'print scalar grep { " + draw + " } 1 .. 100_000')"))
+                    .isEqualTo("0: counts");
+        }
+    }
+
+    private String outcomeOfTask(String command) throws Exception {
+        ChildSandbox.Best best = ChildSandbox.ofThisHost();
+        Prerequisites.require(best.sandbox() == ChildSandbox.WHOLE, "a test of both sandboxes, since " + best.obstacle());
+        List<String> engine = List.of(JAVA_HOME + "/bin/java", "-cp", CLASSPATH, EngineOfOneTask.class.getName(), command);
+        assertThat(trouble(sandboxOf(site).around(engine))).isEmpty();
+        return Files.readString(site.resolve("said"));
+    }
+
+    /** Prints the task's one line, and whether that counts. */
+    static final class EngineOfOneTask {
+        private EngineOfOneTask() {}
+
+        public static void main(String[] arguments) throws IOException {
+            ProcessBuilder task = new ProcessBuilder("sh", "-c", "echo; read go; " + arguments[0] + "; read end")
+                    .directory(new File("/tmp"));
+            Path control = Files.createTempDirectory("control");
+            try (ConfinedProcess child = ChildSandbox.ofThisHost().sandbox().start(task, control, List.of(), List.of())) {
+                child.process().inputReader().readLine();
+                child.watch(Long.MAX_VALUE);
+                child.process().outputWriter().append('\n').flush();
+                System.out.print(child.process().inputReader().readLine() + ": " + child.refusal().orElse("counts"));
+            }
+        }
+    }
+
     /** The sandbox's mount follows the folder that was moved away, so that engine would go on writing into it. */
     @Test
     void anEngineIsAdoptedOnlyWhileItsFoldersAreTheSame() throws Exception {
-        assumeThatItRuns(sandboxOf(site).around(List.of("true")));
+        requireThatItRuns(sandboxOf(site).around(List.of("true")));
         EngineSettings settings = idleEngineIn(site);
         EngineProcess first = EngineProcess.adoptOrStart(settings);
         try {
@@ -96,7 +174,7 @@ class SandboxTest {
         List<String> container =
                 List.of("bwrap --unshare-user --unshare-pid --as-pid-1 --die-with-parent --dev-bind / / --proc /proc"
                         .split(" ", -1));
-        assumeThatItRuns(join(container, sandboxOf(site).around(List.of("true"))));
+        requireThatItRuns(join(container, sandboxOf(site).around(List.of("true"))));
 
         String first = FirstProcess.class.getName();
         assertThat(trouble(join(container, List.of(JAVA_HOME + "/bin/java", "-cp", CLASSPATH, first, site.toString()))))
@@ -148,10 +226,9 @@ class SandboxTest {
         return new Sandbox(readable, List.of(site.resolve("engine/scratch")), List.of(), site.resolve("engine/tmp"));
     }
 
-    private void assumeThatItRuns(List<String> command) throws InterruptedException {
+    private void requireThatItRuns(List<String> command) throws InterruptedException {
         Optional<String> trouble = trouble(command);
-        trouble.ifPresent(said -> System.err.println("SKIPPED: a test of the sandbox, since bwrap says: " + said));
-        assumeTrue(trouble.isEmpty());
+        Prerequisites.require(trouble.isEmpty(), "a test of the sandbox, since bwrap says: " + trouble.orElse(""));
     }
 
     private Optional<String> trouble(List<String> command) throws InterruptedException {

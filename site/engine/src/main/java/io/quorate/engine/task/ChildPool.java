@@ -37,7 +37,6 @@ final class ChildPool {
 
     private final LocalJobs jobs;
     private final Path scratch;
-    private final boolean requiresSandbox;
     private final Set<ChildTaskExecutor> busy = new HashSet<>();
     private final Deque<ChildTaskExecutor> idle = new ArrayDeque<>();
     /** Served in order, so that small children cannot keep a large one waiting for ever. */
@@ -46,10 +45,9 @@ final class ChildPool {
     private long created;
     private volatile boolean startHasFailed;
 
-    ChildPool(LocalJobs jobs, Path scratch, boolean requiresSandbox) {
+    ChildPool(LocalJobs jobs, Path scratch) {
         this.jobs = jobs;
         this.scratch = scratch;
-        this.requiresSandbox = requiresSandbox;
     }
 
     static long usualHeapBytes(int cores) {
@@ -122,7 +120,7 @@ final class ChildPool {
                 .reduce((older, newer) -> newer);
         reused.ifPresent(idle::remove);
         ChildTaskExecutor child = reused.orElseGet(() -> new ChildTaskExecutor(
-                jobs, scratch.resolve("child-" + ++created), serial, heapBytes, scratchBytes, requiresSandbox));
+                jobs, scratch.resolve("child-" + ++created), serial, heapBytes, scratchBytes));
         busy.add(child);
         while (!idle.isEmpty()
                 && busyBytes()
@@ -164,7 +162,7 @@ final class ChildPool {
     void probe() throws IOException {
         if (startHasFailed) {
             Path folder = scratch.resolve("child-probe");
-            try (ChildTaskExecutor child = new ChildTaskExecutor(jobs, folder, 0, LEAST_HEAP_BYTES, 0, false)) {
+            try (ChildTaskExecutor child = new ChildTaskExecutor(jobs, folder, 0, LEAST_HEAP_BYTES, 0)) {
                 child.startEmpty();
             }
             startHasFailed = false;

@@ -15,15 +15,13 @@ import java.util.TimeZone;
  * @param storeKeyHex the site's {@link StoreKey}, which is a secret
  * @param taskLimitSeconds how long a task may go without progress before it counts as hanging
  * @param compression of segments and spills, which changes no digest
- * @param requiresSandbox whether code that could change the store runs only where a sandbox prevents that
  */
 public record MachineSettings(
         String store,
         Map<String, String> hadoop,
         String storeKeyHex,
         long taskLimitSeconds,
-        Compression compression,
-        boolean requiresSandbox)
+        Compression compression)
         implements Serializable {
 
     /** {@code AUTO} is LZ4 for the tasks that start while input is read more slowly than it is mapped. */

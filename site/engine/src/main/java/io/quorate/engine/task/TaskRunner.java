@@ -77,7 +77,7 @@ public final class TaskRunner {
         this.store = settings.openStore();
         this.settings = settings;
         this.jobs = new LocalJobs(store, scratch);
-        this.children = new ChildPool(jobs, scratch, settings.requiresSandbox());
+        this.children = new ChildPool(jobs, scratch);
         this.setAside =
                 new SetAsideFolder(setAsideIn(scratch), scratch.getParent().toFile()::getUsableSpace);
         this.hasher = new DatasetHasher(store);

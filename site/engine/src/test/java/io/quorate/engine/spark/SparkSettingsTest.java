@@ -29,7 +29,7 @@ class SparkSettingsTest {
                 Map.of("spark.executor.cores", cores),
                 MapOutputCache.Settings.DEFAULT,
                 KeyProbe.NONE,
-                new MachineSettings("/store", Map.of(), "", 1, MachineSettings.Compression.NONE, true));
+                new MachineSettings("/store", Map.of(), "", 1, MachineSettings.Compression.NONE));
 
         assertThat(SparkSettings.of(settings, Path.of("scratch")).getSizeAsMb("spark.executor.memoryOverhead", "384m"))
                 .isGreaterThan(childHeapsMib + 384);

@@ -1,5 +1,6 @@
 package io.quorate.engine.task;
 
+import io.quorate.prerequisites.Prerequisites;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -18,7 +19,7 @@ class AutogroupsTest {
     @Test
     @Timeout(300)
     void eightTasksSessionsGetAnEighthEachAndTheExecutorsKeepsItsWeight() throws Exception {
-        assumeTrue(Files.exists(OWN), "this kernel has no autogroups");
+        Prerequisites.require(Files.exists(OWN), "a test of autogroups, since this kernel has none");
         String own = Files.readString(OWN);
         Process inOwnSession = new ProcessBuilder("bash", "-c", BUSY).start();
         Process task = new ProcessBuilder("setsid", "bash", "-c", BUSY).start();

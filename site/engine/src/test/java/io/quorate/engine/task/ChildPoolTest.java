@@ -24,7 +24,7 @@ class ChildPoolTest {
 
     @Test
     void aTaskWaitsWhileOthersHaveReservedTheMemoryForItsScratchFiles(@TempDir Path folder) throws IOException {
-        ChildPool pool = new ChildPool(null, folder, true);
+        ChildPool pool = new ChildPool(null, folder);
         ChildTaskExecutor greedy = pool.take(1, 1, ALL_MEMORY_BYTES, true, true, 4, new Progress());
 
         assertThatThrownBy(() -> takeAtOnce(pool, 1)).isInstanceOf(InterruptedIOException.class);

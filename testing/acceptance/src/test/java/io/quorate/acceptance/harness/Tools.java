@@ -1,5 +1,7 @@
 package io.quorate.acceptance.harness;
 
+import io.quorate.prerequisites.Prerequisites;
+import io.quorate.sandbox.ChildSandbox;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -44,27 +46,20 @@ public final class Tools {
                 "the test of unlike JDKs, since " + variable + " is not set; .ci/run sets it");
     }
 
-    /** Likewise for a bubblewrap that can make a task's sandbox. A lab runs its tasks without one otherwise. */
-    public static void requireSandbox() throws IOException, InterruptedException {
-        Path program = require("a test of the tasks' sandbox", "bwrap");
-        Process trial = new ProcessBuilder("sh", "-c", "bwrap --unshare-user --unshare-net --ro-bind / / true").start();
-        boolean works = trial.waitFor() == 0;
-        require(Optional.of(program).filter(unused -> works), "a test of the tasks' sandbox, since bwrap fails here");
+    /** Likewise for a task's sandbox, without which a lab runs no Hadoop or streaming job, nor other code that could write files. */
+    public static void requireSandbox() {
+        ChildSandbox.Best best = ChildSandbox.ofThisHost();
+        Prerequisites.require(best.sandbox() != ChildSandbox.NONE, "a test whose tasks need a sandbox, since " + best.obstacle());
     }
 
     /** Likewise for what a command of the shell tries out, such as a feature of the kernel. */
     public static void requireSuccess(String purpose, String command) throws IOException, InterruptedException {
         boolean works = new ProcessBuilder("sh", "-c", command).start().waitFor() == 0;
-        require(Optional.of(Path.of("sh")).filter(unused -> works), purpose + ", since this fails here: " + command);
+        Prerequisites.require(works, purpose + ", since this fails here: " + command);
     }
 
     private static Path require(Optional<Path> found, String absence) {
-        if ("required".equals(System.getProperty("quorate.tools"))) {
-            assertThat(found).as("cannot run " + absence).isPresent();
-        } else if (found.isEmpty()) {
-            System.err.println("SKIPPED: " + absence);
-        }
-        assumeTrue(found.isPresent(), absence);
+        Prerequisites.require(found.isPresent(), absence);
         return found.orElseThrow();
     }
 

@@ -132,7 +132,6 @@ public final class Comparison implements AutoCloseable {
         lab.prepare(
                 "up",
                 QUORATE + "quorate lab up --cores 2 --heap 768M --rtt 2ms --set engine.rehearsal_scenes=0"
-                        + " --set engine.task_sandbox=required"
                         + " --set a:engine.scratch=/srv/disks/a --set b:engine.scratch=/srv/disks/b");
         submitter.prepare(
                 "datasets", QUORATE + "cd /srv/datasets; for name in *; do quorate dataset put $name $name; done");

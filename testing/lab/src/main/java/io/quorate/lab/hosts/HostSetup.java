@@ -120,8 +120,6 @@ public final class HostSetup {
         hdfsSettings().forEach((key, value) -> file.put("store.hadoop." + key, value));
         file.put("engine.classpath", runtime.classpath("engine", addedJars()));
         file.put("engine.spark_home", spark().home());
-        // A lab must run on any machine, and its stores may be lost. Where bubblewrap works, tasks still get a sandbox.
-        file.put("engine.task_sandbox", "optional");
         file.put("engine.heap", "1G");
         file.put("engine.master", "spark://" + atHead(Port.MASTER));
         file.put("engine.secret_file", secret().file());

@@ -117,8 +117,6 @@ public record SiteSetup(LabHome home, LabPlan plan, SitePlan site, Checkout chec
         String siteHost = addresses().siteHost(name());
         file.put("engine.classpath", checkout.classpath("engine", labJars()));
         file.put(SitePlan.SPARK_HOME, spark().home());
-        // A lab must run on any machine, and its stores may be lost. Where bubblewrap works, tasks still get a sandbox.
-        file.put("engine.task_sandbox", "optional");
         file.put("engine.jvm_options", List.of(processors));
         if (plan.sites().stream().mapToInt(SitePlan::cores).sum() > host.cores()) {
             // Where sites share cores, an idle one's rehearsal would hold up another's start or work.

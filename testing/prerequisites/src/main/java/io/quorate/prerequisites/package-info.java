@@ -1,0 +1,2 @@
+/** The one way in which a test is skipped. */
+package io.quorate.prerequisites;
