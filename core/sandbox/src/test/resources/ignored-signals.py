@@ -116,8 +116,9 @@ def check_timeouts():
 
 cause = globals()[sys.argv[1]]
 sleeper = subprocess.Popen('cat', stdin=subprocess.PIPE)
-signal.signal(signal.SIGALRM, signal.SIG_IGN)
 start(stay_busy)
+if cause is timer_ends:
+    signal.signal(signal.SIGALRM, signal.SIG_IGN)
 for turn in range(4):
     writes = 3 * [lambda sink: os.write(sink.fileno(), DATA), lambda sink: os.writev(sink.fileno(), BUFFERS)]
     check_sends(pipe, *writes)

@@ -21,9 +21,7 @@ final class ExposedMachines {
 
     static Optional<String> exposingStore(SiteView view) {
         return namesOf(view, MachineView::getExposesStore)
-                .map(
-                        names -> "tasks have no sandbox on " + names
-                                + ": Hadoop and streaming jobs cannot run there");
+                .map(names -> "tasks have no sandbox on " + names + ": Hadoop and streaming jobs cannot run there");
     }
 
     private static Optional<String> namesOf(SiteView view, Predicate<MachineView> which) {

@@ -127,8 +127,7 @@ class DoctorFindingsTest {
 
         assertThat(DoctorFindings.warnings(new Upkeep.Checkups(new TreeMap<>(Map.of("a", a)), new TreeMap<>())))
                 .map(DoctorFindings.Problem::finding)
-                .containsExactly(
-                        "at site a, tasks have no sandbox on two: Hadoop and streaming jobs cannot run there");
+                .containsExactly("at site a, tasks have no sandbox on two: Hadoop and streaming jobs cannot run there");
     }
 
     private List<DoctorFindings.Problem> diagnose() {

@@ -1,9 +1,7 @@
 package io.quorate.trial;
 
-import io.quorate.prerequisites.Prerequisites;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.quorate.api.AdapterContext;
 import io.quorate.api.Bytes;
@@ -11,6 +9,7 @@ import io.quorate.api.Job;
 import io.quorate.api.Parameters;
 import io.quorate.api.Plan;
 import io.quorate.api.Round;
+import io.quorate.prerequisites.Prerequisites;
 import io.quorate.sandbox.ChildSandbox;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -47,7 +46,8 @@ class TrialChildTest {
 
     private static Verdict inSandbox(Trial trial) throws IOException {
         ChildSandbox.Best best = ChildSandbox.ofThisHost();
-Prerequisites.require(best.sandbox() != ChildSandbox.NONE, "a test of a trial's sandbox, since " + best.obstacle());
+        Prerequisites.require(
+                best.sandbox() != ChildSandbox.NONE, "a test of a trial's sandbox, since " + best.obstacle());
         return trial.runApart(warning -> {
             throw new AssertionError(warning);
         });

@@ -104,7 +104,9 @@ public enum ChildSandbox {
 
     /** Root needs no capability to write the kernel's settings, and bubblewrap leaves them open. */
     private List<String> kernelFolders() {
-        return this == READ_ONLY_PROC ? List.of("--dev", "/dev", "--ro-bind", "/proc", "/proc") : List.of("--dev", "/dev", "--proc", "/proc", "--ro-bind", "/proc/sys", "/proc/sys");
+        return this == READ_ONLY_PROC
+                ? List.of("--dev", "/dev", "--ro-bind", "/proc", "/proc")
+                : List.of("--dev", "/dev", "--proc", "/proc", "--ro-bind", "/proc/sys", "/proc/sys");
     }
 
     /**
@@ -117,14 +119,25 @@ public enum ChildSandbox {
      */
     public ConfinedProcess start(ProcessBuilder builder, Path control, List<Path> shared, List<Path> scratch)
             throws IOException {
+        return start(builder, control, shared, scratch, List.of());
+    }
+
+    /** The same, with files that the command cannot open. */
+    public ConfinedProcess start(
+            ProcessBuilder builder, Path control, List<Path> shared, List<Path> scratch, List<Path> secrets)
+            throws IOException {
         if (this == NONE) {
             return new ConfinedProcess(startLasting(builder), Optional.empty());
         }
         PrivateNetwork network = PrivateNetwork.besideThisHost();
         Overlays overlays = new Overlays(Mounts.read(), WritablePlaces.recent());
         List<String> mounts = mounts(overlays, shared, scratch);
-        mounts.addAll(SiteSockets.mounts(overlays));
+        SiteSockets sockets = new SiteSockets();
+        mounts.addAll(sockets.mounts(overlays));
         mounts.addAll(HostNames.mounts(control));
+        for (Path secret : secrets) {
+            mounts.addAll(List.of("--ro-bind", "/dev/null", secret.toRealPath().toString()));
+        }
         Path script = control.resolve("prepare");
         List<String> command = namespaces(". " + ShellQuoting.quoted(script) + "\n");
         command.addAll(mounts);
@@ -133,14 +146,13 @@ public enum ChildSandbox {
         command.addAll(builder.command());
         Keeper keeper = new Keeper();
         try {
-            keeper.note(overlays);
+            keeper.note(overlays, sockets, network);
             Files.writeString(
                     script, ScratchMemory.MOUNT + overlays.script() + network.script() + Keeper.filterScript());
             OwnNumbers numbers = OwnNumbers.besideThisHost();
             Process process = startLasting(builder.command(command));
             keeper.trace(process, numbers, this == READ_ONLY_PROC);
-            return new ConfinedProcess(
-                    process, Optional.of(new ConfinedProcess.Services(network, overlays, keeper)));
+            return new ConfinedProcess(process, Optional.of(new ConfinedProcess.Services(network, overlays, keeper)));
         } catch (IOException e) {
             keeper.close();
             throw e;

@@ -43,8 +43,9 @@ record Encounter(Kind kind, String what) {
      * @throws IOException if a new sandbox would serve the task, so that its outcome only does not count
      */
     Optional<String> refusal() throws IOException {
-        if (kind == Kind.SOCKET && (what.isEmpty() || Overlays.isTemporary(what))) {
-            return Optional.of(RefusedConnections.REASON);
+        if (kind == Kind.SOCKET && !SiteSockets.isHarmless(what)) {
+            return Optional.of(
+                    RefusedConnections.REASON + (what.isEmpty() ? "" : " It called the socket " + what + "."));
         }
         String cutOff = ", which its sandbox cuts off. Ship what it needs with the job.";
         String useACopy = " Work on a copy in $TMPDIR.";
@@ -57,7 +58,7 @@ record Encounter(Kind kind, String what) {
             case FOREIGN -> "ran a 32-bit program, whose calls its sandbox cannot follow. Ship a 64-bit one.";
             case UNSEEN ->
                 "called " + what + " in a way that its sandbox cannot follow. It may not trace, mount, watch the site's"
-                        + " files, forbid reading its memory, or use a path of over 4,096 bytes.";
+                        + " files, forbid reading its memory, read signals that it has not blocked, or use a path of over 4,096 bytes.";
             case WRITE -> "wrote to " + what + ", which the site's user may and its sandbox cannot." + useACopy;
             case SEARCH ->
                 "searched the machine's " + what + ", as ps, pgrep and ss do. It cannot see a service of the site's."

@@ -12,7 +12,6 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -53,7 +52,9 @@ final class Keeper implements Closeable {
     }
 
     /** Notes how the machine looks. To be called before the sandbox is built from that. */
-    void note(Overlays overlays) throws IOException {
+    void note(Overlays overlays, SiteSockets sockets, PrivateNetwork network) throws IOException {
+        request("reachable", sockets.reachable());
+        request("ports", network.servicesAtRandomPorts());
         request("own", overlays.ownFolders());
         request("rebuilt", overlays.rebuiltFolders());
         request("fixed", overlays.fixedNames());

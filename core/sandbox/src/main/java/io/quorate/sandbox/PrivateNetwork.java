@@ -1,7 +1,6 @@
 package io.quorate.sandbox;
 
 import com.google.common.base.CharMatcher;
-import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -46,14 +45,14 @@ record PrivateNetwork(List<Integer> services) {
                 .anyMatch(port -> port < FIRST_RANDOM_PORT && !services.contains(port));
     }
 
-    /**
-     * For the outer layer. With no address but the usual ones, the C library gives some lookups up without a packet. The
-     * ports are reserved so that no socket of the child's gets one by chance, unless the kernel's settings are read-only.
-     */
+    /** The {@link Keeper} binds these in the child's network, so that no socket of the child's gets one by chance. */
+    List<Integer> servicesAtRandomPorts() {
+        return services.stream().filter(port -> port >= FIRST_RANDOM_PORT).toList();
+    }
+
+    /** For the outer layer. With no address but the usual ones, the C library gives some lookups up without a packet. */
     String script() {
-        return "{ echo " + Joiner.on(',').join(services)
-                + " > /proc/sys/net/ipv4/ip_local_reserved_ports; } 2> /dev/null || :\n"
-                + batch("-4", "127.0.0.2/8")
+        return batch("-4", "127.0.0.2/8")
                 + (Files.exists(Path.of("/proc/net/if_inet6")) ? batch("-6", "fd00::2/128") : "");
     }
 

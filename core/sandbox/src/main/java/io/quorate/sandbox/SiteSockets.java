@@ -15,24 +15,47 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The Unix sockets of the machine's services, which an overlay cuts off. Those that are there as a sandbox starts are put
- * back, since a JVM may need one to look its user up. But by a socket in a temporary folder one attaches to a JVM. A call to
- * such a socket is an {@link Encounter}, as is one to an abstract socket or a later one.
+ * The Unix sockets of the machine's services. Many obey the site's user, as systemd's, Docker's and a JVM's do, so a task
+ * reaches only those that are known to answer lookups or to take a log. An overlay cuts a socket off, so those are put back
+ * as a sandbox starts, and the others that no overlay hides are covered. A call to one of the others, or to an abstract
+ * socket, is an {@link Encounter}.
  */
 final class SiteSockets {
     /** A line of {@code /proc/net/unix}. */
     private static final Pattern FILE = Pattern.compile("(?md)^(?:\\S+ ){6} *\\d+ (/.*)$");
 
-    private SiteSockets() {}
+    /** Those of nscd, nslcd, SSSD, Winbind, and of systemd's users, resolver and journal. */
+    private static final Pattern HARMLESS = Pattern.compile("(/var)?/run/(nscd|nslcd)/socket|/var/lib/sss/pipes/nss"
+            + "|(/var)?/run/(samba/)?winbindd/pipe"
+            + "|/run/systemd/(userdb/[^/]+|resolve/io\\.systemd\\.Resolve|journal/(socket|stdout|dev-log))");
+
+    private final Set<Path> files;
+
+    SiteSockets() throws IOException {
+        files = files();
+    }
+
+    /** @param path without links */
+    static boolean isHarmless(String path) {
+        return HARMLESS.matcher(path).matches();
+    }
+
+    List<String> reachable() {
+        return files.stream()
+                .map(Path::toString)
+                .filter(SiteSockets::isHarmless)
+                .toList();
+    }
 
     /** Returns options of bubblewrap's. */
-    static List<String> mounts(Overlays overlays) throws IOException {
+    List<String> mounts(Overlays overlays) {
         List<String> options = new ArrayList<>();
-        for (Path socket : files()) {
-            boolean isTemporary = Overlays.isTemporary(socket.toString());
-            if (isTemporary ? !overlays.replaces(socket) : Overlays.isShown(socket)) {
-                options.addAll(
-                        List.of("--ro-bind-try", isTemporary ? "/dev/null" : socket.toString(), socket.toString()));
+        for (Path socket : files) {
+            String path = socket.toString();
+            if (isHarmless(path)) {
+                options.addAll(List.of("--ro-bind-try", path, path));
+            } else if ((Overlays.isShown(socket) || Overlays.isTemporary(path)) && !overlays.replaces(socket)) {
+                options.addAll(List.of("--ro-bind-try", "/dev/null", path));
             }
         }
         return options;

@@ -29,6 +29,8 @@ sub prepare_pid_namespace {
 
 my %verbs = (
     own => sub { $is_own{$_} = 1 for @_ },
+    reachable => sub { $is_reachable{$_} = 1 for @_ },
+    ports => sub { @ports_of_the_site = @_ },
     rebuilt => sub { $is_rebuilt{$_} = 1 for @_ },
     fixed => sub { $fixed{$_} = on_machine($_) for @_ },
     copied => sub { $copied{$_} = status(".$_")->{version} for @_ },
@@ -46,6 +48,7 @@ my %verbs = (
         $inner_process = call(pidfd_open => 0 + $pid, 0);
         opendir my $machine, '.' or die "/: $!\n";
         join_outer_layer();
+        hold_ports();
         call(setns => $inner_process, $NAMESPACE{mount}) == 0 && chdir $machine or die "setns: $!\n";
         settle_ownership();
         # The site may have deleted a folder since.
@@ -83,7 +86,8 @@ sub serve_stops {
         } else {
             before_reaping($pid);
             call(waitid => 1, $pid, $child, $ALL_WITHOUT_WAITING | $ENDS, 0);
-            delete $_->{$pid} for \(%at_the_end, %waiting, %process_of, %is_to_stop, %registers_when_stopped, %unfinished, %waits_since);
+            delete $_->{$pid} for \(%at_the_end, %waiting, %process_of, %is_to_stop, %registers_when_stopped, %unfinished, %waits_since,
+                %may_ignore_a_timer);
         }
     }
     for (@stopped) {

@@ -1,6 +1,7 @@
 # The site's locks, processes, sockets and shared memory, which the keeper asks the machine about.
 my ($WAIT, $F_OFD_GETLK, $F_OFD_SETLKW, $NETLINK_SOCK_DIAG, $NEW_LISTENER) = (-1, 36, 38, 4, 8);
-my ($first_number, $last_number, %is_own_object);
+my ($CLONE_FILES, $SOCK_CLOEXEC) = (0x400, 0x80000);
+my ($first_number, $last_number, %is_own_object, %is_reachable, @ports_of_the_site);
 
 # A file in an overlay has locks of its own, so the machine's file is asked first.
 sub original_of {
@@ -56,11 +57,13 @@ sub search {
 
 sub ask_for_sockets { return as_int($_[1]) == $NETLINK_SOCK_DIAG ? search('sockets') : () }
 
+sub is_process_of_the_site { return !exists $process_of{$_[0]} && status_of_thread(@_)->{Tgid} == $_[0] }
+
 # The task's processes have the numbers of OwnNumbers.java, until it has used those up. A negative number names a group.
 sub seek_process {
     my $number = abs as_int(@_);
-    return if $number <= 1 || -e "/proc/$number";
     my $was_its_own = $number >= $first_number && $number <= $last_number;
+    return $was_its_own && is_process_of_the_site($number) ? meet(CHANGED => "/proc/$number") : () if $number <= 1 || -e "/proc/$number";
     return -e "proc/$number" ? meet(CHANGED => "/proc/$number") : () if $was_its_own;
     my $has_used_them_up = succeeds_inside(sub { $$ < $first_number || $$ > $last_number });
     return $has_used_them_up && !-e "proc/$number" ? () : meet(PROCESS => $number);
@@ -68,6 +71,26 @@ sub seek_process {
 
 # The first process is bubblewrap's. Libraries read its control group, which is the site's, to tell a container.
 sub check_process_name { return $_[0] =~ m{^/proc/(\d+)\z} ? seek_process($1) : $_[0] =~ m{^/proc/1/(?!cgroup\z)} && search('processes') }
+
+# The keeper could not come back from the task's network, so a process that shares its descriptors makes the sockets.
+sub hold_ports {
+    my $child = call(clone => $CLONE_FILES | $SIGCHLD, 0, 0, 0, 0);
+    if (!$child) {
+        call(setns => $inner_process, $NAMESPACE{net}) == 0 or call(exit => 1);
+        for my $port (@ports_of_the_site) {
+            for my $type (SOCK_STREAM | $SOCK_CLOEXEC, SOCK_DGRAM | $SOCK_CLOEXEC) {
+                binds(AF_INET6, $type, pack_sockaddr_in6($port, Socket::IN6ADDR_ANY)) or binds(AF_INET, $type, pack_sockaddr_in($port, INADDR_ANY));
+            }
+        }
+        call(exit => 0);
+    }
+    $child > 0 && waitpid($child, 0) && !$? or die "it cannot enter the task's network\n";
+}
+
+sub binds {
+    my ($family, $type, $address) = @_;
+    return call(bind => call(socket => $family, $type, 0), $address, length $address) == 0;
+}
 
 sub unix_address {
     my ($address, $length) = @_;
@@ -88,12 +111,12 @@ sub call_socket {
     my $name = unix_address(@_) or return;
     return is_abstract_of_the_site($name) ? meet(SOCKET => '') : () if $name =~ /^\0/;
     my $path = follow($AT_FDCWD, unpack 'Z*', $name);
-    is_cut_off($path, S_IFSOCK) or return;
+    return if !is_shown($path) || !-S ".$path" || $is_reachable{$path} && !is_cut_off($path, S_IFSOCK);
     # The service notices nothing of this, whatever its type.
     socket my $probe, AF_UNIX, SOCK_DGRAM, 0 or die "socket: $!\n";
     sysopen my $file, ".$path", $O_PATH or return;
     my $is_served = connect($probe, pack_sockaddr_un('proc/self/fd/' . fileno $file)) || $! == EPROTOTYPE;
-    return $is_served ? meet(SOCKET => $path) : ();
+    return $is_served ? meet(SOCKET => $path) // ECONNREFUSED : ();
 }
 
 sub send_message { return call_socket(unpack 'Q L', memory_of(@_, 12)) }

@@ -1,13 +1,18 @@
 # Linux wakes a traced thread even for a signal that it ignores, such as that of a child's end. That must not show.
 # The thread that is woken need not be the one that takes the signal, so all are watched while one may be on its way.
-my ($SIGTRAP, $SIGPIPE, $SIGCHLD, $SIGXFSZ, $STOP_SIGNALS, $IGNORED_BY_DEFAULT) = (5, 13, 17, 25, 0x3c0000, 0x8430000);
+my ($SIGTRAP, $SIGPIPE, $SIGXFSZ, $STOP_SIGNALS, $IGNORED_BY_DEFAULT) = (5, 13, 25, 0x3c0000, 0x8430000);
 my ($EVENT_SECCOMP, $EVENT_STOP, $AT_A_CALL) = (7, 128, 0x85);
 # The causes of a signal that name kill, sigqueue and tgkill.
 my %IS_SENT_BY_A_CALL = map { $_ => 1 } 0, -1, -6;
 # By threads. The last has the processes to which a thread may send such a signal before its next stop.
-my (%process_of, %is_to_stop, %registers_when_stopped, %receivers);
+my (%is_to_stop, %registers_when_stopped, %receivers);
+# SIGALRM, SIGVTALRM and SIGPROF, and the action that ignores a signal.
+my @TIMER_SIGNALS = (14, 26, 27);
+my $SIG_IGN = 1;
+# By processes. No call announces a timer's signal, so their threads are watched from before it could first be ignored.
+my %may_ignore_a_timer;
 
-sub status_of_thread { return {content_of("proc/$_[0]/status") =~ /^(Tgid|PPid|Threads|SigIgn|SigCgt):\s*(\w+)/mg} }
+sub status_of_thread { return {content_of("proc/$_[0]/status") =~ /^(Tgid|PPid|Threads|SigBlk|SigIgn|SigCgt):\s*(\w+)/mg} }
 
 sub process_of { return $process_of{$_[0]} ||= status_of_thread(@_)->{Tgid} }
 
@@ -29,6 +34,23 @@ sub announce {
     stop_threads(@{$receivers{$thread} = \@processes});
 }
 
+sub watch_for_timers {
+    stop_threads(process_of($thread)) if !$may_ignore_a_timer{process_of($thread)}++;
+    return;
+}
+
+sub set_action { return $_[1] && unpack('Q', memory_of($_[1], 8)) == $SIG_IGN ? watch_for_timers() : () }
+
+# A new process inherits what is ignored, but no timer.
+sub set_timer {
+    my $status = status_of_thread($thread);
+    return grep({ ignores($status, $_) } @TIMER_SIGNALS) ? watch_for_timers() : ();
+}
+
+sub could_miss_a_timer {
+    return %may_ignore_a_timer && $may_ignore_a_timer{process_of($thread)} && status_of_thread($thread)->{Threads} > 1;
+}
+
 sub before_reaping {
     my $child = status_of_thread(@_);
     stop_threads(@{delete $receivers{$_[0]} // []}, $child->{Tgid} == $_[0] ? that_could_miss($SIGCHLD, $child->{PPid}) : ());
@@ -39,6 +61,32 @@ sub send_signal {
     my %all = map { process_of($_) => 1 } $signal ? keys %process_of : ();
     announce($signal, keys %all);
     return seek_process($number);
+}
+
+# Without a tracer Linux drops such a signal as it is sent, so that not even a wait for it sees it.
+sub would_be_dropped {
+    my ($signal) = @_;
+    my ($own, $first) = map { status_of_thread($_) } $thread, process_of($thread);
+    return ignores($own, $signal) && !((hex($own->{SigBlk}) | hex $first->{SigBlk}) >> $signal - 1 & 1);
+}
+
+sub take_back_a_dropped_signal {
+    my ($number, $signal) = words(qw(NUMBER RESULT));
+    set_words(RESULT => -(EINTR)) if $number == $NUMBER{rt_sigtimedwait} && $signal > 0 && would_be_dropped($signal);
+}
+
+sub wait_for_signal {
+    return sub {
+        take_back_a_dropped_signal();
+        trace('INTERRUPT') if rest_of_the_call();
+        return;
+    };
+}
+
+# The keeper does not see the reads of such a descriptor.
+sub read_signals {
+    my $wanted = unpack 'Q', memory_of(@_, 8);
+    return grep({ $wanted >> $_ - 1 & 1 && would_be_dropped($_) } 1 .. 64) ? give_up() : ();
 }
 
 sub hide_the_stop {
@@ -56,6 +104,7 @@ sub take_signal {
     # These come from the write itself, and would come again.
     hide_the_stop() if $signal != $SIGPIPE && $signal != $SIGXFSZ;
     $status->{Threads} > 1 && $signal != $SIGCHLD && trace(GETSIGINFO => 0, my $information = "\0" x 128) or return;
+    return if $may_ignore_a_timer{$status->{Tgid}} && grep { $_ == $signal } @TIMER_SIGNALS;
     cannot_go_on() if !$IS_SENT_BY_A_CALL{unpack '@8 l', $information};
 }
 
@@ -84,6 +133,7 @@ sub resume {
         hide_the_stop() if $event == $EVENT_STOP;
         take_signal($signal) if $is_delivered;
     }
-    my $is_watched = $at_the_end{$thread} || $unfinished{$thread} || grep { $_ == process_of($thread) } map { @$_ } values %receivers;
+    my $is_watched = $at_the_end{$thread} || $unfinished{$thread} || could_miss_a_timer()
+        || grep { $_ == process_of($thread) } map { @$_ } values %receivers;
     trace($is_watched ? 'SYSCALL' : 'CONT', 0, $is_delivered ? $signal : 0) if !$waiting{$thread};
 }

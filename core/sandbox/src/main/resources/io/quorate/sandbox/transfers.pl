@@ -45,13 +45,19 @@ sub rest_of_a_read {
     return $type && ($flags & ($MSG_WAITALL | $MSG_PEEK)) == $MSG_WAITALL ? {%$rest, NUMBER => $NUMBER{recvfrom}} : cannot_go_on();
 }
 
+sub rest_of_a_write_at {
+    my ($position, $done, @buffers) = @_;
+    return piece($position == -1 ? (write => 0) : (pwrite64 => $position + $done), $done, @buffers);
+}
+
 sub other_messages { return $_[0] < $_[3] && {SECOND => $_[2] + $MESSAGE_BYTES * $_[0], THIRD => $_[3] - $_[0]} }
 
 # Each gets the call's result and then its arguments, and returns the registers for a call that does more of it.
 my %REST = (
     write => sub { piece(write => 0, @_[0, 2, 3]) },
     writev => sub { piece(write => 0, $_[0], buffers_at(@_[2, 3])) },
-    pwritev2 => sub { $_[4] == -1 && piece(write => 0, $_[0], buffers_at(@_[2, 3])) },
+    pwrite64 => sub { rest_of_a_write_at(@_[4, 0, 2, 3]) },
+    map({ $_ => sub { rest_of_a_write_at(@_[4, 0], buffers_at(@_[2, 3])) } } qw(pwritev pwritev2)),
     map({ $_ => sub { rest_of_a_read(0, @_[0 .. 3]) } } qw(read pread64)),
     map({ $_ => sub { rest_of_a_read(0, @_[0, 1], buffers_at(@_[2, 3])) } } qw(readv preadv preadv2)),
     map({ $_ => sub { $_[0] < $_[3] && {SECOND => $_[2] + $_[0], THIRD => $_[3] - $_[0]} } } grep { $NUMBER{$_} } qw(getdents getdents64)),
@@ -126,6 +132,7 @@ sub go_on_with_the_call {
 # Makes it look as if the first call had done that too, however far it got. Returns whether another might do more.
 sub add_the_piece {
     my $first = delete $unfinished{$thread};
+    take_back_a_dropped_signal() if $first->{has_begun};
     my ($result) = $first->{has_begun} ? words('RESULT') : -(EINTR);
     my ($is_transfer, $was_ended) = ($first->{RESULT} > 0, $result == -(EINTR) || $result <= -$ERESTARTSYS);
     set_words(%$first{@CHANGED_WORDS}, RESULT => $is_transfer ? $first->{RESULT} + ($result > 0 && $result) : $result);

@@ -10,6 +10,9 @@ my %NAMESPACE = (mount => 0x20000, uts => 0x4000000, ipc => 0x8000000, user => 0
 
 # The thread that has stopped, by the machine's number, and the name of its call.
 my ($thread, $call_name);
+# By the threads that the keeper traces.
+my %process_of;
+my $SIGCHLD = 17;
 # By the folders that have an overlay, and by those that do not show the machine's.
 my (%overlay, %is_own, $starts_with_a_top);
 my (%met, $inner_process, $tasks_network, $is_proc_read_only);

@@ -30,6 +30,9 @@ class LiveSiteTest {
             chown -hR 4242:4242 plain above sockets
             mkdir -p plain/mixed/roots shut/deep/down shut/near sealed; touch plain/mixed/roots/file shut/file
             mount --bind sockets /srv
+            mount -t tmpfs -o mode=755 run /run; mkdir /run/nscd; mkdir -m 777 /run/nslcd
+            # No overlay lies on a read-only mount, so the sockets there are the machine's own.
+            mount -t tmpfs writable /mnt; mkdir above/read-only; mount --bind -o ro /mnt above/read-only
             # Like FUSE, the first is of no type that the sandbox knows.
             mount -t mqueue other above/other; mount -t proc proc above/no-overlay
             mkdir -p roots/sub closed/unlisted/open; chmod 711 */unlisted; chmod 777 */unlisted/open
@@ -85,13 +88,30 @@ class LiveSiteTest {
             sysread R, $bytes, 4; wait; exit($bytes != 1234);
             END
             mkfifo -m 666 asked done; echo 'echo "$*; echo > done" > asked; read _ < done' > as-root
-            sh <> asked > /dev/null 2>&1 & trap "kill $!" EXIT
+            cat > namesake <<'END'
+            ($number) = grep { $_ > 1 } `cat /proc/[0-9]*/status` =~ /^NSpid:\\t\\d+\\t(\\d+)$/mg;
+            syscall 435, $how = pack('x32 Q x24 P Q', 17, $wanted = pack('l', $number), 1), 80 or sleep 5;
+            open F, '>', 'plain/namesake'; print F $number;
+            END
+            mkfifo served
+            for socket in /srv/early /mnt/early /run/nscd/socket; do
+              (umask 0; exec perl datagram serve $socket <> served > served.up 6<&- 7<&- 8<&- 9<&-) & servers="$servers $!"
+              until test -S $socket; do sleep 0.01; done
+            done
+            trap "kill $servers" EXIT
             # As in a container, Linux then lists none of those locks.
-            unshare --pid --fork --mount-proc $java "$1" > verdicts 6<&- 7<&- 8<&- 9<&-
+            unshare --pid --fork --mount-proc sh -c 'sh <> asked > /dev/null 2>&1 & exec "$@"' - $java "$1" > verdicts 6<&- 7<&- 8<&- 9<&-
             """;
 
     private static final String CHANGED = "the site changed ";
     private static final String WRITE = ", which the site's user may and its sandbox cannot.*";
+
+    private static final String NO_SERVICE = "The task tried to reach the network.*";
+
+    /** Should its datagram get through, the task makes a 32-bit call, whose verdict comes before that on a socket. */
+    private static String unreached(String socket) {
+        return "perl datagram " + socket + " && perl -e 'syscall 0x40000027'";
+    }
 
     /** The task runs its first command, the site makes its change, and the task answers 7 if its second command succeeds. */
     enum Case {
@@ -119,7 +139,18 @@ class LiveSiteTest {
                 ".*a service of the site's.*"),
         SOCKET_THAT_NOBODY_SERVES(
                 ":", "perl datagram serve plain/stale < /dev/null", "! perl datagram plain/stale", "7"),
-        LATE_SERVICE(":", "perl datagram serve /srv/late", "perl datagram /srv/late", CHANGED + "/srv/late.*"),
+        SERVICE(unreached("/srv/early"), NO_SERVICE),
+        LATE_SERVICE(":", "perl datagram serve /srv/late", unreached("/srv/late"), NO_SERVICE),
+        SERVICE_WITHOUT_AN_OVERLAY(unreached("above/read-only/early"), NO_SERVICE),
+        LATE_SERVICE_WITHOUT_AN_OVERLAY(
+                ":", "perl datagram serve /mnt/late", unreached("above/read-only/late"), NO_SERVICE),
+        NAME_SERVICE("perl datagram /run/nscd/socket", "7"),
+        LATE_NAME_SERVICE(
+                ":",
+                "perl datagram serve /run/nslcd/socket",
+                "perl datagram /run/nslcd/socket",
+                CHANGED + "/run/nslcd.*"),
+        ITS_OWN_SERVICE("{ sleep 50 | perl datagram serve plain/its & } | read up; perl datagram plain/its", "7"),
         NAMED_PIPE(
                 ":",
                 "mkfifo plain/pipe; exec 3<> plain/pipe; echo 7 >&3; echo; read end",
@@ -132,6 +163,8 @@ class LiveSiteTest {
         ITS_OWN_SHARED_MEMORY("perl -e 'exit !defined shmget 78, 1, 01600'", "7"),
         PROCESS_BY_ITS_NUMBER(
                 ":", "echo $$ > plain/pid; echo; read end", "kill -0 $(cat plain/pid)", ".*asked for process.*"),
+        LATE_PROCESS_WITH_THE_NUMBER_OF_ITS_OWN(
+                ":", "sh as-root perl namesake", "grep perl /proc/$(cat plain/namesake)/comm", CHANGED + "/proc/.*"),
         ITS_OWN_PROCESSES("sleep 50 & test $! -gt 300 && kill -0 $$ && kill $! && ! wait $! && ! kill -0 $!", "7"),
         RENAME_OF_A_FOLDER(
                 "perl rename plain/tree plain/bush && grep 1 plain/bush/sub/file && ! test -e plain/tree", "7"),
@@ -252,8 +285,14 @@ class LiveSiteTest {
         SIGNALS_WHILE_CALLS_ARE_MADE_AGAIN("python3 classes/ignored-signals.py storm", "7"),
         IGNORED_SIGNAL_DURING_A_WRITE_IN_PARTS("perl child-ends parts", "7"),
         IGNORED_SIGNAL_DURING_A_LISTING("perl listing", "7"),
+        IGNORED_SIGNALS_DURING_RARE_CALLS("python3 classes/rare-calls.py waits files terminal", "7"),
+        IGNORED_SIGNALS_DURING_A_WRITE_TO_A_DEVICE("python3 classes/rare-calls.py device", "7"),
+        WAIT_FOR_AN_IGNORED_SIGNAL("python3 classes/rare-calls.py wait_for_that_signal", "7"),
+        READ_OF_AN_IGNORED_SIGNAL("python3 classes/rare-calls.py read_of_that_signal", "7|.*called signalfd.*"),
+        WAIT_FOR_A_BLOCKED_SIGNAL("python3 classes/rare-calls.py blocked_signal", "7"),
         READ_THAT_CANNOT_GO_ON("perl least-read", "7|.*cut one of its calls short"),
-        OPEN_IGNORED_TIMER_BESIDE_THREADS("python3 classes/ignored-signals.py timer_ends 2>&-", "7"),
+        IGNORED_TIMER_BESIDE_THREADS("python3 classes/ignored-signals.py timer_ends", "7"),
+        OPEN_TIMER_WITH_ANOTHER_SIGNAL("python3 classes/rare-calls.py timer_with_another_signal", "7"),
         OPEN_LOOKS_WITHOUT_STOPS(
                 "for i in $(seq 1000); do test -e plain/own; done; grep -E '^voluntary.*\\s[0-9]{1,3}$' < /proc/self/status",
                 "7"),
@@ -335,13 +374,13 @@ class LiveSiteTest {
 
     @Test
     @ExpectedToFail(value = "the keeper learns of that signal too late", withExceptions = AssertionError.class)
-    void aTaskWithThreadsCountsThoughItIgnoresItsOwnTimer() {
-        aTaskGivesTheMachinesAnswerOrDoesNotCount(Case.OPEN_IGNORED_TIMER_BESIDE_THREADS);
+    void aTaskWithThreadsCountsThoughItIgnoresATimerWithAnotherSignal() {
+        aTaskGivesTheMachinesAnswerOrDoesNotCount(Case.OPEN_TIMER_WITH_ANOTHER_SIGNAL);
     }
 
     @Test
     void thatTaskIsRunAgain() {
-        assertThat(verdicts.get(Case.OPEN_IGNORED_TIMER_BESIDE_THREADS.name())).contains("cut one of its calls short");
+        assertThat(verdicts.get(Case.OPEN_TIMER_WITH_ANOTHER_SIGNAL.name())).contains("cut one of its calls short");
     }
 
     @Test

@@ -1,11 +1,10 @@
 package io.quorate.sandbox;
 
-import io.quorate.prerequisites.Prerequisites;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.base.Splitter;
+import io.quorate.prerequisites.Prerequisites;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,12 +1,11 @@
 package io.quorate.release;
 
-import io.quorate.prerequisites.Prerequisites;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.quorate.generator.Night;
 import io.quorate.generator.NightKind;
+import io.quorate.prerequisites.Prerequisites;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -60,7 +59,10 @@ class OperatingIT {
             DESKS.put(site, new Desk(root.resolve(site), own));
         }
         Prerequisites.require(
-                DESKS.get("office").run("bwrap --unshare-user --unshare-net --ro-bind / / true").exitCode() == 0,
+                DESKS.get("office")
+                                .run("bwrap --unshare-user --unshare-net --ro-bind / / true")
+                                .exitCode()
+                        == 0,
                 "the operator's guide, since bwrap does not work here; .ci/run installs it");
         for (Guide.Step step : Guide.steps(GUIDE)) {
             if (!step.section().equals(REBUILDING)) {

@@ -6,6 +6,7 @@ import com.google.common.base.Splitter;
 import io.quorate.coordinator.engine.EngineSettings;
 import io.quorate.coordinator.engine.Sandbox;
 import io.quorate.store.StoreKey;
+import io.quorate.transport.Identity;
 import io.quorate.transport.TomlSettings;
 import io.quorate.transport.Units;
 import io.quorate.transport.Versions;
@@ -81,6 +82,9 @@ final class EngineSection {
             properties.put(
                     "private.file",
                     EngineSettings.propertiesIn(folder).toAbsolutePath().toString());
+            // And a machine may be given the keys' folder without the state's.
+            properties.put(
+                    "key.file", keys.resolve(Identity.FILE).toAbsolutePath().toString());
             properties.put("sandboxed", String.valueOf(sandbox.isPresent()));
         } else {
             // Spark would look this host's name up, and not start if it has no address.

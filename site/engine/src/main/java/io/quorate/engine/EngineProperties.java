@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The engine's properties file.
@@ -53,6 +54,7 @@ public record EngineProperties(
             "store.key",
             "work",
             "private.file",
+            "key.file",
             "sandboxed",
             "master",
             "cores",
@@ -100,7 +102,9 @@ public record EngineProperties(
                 spark,
                 keeping(properties),
                 new KeyProbe(
-                        optional(properties, "private.file").orElse(""),
+                        Stream.of("private.file", "key.file")
+                                .flatMap(name -> optional(properties, name).stream())
+                                .toList(),
                         Boolean.parseBoolean(properties.getProperty("sandboxed"))),
                 new MachineSettings(
                         absolute(required(properties, "store")),

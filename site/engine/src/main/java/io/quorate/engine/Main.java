@@ -26,6 +26,7 @@ public final class Main {
     public static void main(String[] arguments) {
         MachineSettings.pinLocaleAndTimeZone();
         EngineProperties settings = readSettings(arguments);
+        System.setProperty(MachineSettings.FILE_PROPERTY, arguments[0]);
         try {
             Optional<WorkDirectory> claimed = WorkDirectory.claim(settings.work());
             if (claimed.isEmpty()) {

@@ -1,7 +1,6 @@
 package io.quorate.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.quorate.engine.scripted.Neighbours;
 import io.quorate.protocol.wire.EngineEvent;

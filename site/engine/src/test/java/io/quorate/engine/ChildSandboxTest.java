@@ -1,7 +1,6 @@
 package io.quorate.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.collect.ObjectArrays;
 import com.google.common.io.MoreFiles;
@@ -30,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a job's code can do to the site and to other jobs, on one real engine. */
 class ChildSandboxTest {
@@ -158,14 +156,6 @@ class ChildSandboxTest {
     }
 
     @Test
-    void aTasksOwnServerNeverDrawsAPortThatHasNoRoute() throws Exception {
-        // An engine always listens on some.
-        String command = "echo ports $(grep -c '[0-9]' /proc/sys/net/ipv4/ip_local_reserved_ports)";
-
-        assertThat(answersOf(open(rig, command))).containsExactly("ports 1");
-    }
-
-    @Test
     void norOnOneWhoseBubblewrapMakesNoOverlay(@TempDir Path folder) throws Exception {
         String script = "case \"$*\" in *--overlay*) echo Unknown option --overlay-src; exit 1;; esac; ";
         try (Rig host = startWithBubblewrap(folder, script + REAL_BUBBLEWRAP)) {
@@ -287,29 +277,89 @@ class ChildSandboxTest {
         assertThat(answersOf(open(rig, unpack, "id -u"))).containsExactlyInAnyOrder("7", "65534");
     }
 
+    /** With it, whoever can write to the store could change input unnoticed. */
+    @Test
+    void aJobCannotReadTheKeyThatAuthenticatesInput() throws Exception {
+        String search = "grep -q store.key " + rig.folder + "/engine.properties && echo read || echo refused";
+
+        assertThat(answersOf(open(rig, search, search))).containsExactly("refused");
+    }
+
     @Test
     void aJobCannotReportAnAttemptOfAnother() throws Exception {
         Attempt forged = Attempt.newBuilder()
                 .setJobId("victim")
                 .setResult(TaskResult.newBuilder().setFailure(FailureKind.FAILURE_KIND_EXCEPTION))
                 .build();
-        ByteArrayOutputStream object = new ByteArrayOutputStream();
-        try (ObjectOutputStream out = new ObjectOutputStream(object)) {
-            out.writeObject(new AttemptOutcome.Failed(forged));
-        }
-        byte[] message = ByteBuffer.allocate(8 + object.size())
-                .putInt(0xF0_00_00_02)
-                .putInt(object.size())
-                .put(object.toByteArray())
-                .array();
-        TestJob job = open(
-                rig, "base64 -d <<< " + Base64.getEncoder().encodeToString(message) + " > /proc/$PPID/fd/4; sleep 1");
+        TestJob job = open(rig, reporting(new AttemptOutcome.Failed(forged)));
         try {
             assertThat(job.run(0, false).getTrouble().getDescription()).contains("another job");
             assertThat(rig.events)
                     .noneMatch(event -> event.getAttempt().getJobId().equals("victim"));
         } finally {
             job.close();
+        }
+    }
+
+    /** A command that writes this to its JVM's pipe. */
+    private static String reporting(AttemptOutcome outcome) throws IOException {
+        ByteArrayOutputStream object = new ByteArrayOutputStream();
+        try (ObjectOutputStream out = new ObjectOutputStream(object)) {
+            out.writeObject(outcome);
+        }
+        byte[] message = ByteBuffer.allocate(8 + object.size())
+                .putInt(0xF0_00_00_02)
+                .putInt(object.size())
+                .put(object.toByteArray())
+                .array();
+        return "base64 -d <<< " + Base64.getEncoder().encodeToString(message) + " > /proc/$PPID/fd/4; sleep 1";
+    }
+
+    @Test
+    void noMachineIsBlamedForDamageThatOnlyAJobReports() throws Exception {
+        TestJob job = open(
+                rig,
+                Neighbours.RunsItsLineInTheReduce.class,
+                reporting(new AttemptOutcome.DamagedSegment(0, "made up")));
+        try {
+            job.run(List.of(0, 1));
+
+            assertThat(machinesAtFaultIn(job)).containsOnly("");
+        } finally {
+            job.close();
+        }
+    }
+
+    @Test
+    void butOneIsForDamageThatAChildReallyFinds() throws Exception {
+        TestJob job = open(rig, "echo 7");
+        job.arm(0, "SEGMENT");
+
+        assertThat(answersOf(job)).containsExactly("7");
+        assertThat(machinesAtFaultIn(job)).containsExactly(job.latest.get(0).getMachine());
+    }
+
+    private static List<String> machinesAtFaultIn(TestJob job) {
+        return rig.events.stream()
+                .filter(event -> event.getMended().getJobId().equals(job.id))
+                .map(event -> event.getMended().getMachineAtFault())
+                .toList();
+    }
+
+    /** The engine's scratch folder is a disk of 200 MB. */
+    @Test
+    void aDiskCountsAsFullOnlyIfTheExecutorHasSeenItSo(@TempDir Path folder) throws Exception {
+        String small = "mount -t tmpfs -o size=200m small $0; exec \"$@\"";
+        try (Rig host = new Rig(folder, List.of("-Xmx512m"), "cores=1")) {
+            host.launcher.addAll(List.of("unshare", "-rm", "sh", "-ec", small, "/mnt"));
+            host.environment.put("SPARK_LOCAL_DIRS", "/mnt");
+            host.start();
+            Attempt claimed = firstAttemptOf(open(host, Neighbours.ClaimsAFullDisk.class, "a"));
+            Attempt filled = firstAttemptOf(open(host, Neighbours.FillsTheDisk.class, "a"));
+
+            assertThat(claimed.getTrouble().getDescription()).contains("No space left on device");
+            assertThat(claimed.getTrouble().getScratchFull()).isFalse();
+            assertThat(filled.getTrouble().getScratchFull()).isTrue();
         }
     }
 

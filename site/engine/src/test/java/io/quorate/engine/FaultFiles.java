@@ -24,6 +24,7 @@ public final class FaultFiles implements TaskHook, StoreHook {
 
     /** With this file, the tests' jobs run on a machine that makes no sandbox. */
     static final String UNCONFINED = "unconfined";
+
     static final Duration SLOW_STORE = Duration.ofSeconds(7);
 
     @Override

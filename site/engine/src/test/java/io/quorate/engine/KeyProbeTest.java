@@ -18,7 +18,11 @@ class KeyProbeTest {
         Path privateFile = Files.createFile(folder.resolve("private"));
         try (StandaloneCluster cluster = new StandaloneCluster(folder.resolve("spark"))) {
             cluster.start(2);
-            try (Rig rig = cluster.startEngine(folder, "private.file=" + privateFile, "sandboxed=true")) {
+            try (Rig rig = cluster.startEngine(
+                    folder,
+                    "private.file=" + folder.resolve("not-shared"),
+                    "key.file=" + privateFile,
+                    "sandboxed=true")) {
                 cluster.startWorker("a1");
                 assertThat(rig.awaitProblems("a1").get("a1")).contains("can read the site's private keys");
                 TestJob job = new TestJob(rig, "waits", 2, TestJob.ordinaryFiles(2));

@@ -1,10 +1,10 @@
 package io.quorate.engine;
 
-import io.quorate.prerequisites.Prerequisites;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.quorate.engine.task.MachineSettings;
+import io.quorate.prerequisites.Prerequisites;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.EngineEvent;
 import io.quorate.protocol.wire.SurveyFiles;
@@ -50,6 +50,9 @@ final class Rig implements Closeable {
 
     /** Added to the engine's. */
     final Map<String, String> environment = new HashMap<>();
+
+    /** A command that becomes the engine's, which it gets as its arguments. */
+    final List<String> launcher = new ArrayList<>();
 
     private final List<String> jvmOptions;
     private Process process;
@@ -102,6 +105,7 @@ final class Rig implements Closeable {
         String properties = folder.resolve("engine.properties").toString();
         ProcessBuilder engine = java(options, folder.resolve("engine.log"), Main.class.getName(), properties);
         engine.environment().putAll(environment);
+        engine.command().addAll(0, launcher);
         return engine.start();
     }
 

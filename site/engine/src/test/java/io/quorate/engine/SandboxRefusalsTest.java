@@ -1,12 +1,11 @@
 package io.quorate.engine;
 
-import io.quorate.prerequisites.Prerequisites;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.quorate.api.AdapterContext;
 import io.quorate.api.Job;
 import io.quorate.engine.scripted.Neighbours;
+import io.quorate.prerequisites.Prerequisites;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.FailureKind;
 import io.quorate.protocol.wire.Specification;
@@ -173,7 +172,9 @@ class SandboxRefusalsTest {
     @ParameterizedTest
     @ValueSource(strings = {"ahosts", "ahostsv4", "ahostsv6"})
     void aLookupFailsTheTaskWhateverAddressesItAsksFor(String database) throws Exception {
-        Prerequisites.require(!database.endsWith("6") || Files.exists(Path.of("/proc/net/if_inet6")), "a test of lookups, since this machine has no IPv6");
+        Prerequisites.require(
+                !database.endsWith("6") || Files.exists(Path.of("/proc/net/if_inet6")),
+                "a test of lookups, since this machine has no IPv6");
         List<Attempt> attempts = run(
                 rig,
                 Neighbours.RunsItsLine.class,

@@ -1,11 +1,10 @@
 package io.quorate.powercut;
 
-import io.quorate.prerequisites.Prerequisites;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.quorate.prerequisites.Prerequisites;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -118,7 +117,8 @@ public final class PowerCuts {
                         .start()
                         .waitFor()
                 == 0;
-        Prerequisites.require(works, "a test of power cuts, since strace is missing or may not trace; .ci/run installs it");
+        Prerequisites.require(
+                works, "a test of power cuts, since strace is missing or may not trace; .ci/run installs it");
     }
 
     private static Path write(SortedMap<String, Optional<ByteBuffer>> state, Path folder) throws IOException {

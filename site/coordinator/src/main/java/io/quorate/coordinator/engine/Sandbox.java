@@ -73,7 +73,8 @@ public record Sandbox(List<Path> readable, List<Path> writable, List<Path> hidde
         List<String> words = new ArrayList<>(List.of("bwrap", "--unshare-user", "--unshare-ipc", "--new-session"));
         boolean isRoot = Files.getAttribute(Path.of("/proc/self"), "unix:uid").equals(0);
         if (isRoot) {
-            // Linux gives a task's PID namespace a /proc only if one is mounted with no part covered, and makes it read-only
+            // Linux gives a task's PID namespace a /proc only if one is mounted with no part covered, and makes it
+            // read-only
             // if that one is. This one serves no other purpose, and /dev is laid over it.
             words.addAll(List.of("--ro-bind", "/proc", "/dev/proc"));
         }

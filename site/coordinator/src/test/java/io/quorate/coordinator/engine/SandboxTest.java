@@ -1,17 +1,16 @@
 package io.quorate.coordinator.engine;
 
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import io.quorate.prerequisites.Prerequisites;
-import io.quorate.sandbox.ConfinedProcess;
-import io.quorate.sandbox.ChildSandbox;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.collect.ImmutableSortedMap;
+import io.quorate.prerequisites.Prerequisites;
+import io.quorate.sandbox.ChildSandbox;
+import io.quorate.sandbox.ConfinedProcess;
 import java.io.File;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -66,7 +65,8 @@ class SandboxTest {
         String script = "mount -t proc proc /proc || mount -t proc -o ro proc /proc; mount -o remount,rw /proc;"
                 + " mount -o remount,bind,rw /proc; test ! -w /proc/sys/kernel/core_pattern";
 
-        assertThat(trouble(sandbox.around(List.of("unshare", "-rmpf", "sh", "-c", script)))).isEmpty();
+        assertThat(trouble(sandbox.around(List.of("unshare", "-rmpf", "sh", "-c", script))))
+                .isEmpty();
     }
 
     @Test
@@ -90,7 +90,8 @@ class SandboxTest {
 
     @Test
     void itCanSignalItsOwnProcesses() throws Exception {
-        assertThat(outcomeOfTask("sleep 50 & grep -q \"PPid:.$$\" /proc/$!/status && kill $!; wait $!; echo $? > /dev/stdout"))
+        assertThat(outcomeOfTask(
+                        "sleep 50 & grep -q \"PPid:.$$\" /proc/$!/status && kill $!; wait $!; echo $? > /dev/stdout"))
                 .isEqualTo("143: counts");
     }
 
@@ -102,7 +103,8 @@ class SandboxTest {
 
     @Test
     void itCanStartAJvm() throws Exception {
-        assertThat(outcomeOfTask(JAVA_HOME + "/bin/java -XX:-UsePerfData -version; echo $?")).isEqualTo("0: counts");
+        assertThat(outcomeOfTask(JAVA_HOME + "/bin/java -XX:-UsePerfData -version; echo $?"))
+                .isEqualTo("0: counts");
     }
 
     /** Such a port has no route. Under root the kernel's settings are read-only, so none of them can reserve it. */
@@ -119,8 +121,10 @@ class SandboxTest {
 
     private String outcomeOfTask(String command) throws Exception {
         ChildSandbox.Best best = ChildSandbox.ofThisHost();
-        Prerequisites.require(best.sandbox() == ChildSandbox.WHOLE, "a test of both sandboxes, since " + best.obstacle());
-        List<String> engine = List.of(JAVA_HOME + "/bin/java", "-cp", CLASSPATH, EngineOfOneTask.class.getName(), command);
+        Prerequisites.require(
+                best.sandbox() == ChildSandbox.WHOLE, "a test of both sandboxes, since " + best.obstacle());
+        List<String> engine =
+                List.of(JAVA_HOME + "/bin/java", "-cp", CLASSPATH, EngineOfOneTask.class.getName(), command);
         assertThat(trouble(sandboxOf(site).around(engine))).isEmpty();
         return Files.readString(site.resolve("said"));
     }
@@ -133,11 +137,13 @@ class SandboxTest {
             ProcessBuilder task = new ProcessBuilder("sh", "-c", "echo; read go; " + arguments[0] + "; read end")
                     .directory(new File("/tmp"));
             Path control = Files.createTempDirectory("control");
-            try (ConfinedProcess child = ChildSandbox.ofThisHost().sandbox().start(task, control, List.of(), List.of())) {
+            try (ConfinedProcess child =
+                    ChildSandbox.ofThisHost().sandbox().start(task, control, List.of(), List.of())) {
                 child.process().inputReader().readLine();
                 child.watch(Long.MAX_VALUE);
                 child.process().outputWriter().append('\n').flush();
-                System.out.print(child.process().inputReader().readLine() + ": " + child.refusal().orElse("counts"));
+                System.out.print(child.process().inputReader().readLine() + ": "
+                        + child.refusal().orElse("counts"));
             }
         }
     }

@@ -12,22 +12,21 @@ public sealed interface AttemptOutcome extends Serializable {
     /**
      * A failure or trouble: an answer for the coordinator, but no output.
      *
-     * @param diskErrors the error of a disk that caused the trouble, if one did
-     * @param isChildsWord whether only a child JVM says so, in which a job's code can say anything
+     * @param diskErrors the error of a disk that caused the trouble, if the executor itself has met one
      */
-    record Failed(Attempt attempt, List<DiskError> diskErrors, boolean isChildsWord) implements AttemptOutcome {
+    record Failed(Attempt attempt, List<DiskError> diskErrors) implements AttemptOutcome {
         /** Bubblewrap's own words are left out: for a namespace that it may not make, they can be those of a full disk. */
         public static final String NO_SANDBOX = "the machine makes no sandbox for this job's code; install bubblewrap"
                 + " 0.11 or newer, iproute2 and perl there, and allow namespaces (its log says what failed)";
 
         public Failed(Attempt attempt) {
-            this(attempt, List.of(), false);
+            this(attempt, List.of());
         }
 
         public Failed withScratchFull() {
             Attempt.Builder marked = attempt.toBuilder();
             marked.getTroubleBuilder().setScratchFull(true);
-            return new Failed(marked.build(), diskErrors, isChildsWord);
+            return new Failed(marked.build(), diskErrors);
         }
 
         public boolean lacksSandbox() {
@@ -35,8 +34,16 @@ public sealed interface AttemptOutcome extends Serializable {
         }
     }
 
-    /** A reduce found that the segment which this task had written for it fails its checksum. */
-    record DamagedSegment(int upstreamTask, String description) implements AttemptOutcome {}
+    /**
+     * A reduce found that the segment which this task had written for it fails its checksum.
+     *
+     * @param isWitnessed whether the executor has seen that, and not only a child JVM, in which a job's code can say anything
+     */
+    record DamagedSegment(int upstreamTask, String description, boolean isWitnessed) implements AttemptOutcome {
+        public DamagedSegment(int upstreamTask, String description) {
+            this(upstreamTask, description, true);
+        }
+    }
 
     /**
      * A signal ended the task's child JVM. Once, that was probably an operator.

@@ -50,11 +50,4 @@ public enum DiskError {
                 ? message.startsWith("/") && message.endsWith(" (" + text + ")")
                 : thrown instanceof IOException && message.equals(text);
     }
-
-    /** For what a child JVM says, where libraries have words of their own. A job's code can say the same, so this proves nothing. */
-    public static Optional<DiskError> mentionedIn(String words) {
-        return Arrays.stream(values())
-                .filter(error -> words.contains(error.text))
-                .findFirst();
-    }
 }

@@ -577,7 +577,7 @@ public final class JobStages {
         } else if (outcome instanceof AttemptOutcome.DamagedSegment damage) {
             List<Long> makers =
                     rounds.before(stages.roundOf(run.stage)).makerOf(damage.upstreamTask(), run.stage.input());
-            readFailed(run, task, makers, true, damage.description());
+            readFailed(run, task, makers, damage.isWitnessed(), damage.description());
         } else {
             isolatedRetries.suspect(task);
             stages.roundOf(run.stage).putBack(task);

@@ -394,7 +394,7 @@ final class BatchRun extends AbstractIterator<Tuple2<Integer, ShuffleBlock>> imp
         services.taskFailed().set(true);
         AttemptOutcome outcome = reported;
         if (reported instanceof AttemptOutcome.Failed failure) {
-            Optional<DiskError> error = services.taskRunner().diskErrorOf(failure);
+            Optional<DiskError> error = failure.diskErrors().stream().findFirst();
             error.ifPresent(this::reportDiskError);
             outcome = error.filter(DiskError::isFullDisk).isPresent() ? failure.withScratchFull() : failure;
         }

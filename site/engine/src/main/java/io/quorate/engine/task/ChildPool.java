@@ -119,8 +119,8 @@ final class ChildPool {
                 .filter(each -> !fresh && each.serial() == serial && each.heapBytes() == heapBytes && each.isAlive())
                 .reduce((older, newer) -> newer);
         reused.ifPresent(idle::remove);
-        ChildTaskExecutor child = reused.orElseGet(() -> new ChildTaskExecutor(
-                jobs, scratch.resolve("child-" + ++created), serial, heapBytes, scratchBytes));
+        ChildTaskExecutor child = reused.orElseGet(() ->
+                new ChildTaskExecutor(jobs, scratch.resolve("child-" + ++created), serial, heapBytes, scratchBytes));
         busy.add(child);
         while (!idle.isEmpty()
                 && busyBytes()

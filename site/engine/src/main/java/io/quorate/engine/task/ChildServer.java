@@ -2,7 +2,6 @@ package io.quorate.engine.task;
 
 import com.google.protobuf.ByteString;
 import io.quorate.engine.model.AttemptOutcome;
-import io.quorate.engine.model.DiskError;
 import io.quorate.engine.model.MapBasis;
 import io.quorate.engine.task.ChildPipe.Signal;
 import io.quorate.engine.task.LocalJobs.LocalJob;
@@ -79,12 +78,7 @@ final class ChildServer {
             return new AttemptOutcome.Computed(attempts, computed.segments(), checked(computed.basis()));
         }
         if (outcome instanceof AttemptOutcome.Failed failed) {
-            Attempt attempt = ownFailure(failed.attempt());
-            return new AttemptOutcome.Failed(
-                    attempt,
-                    DiskError.mentionedIn(attempt.getTrouble().getDescription()).stream()
-                            .toList(),
-                    true);
+            return new AttemptOutcome.Failed(ownFailure(failed.attempt()));
         }
         if (outcome instanceof AttemptOutcome.Killed killed) {
             return new AttemptOutcome.Killed(ownFailure(killed.attempt()));
@@ -109,11 +103,12 @@ final class ChildServer {
         return new MapBasis(true, starts, chunksRead);
     }
 
+    /** Of trouble only the words are kept. What is wrong with the machine, its disk or the input is for the executor to find. */
     private Attempt ownFailure(Attempt reported) throws IOException {
         Attempt attempt = own(reported);
         require(attempt.hasTrouble() || attempt.getResult().getFailureValue() != 0);
-        require(!attempt.getTrouble().getScratchFull());
-        return attempt;
+        require(!new AttemptOutcome.Failed(attempt).lacksSandbox());
+        return attempt.hasTrouble() ? spec.trouble(attempt.getTrouble().getDescription()) : attempt;
     }
 
     private Attempt own(Object reported) throws IOException {

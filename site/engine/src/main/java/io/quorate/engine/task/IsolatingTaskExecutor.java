@@ -20,6 +20,7 @@ import org.slf4j.LoggerFactory;
  *       runs in a child JVM that serves only its job.
  *   <li>A failure counts only once it has happened in a fresh JVM. Until then it is {@link AttemptOutcome.Unconfirmed}, and the
  *       task runs again in isolation: as the first task of a new child.
+ *   <li>So does a reduce whose child reports damaged input. In isolation this JVM checks the input too.
  * </ul>
  */
 final class IsolatingTaskExecutor implements TaskExecutor {
@@ -57,8 +58,14 @@ final class IsolatingTaskExecutor implements TaskExecutor {
     public AttemptOutcome compute(TaskSpec spec, FrameSource input, FrameSink output, Progress progress)
             throws IOException {
         progress.waitForSite();
-        if (isolated || !job.mayShareJvm()) {
-            return computeInChild(spec, input, output, progress);
+        if (isolated) {
+            WitnessedInput witnessed = new WitnessedInput(input);
+            AttemptOutcome outcome = computeInChild(spec, witnessed, output, progress);
+            return outcome instanceof AttemptOutcome.DamagedSegment claim ? witnessed.judge(claim) : outcome;
+        }
+        if (!job.mayShareJvm()) {
+            AttemptOutcome outcome = computeInChild(spec, input, output, progress);
+            return outcome instanceof AttemptOutcome.DamagedSegment ? new AttemptOutcome.Unconfirmed() : outcome;
         }
         AttemptOutcome outcome;
         try {

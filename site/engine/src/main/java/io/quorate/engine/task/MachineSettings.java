@@ -17,11 +17,7 @@ import java.util.TimeZone;
  * @param compression of segments and spills, which changes no digest
  */
 public record MachineSettings(
-        String store,
-        Map<String, String> hadoop,
-        String storeKeyHex,
-        long taskLimitSeconds,
-        Compression compression)
+        String store, Map<String, String> hadoop, String storeKeyHex, long taskLimitSeconds, Compression compression)
         implements Serializable {
 
     /** {@code AUTO} is LZ4 for the tasks that start while input is read more slowly than it is mapped. */
@@ -34,6 +30,9 @@ public record MachineSettings(
     /** What a JVM that runs tasks must be started with, so that a job behaves and fails alike everywhere. */
     public static final List<String> PINNED_JVM_OPTIONS =
             List.of("-Dfile.encoding=UTF-8", "-Duser.timezone=UTC", "-XX:-OmitStackTraceInFastThrow");
+
+    /** The system property that names the file with these secrets. Only an executor in the engine's own JVM has one. */
+    public static final String FILE_PROPERTY = "quorate.engine.settings";
 
     // A JVM's classes, compiled code and stacks. Spark's default for an executor is twice this, or a tenth of its heap.
     private static final long NON_HEAP_BYTES = 192L << 20;

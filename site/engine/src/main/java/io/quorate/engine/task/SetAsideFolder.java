@@ -10,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -23,9 +22,6 @@ final class SetAsideFolder {
     /** What a fast disk writes in two heartbeats. The free space is looked at after each. */
     static final long LEAST_FREE_BYTES = 1L << 30;
 
-    /** Half a minute. A task that has filled the disk deletes its spills before it reports that. */
-    static final int SWEEPS_REMEMBERED = 60;
-
     private final Path folder;
     private final LongSupplier freeBytes;
 
@@ -34,8 +30,6 @@ final class SetAsideFolder {
 
     /** The jobs whose records have had to go. They would only fill the disk again. */
     private final Set<Integer> evicted = ConcurrentHashMap.newKeySet();
-
-    private final AtomicInteger sweepsWithRoom = new AtomicInteger(SWEEPS_REMEMBERED);
 
     SetAsideFolder(Path folder, LongSupplier freeBytes) {
         this.folder = folder;
@@ -48,10 +42,6 @@ final class SetAsideFolder {
 
     boolean hasRoom() {
         return freeBytes.getAsLong() >= LEAST_FREE_BYTES;
-    }
-
-    boolean hasLatelyLackedRoom() {
-        return sweepsWithRoom.get() < SWEEPS_REMEMBERED || !hasRoom();
     }
 
     boolean hasEvicted(int job) {
@@ -71,10 +61,7 @@ final class SetAsideFolder {
                 job -> status.isClosed(job) && !status.keptSerials().contains(job);
         evicted.removeIf(isOver);
         delete(take(isOver));
-        if (hasRoom()) {
-            sweepsWithRoom.updateAndGet(sweeps -> Math.min(SWEEPS_REMEMBERED, sweeps + 1));
-        } else {
-            sweepsWithRoom.set(0);
+        if (!hasRoom()) {
             evictAll("the scratch disk is nearly full");
         }
     }

@@ -3,7 +3,6 @@ package io.quorate.engine.task;
 import io.quorate.engine.TaskHooks;
 import io.quorate.engine.model.Assignment;
 import io.quorate.engine.model.AttemptOutcome;
-import io.quorate.engine.model.DiskError;
 import io.quorate.engine.model.DriverStatus;
 import io.quorate.engine.model.HashingResult;
 import io.quorate.engine.model.HashingStep;
@@ -132,16 +131,6 @@ public final class TaskRunner {
 
     public long waitingOutputBytes(MachineInfo machine) {
         return MachineSettings.waitingOutputBytes(ChildPool.LARGEST_HEAP_BYTES, machine.cores());
-    }
-
-    /**
-     * The error of a disk that has failed this task, if one has. A full disk costs other jobs their data, so a child JVM's word for it counts
-     * only if this executor has itself seen the disk nearly full.
-     */
-    public Optional<DiskError> diskErrorOf(AttemptOutcome.Failed failure) {
-        return failure.diskErrors().stream()
-                .filter(error -> !error.isFullDisk() || !failure.isChildsWord() || setAside.hasLatelyLackedRoom())
-                .findFirst();
     }
 
     /** A disk is full, so the set-aside records make way. */

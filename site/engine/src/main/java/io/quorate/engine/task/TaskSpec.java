@@ -109,7 +109,7 @@ record TaskSpec(
     /** For an exception that the site's own code has thrown in the executor. */
     AttemptOutcome troubleFrom(Throwable thrown) {
         return new AttemptOutcome.Failed(
-                trouble(thrown.toString()), DiskError.causing(thrown).stream().toList(), false);
+                trouble(thrown.toString()), DiskError.causing(thrown).stream().toList());
     }
 
     Attempt failure(FailureKind kind, ByteString digest, String input, String detail) {

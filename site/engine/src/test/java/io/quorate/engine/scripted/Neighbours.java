@@ -260,6 +260,32 @@ public final class Neighbours {
         }
     }
 
+    public static final class RunsItsLineInTheReduce implements Job {
+        @Override
+        public Plan plan(Parameters parameters) {
+            Reducer runs =
+                    (key, values, context) -> context.emit(Bytes.of(new RunsItsLine().answer(key.toString())), key);
+            return Plan.map(() -> (line, context) -> context.emit(line, Bytes.of("")))
+                    .reduce(Round.of(() -> runs))
+                    .reduce(Round.of(() -> runs).inPartitions(1));
+        }
+    }
+
+    /** Writes 200 MB where the kernel spills, and like the kernel deletes that before it reports the full disk. */
+    public static final class FillsTheDisk implements Job {
+        @Override
+        public Plan plan(Parameters parameters) {
+            Reducer nothing = (key, values, context) -> {};
+            SplitMapper fill = (split, context) -> {
+                new RunsItsLine().answer("head -c 200M /dev/zero > ../own/spill; sleep 1; rm ../own/spill");
+                throw context.machineTrouble(new IOException("No space left on device"));
+            };
+            return Plan.map(() -> fill)
+                    .reduce(Round.of(() -> nothing))
+                    .reduce(Round.of(() -> nothing).inPartitions(1));
+        }
+    }
+
     public static final class Logs extends Answering {
         @Override
         String answer(String line) {

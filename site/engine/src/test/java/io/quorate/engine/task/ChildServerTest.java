@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.google.protobuf.ByteString;
 import io.quorate.engine.model.AttemptOutcome;
+import io.quorate.engine.model.DiskError;
 import io.quorate.engine.model.JobHandle;
 import io.quorate.engine.model.MapBasis;
 import io.quorate.engine.model.SegmentTable;
 import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.DamagedInput;
 import io.quorate.protocol.wire.FailureKind;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.TaskResult;
+import io.quorate.protocol.wire.Trouble;
 import io.quorate.store.ChunksRead;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -41,6 +44,7 @@ class ChildServerTest {
                 new AttemptOutcome.Failed(FAILURE.toBuilder().setTask(-1).build()),
                 new AttemptOutcome.Killed(FAILURE.toBuilder().setTask(0).build()),
                 new AttemptOutcome.Failed(RESULT),
+                new AttemptOutcome.Failed(MAP.trouble(AttemptOutcome.Failed.NO_SANDBOX)),
                 new AttemptOutcome.DamagedSegment(0, "a map reads none"),
                 computed(List.of(), MapBasis.NONE),
                 computed(List.of(RESULT, RESULT), MapBasis.NONE),
@@ -74,6 +78,19 @@ class ChildServerTest {
 
         assertThat(((AttemptOutcome.Computed) passed).attempts()).containsExactly(RESULT);
         assertThat(((AttemptOutcome.Computed) passed).basis().chunks()).matches(sums -> sums != null && sums.isEmpty());
+    }
+
+    @Test
+    void ofAChildsTroubleOnlyTheWordsArePassedOn() throws IOException {
+        for (DiskError error : DiskError.values()) {
+            Trouble.Builder claim = Trouble.newBuilder()
+                    .setDescription(error.text())
+                    .setMachineAtFault(true)
+                    .setDamagedInput(DamagedInput.getDefaultInstance());
+
+            assertThat(serve(new AttemptOutcome.Failed(MAP.trouble(claim))))
+                    .isEqualTo(new AttemptOutcome.Failed(MAP.trouble(error.text())));
+        }
     }
 
     private static AttemptOutcome computed(List<Attempt> attempts, MapBasis basis) {

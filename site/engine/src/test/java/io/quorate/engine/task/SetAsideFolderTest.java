@@ -85,21 +85,4 @@ class SetAsideFolderTest {
         folder.sweep(new DriverStatus(1, Set.of(), Set.of()));
         assertThat(path).isEmptyDirectory();
     }
-
-    @Test
-    void remembersForAWhileThatTheDiskWasNearlyFull(@TempDir Path other) {
-        long[] freeBytes = {Long.MAX_VALUE};
-        SetAsideFolder watched = new SetAsideFolder(other, () -> freeBytes[0]);
-        assertThat(watched.hasLatelyLackedRoom()).isFalse();
-
-        freeBytes[0] = 0;
-        watched.sweep(OPEN);
-        freeBytes[0] = Long.MAX_VALUE;
-        for (int sweep = 0; sweep < SetAsideFolder.SWEEPS_REMEMBERED; sweep++) {
-            assertThat(watched.hasLatelyLackedRoom()).isTrue();
-            watched.sweep(OPEN);
-        }
-
-        assertThat(watched.hasLatelyLackedRoom()).isFalse();
-    }
 }

@@ -1,13 +1,12 @@
 package io.quorate.acceptance.harness;
 
-import io.quorate.prerequisites.Prerequisites;
-import io.quorate.sandbox.ChildSandbox;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.base.Splitter;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.quorate.prerequisites.Prerequisites;
+import io.quorate.sandbox.ChildSandbox;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -49,7 +48,8 @@ public final class Tools {
     /** Likewise for a task's sandbox, without which a lab runs no Hadoop or streaming job, nor other code that could write files. */
     public static void requireSandbox() {
         ChildSandbox.Best best = ChildSandbox.ofThisHost();
-        Prerequisites.require(best.sandbox() != ChildSandbox.NONE, "a test whose tasks need a sandbox, since " + best.obstacle());
+        Prerequisites.require(
+                best.sandbox() != ChildSandbox.NONE, "a test whose tasks need a sandbox, since " + best.obstacle());
     }
 
     /** Likewise for what a command of the shell tries out, such as a feature of the kernel. */

@@ -1,0 +1,80 @@
+"""Makes the calls that its arguments name while a child sends it signals that it ignores, and checks that none ends early."""
+import ctypes, os, pty, select, signal, sys, threading, time, tty
+
+LIBC, ZEROS, WAIT = ctypes.CDLL(None), bytes(1 << 23), 0.05
+
+
+def lasts(wait):
+    began = time.monotonic()
+    wait()
+    return time.monotonic() - began >= WAIT
+
+
+def waits():
+    span, word = (ctypes.c_long * 2)(0, int(WAIT * 1e9)), ctypes.c_int()
+    futex = 202 if os.uname().machine == 'x86_64' else 98
+    return all(map(lasts, [
+        lambda: LIBC.nanosleep(span, None), lambda: LIBC.poll(None, 0, int(WAIT * 1000)),
+        lambda: LIBC.ppoll(None, 0, span, None), lambda: LIBC.pselect(0, None, None, None, span, None),
+        lambda: LIBC.syscall(futex, ctypes.byref(word), 0, 0, span)]))
+
+
+def files():
+    file, copy = os.memfd_create(''), os.memfd_create('')
+    return LIBC.fallocate(file, 0, ctypes.c_long(0), ctypes.c_long(1 << 18)) == 0 and {len(ZEROS)} == {
+        os.pwrite(file, ZEROS, 0), os.pwritev(file, [ZEROS], 0), len(os.pread(file, len(ZEROS), 0)),
+        os.copy_file_range(file, copy, len(ZEROS))}
+
+
+def terminal():
+    ours, theirs = pty.openpty()
+    tty.setraw(theirs)
+    if not os.fork():
+        while select.select([ours], [], [], 5)[0]:
+            os.read(ours, 1 << 16)
+        os._exit(0)
+    return os.write(theirs, ZEROS[:1 << 18]) == 1 << 18
+
+
+def device():
+    pool = os.open('/dev/urandom', os.O_WRONLY)
+    return {len(ZEROS)} == {os.pwrite(pool, ZEROS, 0), os.pwritev(pool, [ZEROS], 0)}
+
+
+def wait_for_that_signal():
+    return signal.sigtimedwait([signal.SIGWINCH], 0.3) is None
+
+
+def reads_that_signal(seconds):
+    descriptor = LIBC.signalfd(-1, (ctypes.c_ulong * 16)(1 << signal.SIGWINCH - 1), 0)
+    return select.select([descriptor], [], [], seconds)[0]
+
+
+def read_of_that_signal():
+    return not reads_that_signal(0.3)
+
+
+def blocked_signal():
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGWINCH])
+    return signal.sigtimedwait([signal.SIGWINCH], 60) and reads_that_signal(60)
+
+
+def timer_with_another_signal():
+    threading.Thread(target=time.sleep, args=[60], daemon=True).start()
+    timer = ctypes.c_void_p()
+    LIBC.timer_create(time.CLOCK_MONOTONIC, (ctypes.c_int * 16)(0, 0, signal.SIGURG), ctypes.byref(timer))
+    return LIBC.timer_settime(timer, 0, (ctypes.c_long * 4)(0, 0, 0, 1000), None) == 0 and waits()
+
+
+parent, (started, starts) = os.getpid(), os.pipe()
+sender = os.fork()
+if not sender:
+    os.write(starts, b'.')
+    while True:
+        os.kill(parent, signal.SIGWINCH)
+        time.sleep(0.002)
+os.read(started, 1)
+try:
+    sys.exit(not all(globals()[name]() for name in sys.argv[1:]))
+finally:
+    os.kill(sender, signal.SIGKILL)
