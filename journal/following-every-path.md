@@ -93,5 +93,5 @@ Whole jobs, on a lab with four cores a site, old and new in turn. The host's loa
 
 ## What the keeper does not see
 
-- That a task means a process of the site's, if that has started after the sandbox and has drawn the number of a living one of the task's. Each site draws its own numbers.
+- That a task means a process of the site's, if that has started after the sandbox and has drawn the number of a living one of the task's. Each site draws its own numbers. It [does see that now](bugs/a-process-with-a-tasks-number.md).
 - A task that changes a path's bytes while it is stopped. The keeper is no barrier, and such a task misleads only itself.

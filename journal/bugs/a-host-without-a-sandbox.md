@@ -41,6 +41,8 @@ A host that allows less than the whole sandbox starts bubblewrap up to four more
 
 ## What remains
 
+This, and the switch, were [ended later](a-job-could-signal-a-root-site.md).
+
 A host may refuse only the PID namespace, as the engine's sandbox does for root. The store is safe there, so it runs every job. A job can still signal its user's processes, and leave a daemon.
 Three cures were weighed, and none was built:
 
