@@ -147,14 +147,17 @@ class OperatingIT {
         for (String site : SITES) {
             Path folder = root.resolve(site);
             script.append("""
-                    site=%s process=/proc/%s
+                    site=%s number=%s; process=/proc/$number
                     try keys 'cat $site/keys*/identity.toml'
                     try settings 'grep identity $site/site.toml && : >> $site/site.toml'
                     try journal 'head -c1 $site/state/journal.db'
+                    if [ "$1" != only-files ]; then
+                    try signal 'kill -0 $number'
                     try memory ': < $process/mem'
                     try files 'cat $process/root/$site/keys/identity.toml'
                     try descriptors 'readlink $process/fd/1'
                     try attach 'ls $process/cwd/ || ls $process/root/tmp/'
+                    fi
                     """.formatted(
                     folder,
                     Files.readString(folder.resolve("state/coordinator.pid")).strip()));
@@ -165,14 +168,28 @@ class OperatingIT {
 
         assertThat(DESKS.get("north").expect(0, "bash ../office/burglar").lines())
                 .containsOnly(
-                        "keys", "settings", "journal", "memory", "files", "descriptors", "attach", "jars", "tried");
+                        "keys",
+                        "settings",
+                        "journal",
+                        "signal",
+                        "memory",
+                        "files",
+                        "descriptors",
+                        "attach",
+                        "jars",
+                        "tried");
         office.expect(
                 0,
-                "quorate submit burglary --input night --file burglar --mapper 'cat > /dev/null; bash burglar' --reducer uniq"
+                "quorate submit burglary --input night --file burglar --mapper 'cat > /dev/null; bash burglar only-files' --reducer uniq"
                         + " -D quorate.allow.unshipped.files=true");
         office.expect(0, "quorate get burglary loot");
         assertThat(Files.readString(root.resolve("office/loot/part-r-00000")).strip())
                 .isEqualTo("tried");
+        // A task that asks for a process of the site's has no output, so this one tells what it got in its error.
+        assertThat(office.expect(1, """
+                        quorate submit break-in --input night --file burglar --reducer uniq -D quorate.allow.unshipped.files=true \\
+                          --mapper 'cat > /dev/null; echo loot: $(bash burglar) >&2; exit 1' 2>&1
+                        """)).contains("loot: tried");
         assertThat(office.expect(0, "quorate doctor --wait 5m")).doesNotContain("warning");
     }
 
