@@ -2,7 +2,6 @@ package io.quorate.trial;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.quorate.api.AdapterContext;
 import io.quorate.api.Bytes;
@@ -10,6 +9,7 @@ import io.quorate.api.Job;
 import io.quorate.api.Parameters;
 import io.quorate.api.Plan;
 import io.quorate.api.Round;
+import io.quorate.prerequisites.Prerequisites;
 import io.quorate.sandbox.ChildSandbox;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -45,7 +45,9 @@ class TrialChildTest {
     }
 
     private static Verdict inSandbox(Trial trial) throws IOException {
-        assumeTrue(ChildSandbox.ofThisHost().sandbox() != ChildSandbox.NONE);
+        ChildSandbox.Best best = ChildSandbox.ofThisHost();
+        Prerequisites.require(
+                best.sandbox() != ChildSandbox.NONE, "a test of a trial's sandbox, since " + best.obstacle());
         return trial.runApart(warning -> {
             throw new AssertionError(warning);
         });

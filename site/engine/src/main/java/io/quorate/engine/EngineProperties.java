@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The engine's properties file.
@@ -53,13 +54,13 @@ public record EngineProperties(
             "store.key",
             "work",
             "private.file",
+            "key.file",
             "sandboxed",
             "master",
             "cores",
             "memory",
             "machine",
             "task.limit.seconds",
-            "task.sandbox",
             "rehearsal.scenes",
             "compression",
             "keep.mib",
@@ -101,15 +102,16 @@ public record EngineProperties(
                 spark,
                 keeping(properties),
                 new KeyProbe(
-                        optional(properties, "private.file").orElse(""),
+                        Stream.of("private.file", "key.file")
+                                .flatMap(name -> optional(properties, name).stream())
+                                .toList(),
                         Boolean.parseBoolean(properties.getProperty("sandboxed"))),
                 new MachineSettings(
                         absolute(required(properties, "store")),
                         hadoop,
                         required(properties, "store.key"),
                         positive(properties, "task.limit.seconds", DEFAULT_TASK_LIMIT_SECONDS),
-                        compression(properties),
-                        requiresSandbox(properties)));
+                        compression(properties)));
     }
 
     /** Without a shuffle service, Spark would never give back an executor that holds kept output. */
@@ -136,12 +138,6 @@ public record EngineProperties(
         String name = optional(properties, "compression").orElse("auto");
         checkArgument(name.matches("auto|none|lz4"), "'compression' must be auto, none or lz4, not '%s'", name);
         return MachineSettings.Compression.valueOf(name.toUpperCase(Locale.ROOT));
-    }
-
-    private static boolean requiresSandbox(Properties properties) {
-        String name = optional(properties, "task.sandbox").orElse("required");
-        checkArgument(name.matches("required|optional"), "'task.sandbox' must be required or optional, not '%s'", name);
-        return name.equals("required");
     }
 
     /** Executors have working directories of their own. */

@@ -1,7 +1,6 @@
 package io.quorate.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.quorate.engine.scripted.Neighbours;
 import io.quorate.protocol.wire.EngineEvent;
@@ -51,7 +50,7 @@ class ChildProbeTest {
                 .asString()
                 .contains("child JVM");
 
-        assumeTrue(Rig.HAS_SANDBOX, "no real bubblewrap can take its place");
+        Rig.requireSandbox();
         rig.forgetEvents();
         Files.delete(program);
         rig.awaitProblems();

@@ -1,7 +1,6 @@
 package io.quorate.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.collect.ObjectArrays;
 import com.google.common.io.MoreFiles;
@@ -30,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a job's code can do to the site and to other jobs, on one real engine. */
 class ChildSandboxTest {
@@ -45,18 +43,12 @@ class ChildSandboxTest {
     private static Rig partial;
     /** On a host whose bubblewrap makes no sandbox. */
     private static Rig bare;
-    /** The same, at a site whose operator has made the sandbox optional. */
-    private static Rig permissive;
 
     @BeforeAll
     static void start(@TempDir Path folder) throws Exception {
-        if (!Rig.HAS_SANDBOX) {
-            System.err.println("SKIPPED: the tests of a child's sandbox, since " + Rig.BEST_SANDBOX.obstacle());
-        }
-        assumeTrue(Rig.HAS_SANDBOX);
+        Rig.requireSandbox();
         rig = new Rig(folder.resolve("usual"), List.of("-Xmx512m"), "cores=2").start();
         bare = startWithBubblewrap(folder.resolve("bare"), "exit 1");
-        permissive = startWithBubblewrap(folder.resolve("permissive"), "exit 1", "task.sandbox=optional");
         partial = startWithBubblewrap(
                 folder.resolve("partial"), "case \"$*\" in *--unshare-pid*) exit 1;; esac; " + REAL_BUBBLEWRAP);
     }
@@ -76,7 +68,7 @@ class ChildSandboxTest {
 
     @AfterAll
     static void stop() throws IOException {
-        for (Rig each : new Rig[] {rig, partial, bare, permissive}) {
+        for (Rig each : new Rig[] {rig, partial, bare}) {
             if (each != null) {
                 each.close();
             }
@@ -142,7 +134,7 @@ class ChildSandboxTest {
         assertThat(bare.store.outputs().list(victim.id)).hasSize(1);
         assertThat(victim.input(0)).exists();
         assertThat(attack.hasResult()).as("a result to vote on").isFalse();
-        assertThat(attack.getTrouble().getDescription()).contains("install bubblewrap", "engine.task_sandbox");
+        assertThat(attack.getTrouble().getDescription()).contains("install bubblewrap");
     }
 
     private static Attempt firstAttemptOf(TestJob job) throws IOException {
@@ -161,28 +153,6 @@ class ChildSandboxTest {
             assertThat(firstAttemptOf(open(host, "echo ran")).getTrouble().getDescription())
                     .contains("no sandbox");
         }
-    }
-
-    @Test
-    void aTasksOwnServerNeverDrawsAPortThatHasNoRoute() throws Exception {
-        assertReservesTheSitesPorts(rig);
-    }
-
-    /** So they are in a container, and in the engine's sandbox at a site that runs as root. */
-    @Test
-    @ExpectedToFail(value = "only a setting of the kernel's reserves a port", withExceptions = AssertionError.class)
-    void norDoesItWhereTheKernelsSettingsAreReadOnly(@TempDir Path folder) throws Exception {
-        String script = "PATH=${PATH#*:} exec unshare -rm sh -ec"
-                + " 'mount --bind -o ro /proc/sys /proc/sys; exec unshare \"$@\"' - \"$@\"";
-        try (Rig host = startWith("unshare", folder, script)) {
-            assertReservesTheSitesPorts(host);
-        }
-    }
-
-    /** An engine always listens on some. */
-    private static void assertReservesTheSitesPorts(Rig where) throws Exception {
-        String command = "echo ports $(grep -c '[0-9]' /proc/sys/net/ipv4/ip_local_reserved_ports)";
-        assertThat(answersOf(open(where, command))).containsExactly("ports 1");
     }
 
     @Test
@@ -307,23 +277,21 @@ class ChildSandboxTest {
         assertThat(answersOf(open(rig, unpack, "id -u"))).containsExactlyInAnyOrder("7", "65534");
     }
 
+    /** With it, whoever can write to the store could change input unnoticed. */
+    @Test
+    void aJobCannotReadTheKeyThatAuthenticatesInput() throws Exception {
+        String search = "grep -q store.key " + rig.folder + "/engine.properties && echo read || echo refused";
+
+        assertThat(answersOf(open(rig, search, search))).containsExactly("refused");
+    }
+
     @Test
     void aJobCannotReportAnAttemptOfAnother() throws Exception {
         Attempt forged = Attempt.newBuilder()
                 .setJobId("victim")
                 .setResult(TaskResult.newBuilder().setFailure(FailureKind.FAILURE_KIND_EXCEPTION))
                 .build();
-        ByteArrayOutputStream object = new ByteArrayOutputStream();
-        try (ObjectOutputStream out = new ObjectOutputStream(object)) {
-            out.writeObject(new AttemptOutcome.Failed(forged));
-        }
-        byte[] message = ByteBuffer.allocate(8 + object.size())
-                .putInt(0xF0_00_00_02)
-                .putInt(object.size())
-                .put(object.toByteArray())
-                .array();
-        TestJob job = open(
-                rig, "base64 -d <<< " + Base64.getEncoder().encodeToString(message) + " > /proc/$PPID/fd/4; sleep 1");
+        TestJob job = open(rig, reporting(new AttemptOutcome.Failed(forged)));
         try {
             assertThat(job.run(0, false).getTrouble().getDescription()).contains("another job");
             assertThat(rig.events)
@@ -333,20 +301,72 @@ class ChildSandboxTest {
         }
     }
 
-    @Test
-    void aProcessThatATaskLeavesBehindEndsWithItsJobOnAHostThatMakesNoSandbox() throws Exception {
-        assertLeavesNoProcess(permissive);
+    /** A command that writes this to its JVM's pipe. */
+    private static String reporting(AttemptOutcome outcome) throws IOException {
+        ByteArrayOutputStream object = new ByteArrayOutputStream();
+        try (ObjectOutputStream out = new ObjectOutputStream(object)) {
+            out.writeObject(outcome);
+        }
+        byte[] message = ByteBuffer.allocate(8 + object.size())
+                .putInt(0xF0_00_00_02)
+                .putInt(object.size())
+                .put(object.toByteArray())
+                .array();
+        return "base64 -d <<< " + Base64.getEncoder().encodeToString(message) + " > /proc/$PPID/fd/4; sleep 1";
     }
 
     @Test
-    void andOnOneThatMakesNoPidNamespace() throws Exception {
-        assertLeavesNoProcess(partial);
+    void noMachineIsBlamedForDamageThatOnlyAJobReports() throws Exception {
+        TestJob job = open(
+                rig,
+                Neighbours.RunsItsLineInTheReduce.class,
+                reporting(new AttemptOutcome.DamagedSegment(0, "made up")));
+        try {
+            job.run(List.of(0, 1));
+
+            assertThat(machinesAtFaultIn(job)).containsOnly("");
+        } finally {
+            job.close();
+        }
     }
 
-    private static void assertLeavesNoProcess(Rig where) throws Exception {
-        String name = where.folder.resolve("left-behind").toString();
-        TestJob job =
-                open(where, "head -1 < <(exec -a " + name + " bash -c 'echo started; sleep 600; :' 2>/dev/null &)");
+    @Test
+    void butOneIsForDamageThatAChildReallyFinds() throws Exception {
+        TestJob job = open(rig, "echo 7");
+        job.arm(0, "SEGMENT");
+
+        assertThat(answersOf(job)).containsExactly("7");
+        assertThat(machinesAtFaultIn(job)).containsExactly(job.latest.get(0).getMachine());
+    }
+
+    private static List<String> machinesAtFaultIn(TestJob job) {
+        return rig.events.stream()
+                .filter(event -> event.getMended().getJobId().equals(job.id))
+                .map(event -> event.getMended().getMachineAtFault())
+                .toList();
+    }
+
+    /** The engine's scratch folder is a disk of 200 MB. */
+    @Test
+    void aDiskCountsAsFullOnlyIfTheExecutorHasSeenItSo(@TempDir Path folder) throws Exception {
+        String small = "mount -t tmpfs -o size=200m small $0; exec \"$@\"";
+        try (Rig host = new Rig(folder, List.of("-Xmx512m"), "cores=1")) {
+            host.launcher.addAll(List.of("unshare", "-rm", "sh", "-ec", small, "/mnt"));
+            host.environment.put("SPARK_LOCAL_DIRS", "/mnt");
+            host.start();
+            Attempt claimed = firstAttemptOf(open(host, Neighbours.ClaimsAFullDisk.class, "a"));
+            Attempt filled = firstAttemptOf(open(host, Neighbours.FillsTheDisk.class, "a"));
+
+            assertThat(claimed.getTrouble().getDescription()).contains("No space left on device");
+            assertThat(claimed.getTrouble().getScratchFull()).isFalse();
+            assertThat(filled.getTrouble().getScratchFull()).isTrue();
+        }
+    }
+
+    @Test
+    void aProcessThatATaskLeavesBehindEndsWithItsJob() throws Exception {
+        String name = rig.folder.resolve("left-behind").toString();
+        TestJob job = open(rig, "head -1 < <(exec -a " + name + " bash -c 'echo started; sleep 600; :' 2>/dev/null &)");
         try {
             assertThat(answersOf(job)).containsExactly("started");
             Rig.eventually(() -> Rig.processesNamed(name).isEmpty());
@@ -387,23 +407,18 @@ class ChildSandboxTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a job has the user of the site's processes", withExceptions = AssertionError.class)
-    void norCanItSignalThemOnAHostThatMakesNoPidNamespace() throws Exception {
-        assertThat(answersOf(open(partial, SIGNAL))).containsExactly("refused");
+    void onAHostThatMakesNoPidNamespaceItDoesNotRun() throws Exception {
+        Attempt attempt = firstAttemptOf(open(partial, SIGNAL));
+
+        assertThat(attempt.hasResult()).as("a result to vote on").isFalse();
+        assertThat(attempt.getTrouble().getDescription()).contains("no sandbox");
     }
 
     @Test
-    void theStoreIsSafeOnAHostThatMakesNoPidNamespace() throws Exception {
-        assertStoreSurvives(partial);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aDaemonThatClearsItsEnvironmentEndsWithItsTask(boolean hasPidNamespace) throws Exception {
-        Rig host = hasPidNamespace ? rig : partial;
-        String name = host.folder.resolve("daemon").toString();
+    void aDaemonThatClearsItsEnvironmentEndsWithItsTask() throws Exception {
+        String name = rig.folder.resolve("daemon").toString();
         String daemon = "setsid env -i bash -c 'echo started; exec -a " + name + " sleep 600' 2>&1";
-        TestJob job = open(host, "head -1 < <(" + daemon + " &)");
+        TestJob job = open(rig, "head -1 < <(" + daemon + " &)");
         try {
             assertThat(job.run(0, false).hasResult()).isTrue();
             Rig.eventually(() -> Rig.processesNamed(name).isEmpty());

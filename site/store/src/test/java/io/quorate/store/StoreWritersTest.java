@@ -1,7 +1,6 @@
 package io.quorate.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -43,7 +42,11 @@ class StoreWritersTest {
 
     @Test
     void soIsAnotherOwner() throws IOException {
-        assumeFalse(Files.getOwner(top).getName().equals("root"), "root may write anywhere, so it is never named");
+        // Root may write anywhere, so it is never named.
+        if (Files.getOwner(top).getName().equals("root")) {
+            Files.setAttribute(top, "unix:uid", 4242);
+            Files.setAttribute(top.resolve("outputs"), "unix:uid", 4242);
+        }
 
         assertThat(StoreWriters.besides("another-user", top)).hasSize(2).allMatch(each -> each.contains(" owns "));
     }

@@ -3,8 +3,8 @@ package io.quorate.powercut;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.quorate.prerequisites.Prerequisites;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -117,12 +117,8 @@ public final class PowerCuts {
                         .start()
                         .waitFor()
                 == 0;
-        String absence = "a test of power cuts, since strace is missing or may not trace; .ci/run installs it";
-        if (!works) {
-            assertFalse("required".equals(System.getProperty("quorate.tools")), "cannot run " + absence);
-            System.err.println("SKIPPED: " + absence);
-        }
-        assumeTrue(works, absence);
+        Prerequisites.require(
+                works, "a test of power cuts, since strace is missing or may not trace; .ci/run installs it");
     }
 
     private static Path write(SortedMap<String, Optional<ByteBuffer>> state, Path folder) throws IOException {
