@@ -8,6 +8,7 @@ import io.quorate.client.WithheldReceipts;
 import io.quorate.hadoop.launch.Backend;
 import io.quorate.hadoop.launch.Launcher;
 import io.quorate.hadoop.launch.Step;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.lang.reflect.InvocationTargetException;
@@ -40,6 +41,7 @@ abstract class DriverRun implements Backend {
     private final Path trash;
     private final AtomicBoolean finished = new AtomicBoolean();
     private volatile Optional<QuorateException> problem = Optional.empty();
+    private volatile Closeable driversFiles = () -> {};
     private Path scratch;
 
     DriverRun(Terminal terminal, Path home) {
@@ -135,6 +137,11 @@ abstract class DriverRun implements Backend {
         note(QuorateException.refused(reason));
     }
 
+    @Override
+    public final void closeAtEnd(Closeable files) {
+        driversFiles = files;
+    }
+
     final Path newFolder() throws IOException {
         return Files.createTempDirectory(scratch, "files");
     }
@@ -177,6 +184,11 @@ abstract class DriverRun implements Backend {
     private boolean finish() {
         if (finished.getAndSet(true)) {
             return false;
+        }
+        try {
+            driversFiles.close();
+        } catch (IOException e) {
+            note(QuorateException.refused("cannot check the files that the driver has read: " + e));
         }
         receipts.restoreAll(terminal::warn);
         close();

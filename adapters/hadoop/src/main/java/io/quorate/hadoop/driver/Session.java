@@ -26,6 +26,7 @@ import org.apache.hadoop.mapreduce.util.ConfigUtil;
 /** One run of a driver. Hadoop makes its plug-ins by reflection, so they find this in a static field. Thread-safe. */
 public final class Session {
     private static volatile Session current;
+    private static final ThreadLocal<Boolean> SUBMITTING = new InheritableThreadLocal<>();
 
     final Program program;
     final Namespace namespace = new Namespace(name -> filesOf(name).isPresent());
@@ -52,6 +53,13 @@ public final class Session {
         unlimited.setInt(MRJobConfig.COUNTER_GROUPS_MAX_KEY, Integer.MAX_VALUE);
         Limits.init(unlimited);
         current = new Session(program, backend);
+        SharedDisk disk = current.disk;
+        backend.closeAtEnd(() -> disk.settle(ShownPaths.HERE.getRoot()));
+    }
+
+    /** Whether this thread works for an input format, which may look into every file of a large input. */
+    static boolean isSubmitting() {
+        return SUBMITTING.get() != null;
     }
 
     static Session current() {
@@ -95,6 +103,7 @@ public final class Session {
         for (org.apache.hadoop.fs.Path input : FileInputFormat.getInputPaths(job)) {
             disk.jobReads(Path.of(input.toUri().getPath()));
         }
+        SUBMITTING.set(true);
         try {
             Step step = new Translation(this, job).step(++steps);
             Backend.Result result = backend.run(step);
@@ -111,6 +120,8 @@ public final class Session {
             return result;
         } catch (Unsupported e) {
             throw refuse(e.getMessage());
+        } finally {
+            SUBMITTING.remove();
         }
     }
 

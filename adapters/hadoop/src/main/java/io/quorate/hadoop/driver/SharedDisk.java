@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.GlobPattern;
 
 /**
@@ -44,6 +45,7 @@ final class SharedDisk {
     }
 
     private final Trash trash;
+    private final Snapshots snapshots;
     private final Function<String, IOException> refusal;
     private final Map<Path, Set<Side>> owners = new HashMap<>();
     private final Set<Path> madeFiles = new HashSet<>();
@@ -54,12 +56,58 @@ final class SharedDisk {
 
     SharedDisk(Trash trash, Function<String, IOException> refusal) {
         this.trash = trash;
+        this.snapshots = new Snapshots(trash);
         this.refusal = refusal;
     }
 
     synchronized void reads(Side side, Path file) throws IOException {
         owners.computeIfAbsent(canonical(file), unused -> EnumSet.noneOf(Side.class))
                 .add(side);
+    }
+
+    interface Opener {
+        FSDataInputStream open(Path file) throws IOException;
+    }
+
+    /** Opens a file of the default file system so that no write to the local disk can change what is read. */
+    synchronized FSDataInputStream openApart(Path path, Opener opener) throws IOException {
+        requireNotOverwritten(path);
+        Snapshots.Snapshot snapshot = snapshots.open(canonical(path));
+        return new FSDataInputStream(opener.open(snapshot.copy)) {
+            private boolean isClosed;
+
+            @Override
+            public void close() throws IOException {
+                super.close();
+                synchronized (SharedDisk.this) {
+                    if (!isClosed) {
+                        isClosed = true;
+                        snapshots.close(snapshot);
+                    }
+                }
+            }
+        };
+    }
+
+    /** Call before the driver or a job reads the file from the default file system. */
+    synchronized void requireNotOverwritten(Path path) throws IOException {
+        Path file = canonical(path);
+        if (snapshots.isOutdated(file)) {
+            settle(file);
+        }
+    }
+
+    /** Refuses if a file at or under the path was overwritten while the default file system had it open. */
+    synchronized void settle(Path path) throws IOException {
+        for (Map.Entry<Path, Snapshots.Fate> each :
+                snapshots.settle(entry(path)).entrySet()) {
+            if (each.getValue() == Snapshots.Fate.OVERWRITTEN) {
+                throw conflict("overwriting", Side.LOCAL, each.getKey());
+            }
+            if (each.getValue() == Snapshots.Fate.REWRITTEN_ALIKE) {
+                reads(Side.LOCAL, each.getKey());
+            }
+        }
     }
 
     synchronized void creates(Side side, Path file) throws IOException {
@@ -94,6 +142,9 @@ final class SharedDisk {
      * @param listed the files that were found there
      */
     synchronized void jobReads(Collection<Path> patterns, Collection<Path> listed) throws IOException {
+        for (Path file : listed) {
+            requireNotOverwritten(file);
+        }
         Set<Path> found = new HashSet<>();
         for (Path file : parts.isEmpty() ? List.<Path>of() : listed) {
             found.add(canonical(file));
@@ -122,6 +173,7 @@ final class SharedDisk {
     }
 
     synchronized boolean ownsAlone(Side side, Path file) throws IOException {
+        settle(canonical(file));
         return madeFiles.contains(canonical(file)) && ownersOf(canonical(file)).equals(Set.of(side));
     }
 
@@ -193,6 +245,7 @@ final class SharedDisk {
 
     /** Call before a file is appended to or truncated. */
     synchronized void changes(Side side, Path file) throws IOException {
+        settle(canonical(file));
         requireNotOfOther("changing", side, canonical(file));
     }
 
@@ -225,6 +278,7 @@ final class SharedDisk {
     }
 
     private List<Path> ownFiles(String action, Side side, Path path) throws IOException {
+        settle(path);
         List<Path> files = filesUnder(path);
         for (Path file : files) {
             requireNotOfOther(action, side, file);

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,14 +38,31 @@ final class Trash {
     boolean restore(Side side, Path path) throws IOException {
         List<String> names = keptUnder(side, path);
         for (String name : names) {
-            Path file = Path.of(name);
-            if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
-                Path unused = moveIn(file);
-            }
-            Files.createDirectories(file.getParent());
-            Files.move(kept.get(side).remove(name), file);
+            putBack(kept.get(side).remove(name), Path.of(name));
         }
         return !names.isEmpty();
+    }
+
+    /** Whatever has the file's path now comes here instead. */
+    void putBack(Path place, Path file) throws IOException {
+        if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
+            Path unused = moveIn(file);
+        }
+        Files.createDirectories(file.getParent());
+        Files.move(place, file);
+    }
+
+    /** Returns a copy of the file, which has its name and a folder of its own. */
+    Path copyIn(Path file) throws IOException {
+        makeFolder();
+        Path copy = Files.createTempDirectory(folder, "opened-").resolve(file.getFileName());
+        return Files.copy(file, copy, StandardCopyOption.COPY_ATTRIBUTES);
+    }
+
+    void deleteCopy(Path copy) throws IOException {
+        Files.delete(copy);
+        // NFS keeps a file that is still open in its folder, under another name.
+        boolean unused = copy.getParent().toFile().delete();
     }
 
     /** Deletes for good the files of a job's output that this side has removed from the folder. */
@@ -71,10 +89,14 @@ final class Trash {
         return names;
     }
 
-    private Path moveIn(Path file) throws IOException {
+    private void makeFolder() throws IOException {
         // The file's own folder may have kept other users from it.
         Files.createDirectories(
                 folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    }
+
+    private Path moveIn(Path file) throws IOException {
+        makeFolder();
         Path place = folder.resolve(file.getRoot().relativize(file));
         while (Files.exists(place, LinkOption.NOFOLLOW_LINKS)) {
             place = place.resolveSibling(file.getFileName() + "." + System.nanoTime());

@@ -1,5 +1,6 @@
 package io.quorate.hadoop.launch;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
@@ -27,4 +28,7 @@ public interface Backend {
 
     /** Throws, for a job that cannot be submitted. */
     void refuse(String reason);
+
+    /** Has this closed when the driver has ended, even by {@code System.exit}. It may still {@link #refuse}. */
+    void closeAtEnd(Closeable files);
 }

@@ -1,6 +1,7 @@
 package io.quorate.hadoop.launch;
 
 import io.quorate.api.Job;
+import java.io.Closeable;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -175,6 +176,9 @@ public final class Launcher {
 
         @Override
         public void refuse(String reason) {}
+
+        @Override
+        public void closeAtEnd(Closeable files) {}
     }
 
     /** Shows the JDK, the job API and this package, and none of the caller's libraries. */

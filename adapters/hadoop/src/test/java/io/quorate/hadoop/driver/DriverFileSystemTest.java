@@ -7,10 +7,15 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import io.quorate.hadoop.launch.Backend;
 import io.quorate.hadoop.launch.Program;
 import io.quorate.hadoop.launch.Step;
+import java.io.BufferedOutputStream;
+import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -27,7 +32,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DriverFileSystemTest implements Backend {
     private final List<String> refusals = new ArrayList<>();
@@ -35,6 +39,7 @@ class DriverFileSystemTest implements Backend {
     @TempDir
     Path folder;
 
+    private Closeable end;
     private Path input;
     private FileSystem local;
     private FileSystem cluster;
@@ -182,12 +187,89 @@ class DriverFileSystemTest implements Backend {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the target is truncated through java.io, which nothing here sees",
-            withExceptions = AssertionError.class)
     void aDownloadToAJavaFileOfTheSameNameChangesNothing() throws IOException {
         FileUtil.copy(cluster, at("in/amounts"), input.toFile(), false, cluster.getConf());
         assertInputIsUntouched();
+    }
+
+    @Test
+    void norDoesOneWhoseWriterIsClosedLast() throws IOException {
+        InputStream in = cluster.open(at("link/amounts"));
+        try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(input));
+                in) {
+            in.transferTo(out);
+        }
+        end.close();
+        assertInputIsUntouched();
+        assertThat(folder.resolve("trash")).isEmptyDirectory();
+    }
+
+    @Test
+    void aMoveToAJavaFileOfTheSameNameLeavesTheFile() throws IOException {
+        Files.setLastModifiedTime(input, FileTime.fromMillis(0));
+        assertRefused(() -> FileUtil.copy(cluster, at("in/amounts"), input.toFile(), true, cluster.getConf()));
+        assertInputIsUntouched();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"end", "open", "job"})
+    void aFileThatIsOverwrittenWhileItIsReadComesBackBeforeItsNextUse(String use) throws IOException {
+        try (InputStream in = cluster.open(at("in/amounts"))) {
+            Files.writeString(input, "100");
+            assertThat(in).hasContent("700");
+        }
+        assertRefused(() -> {
+            switch (use) {
+                case "end" -> end.close();
+                case "open" -> cluster.open(at("in/amounts")).close();
+                default -> Session.current().disk.jobReads(List.of(input), List.of(input));
+            }
+        });
+        assertInputIsUntouched();
+        assertThat(inTrash(input)).hasContent("100");
+    }
+
+    @Test
+    void aDriverThatIsKilledInSuchADownloadLeavesTheBytesInTheTrash() throws IOException {
+        try (InputStream unused = cluster.open(at("in/amounts"))) {
+            Files.writeString(input, "");
+            assertThat(folder)
+                    .isDirectoryRecursivelyContaining(
+                            file -> file.endsWith("amounts") && file.toFile().length() == 3);
+        }
+    }
+
+    @Test
+    void aDriverMayChangeItsOwnFileThoughItHasLeftStreamsOpen() throws IOException {
+        write(cluster, "own", "1");
+        InputStream first = cluster.open(at("own"));
+        write(cluster, "own", "2");
+        InputStream second = cluster.open(at("own"));
+        cluster.setTimes(at("own"), 0, 0);
+        assertThat(cluster.rename(at("own"), at("moved"))).isTrue();
+        InputStream third = cluster.open(at("moved"));
+        assertThat(cluster.delete(at("moved"), false)).isTrue();
+        assertThat(first).hasContent("1");
+        assertThat(second).hasContent("2");
+        assertThat(third).hasContent("2");
+        end.close();
+        assertThat(folder.resolve("trash")).isEmptyDirectory();
+    }
+
+    @Test
+    void aFileMayGrowWhileItIsOpenAndChangeOnceItIsClosed() throws IOException {
+        try (InputStream unused = cluster.open(at("in/amounts"))) {
+            Files.writeString(input, "0", StandardOpenOption.APPEND);
+        }
+        try (InputStream in = cluster.open(at("in/amounts"))) {
+            assertThat(in).hasContent("7000");
+        }
+        Files.writeString(input, "1000");
+        try (InputStream in = cluster.open(at("in/amounts"))) {
+            assertThat(in).hasContent("1000");
+        }
+        end.close();
+        assertThat(refusals).isEmpty();
     }
 
     private void assertInputIsUntouched() {
@@ -233,5 +315,10 @@ class DriverFileSystemTest implements Backend {
     @Override
     public void refuse(String reason) {
         refusals.add(reason);
+    }
+
+    @Override
+    public void closeAtEnd(Closeable files) {
+        end = files;
     }
 }
