@@ -49,7 +49,10 @@ abstract class DriverRun implements Backend {
         String now = DateTimeFormatter.ofPattern("uuuuMMdd-HHmmss")
                 .format(Instant.now().atOffset(ZoneOffset.UTC));
         String run = now + "-" + ProcessHandle.current().pid();
-        trash = (Files.isWritable(home) ? home.resolve("trash").resolve(run) : Path.of(".quorate-trash-" + run))
+        String otherwise = Files.isWritable(Path.of(".")) ? "" : System.getProperty("java.io.tmpdir");
+        trash = (Files.isWritable(home)
+                        ? home.resolve("trash").resolve(run)
+                        : Path.of(otherwise, ".quorate-trash-" + run))
                 .toAbsolutePath();
     }
 
@@ -104,9 +107,17 @@ abstract class DriverRun implements Backend {
             result.failure().ifPresent(reason -> note(new QuorateException(QuorateException.Kind.NO_RESULT, reason)));
             return result;
         } catch (QuorateException e) {
+            if (e.kind() == QuorateException.Kind.CONFLICT) {
+                throw new Conflict(e);
+            }
             note(e);
             throw new IOException(e.getMessage(), e);
         }
+    }
+
+    @Override
+    public final void giveUp(Conflict conflict) {
+        note(new QuorateException(QuorateException.Kind.CONFLICT, conflict.getMessage()));
     }
 
     @Override
@@ -127,6 +138,21 @@ abstract class DriverRun implements Backend {
         return new ComputedNames(values, List.of(Path.of("")))
                 .inStrings(String.join("\n", quoted))
                 .toList();
+    }
+
+    @Override
+    public final boolean hasEarlierJob(int step) {
+        try {
+            return isTaken(step);
+        } catch (QuorateException e) {
+            note(e);
+            throw e;
+        }
+    }
+
+    /** See {@link #hasEarlierJob}. */
+    boolean isTaken(int step) {
+        return false;
     }
 
     /** Refuses if there is no such dataset. */

@@ -23,6 +23,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -98,6 +99,11 @@ public final class Outcome {
 
     /** The files of a download. Of a job in folders only {@link Client#get} and {@link ResultFolder#verify} learn them. */
     public List<ResultFile> files() {
+        return filesBeside(Set.of());
+    }
+
+    /** The same in a folder with these names, where an empty part that the job omits may have its file all the same. */
+    List<ResultFile> filesBeside(Set<String> names) {
         if (hasFolders()) {
             List<List<FolderFile>> byPart = proven.listing()
                     .orElseThrow(() -> new IllegalStateException("the job is in folders; get it to learn its files"))
@@ -112,7 +118,10 @@ public final class Outcome {
         boolean omitsEmpty = isSet(ResultFolder.OMIT_EMPTY_PARTS);
         List<Part> parts = parts();
         return IntStream.range(0, parts.size())
-                .filter(index -> !omitsEmpty || parts.get(index).getLengthBytes() > 0)
+                .filter(index -> !omitsEmpty
+                        || parts.get(index).getLengthBytes() > 0
+                        || names.contains(ResultFolder.partName(index))
+                        || names.contains(ResultFolder.nameOfMapsPart(index)))
                 .mapToObj(index -> new ResultFile(
                         Folders.TOP,
                         index,

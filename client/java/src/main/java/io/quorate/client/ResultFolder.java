@@ -114,7 +114,7 @@ public final class ResultFolder {
             Outcome outcome = readReceipt(verifier, folder, only);
             Map<String, Content> expected = new LinkedHashMap<>();
             boolean ofMaps = hasPartsOfMaps(names(folder), outcome);
-            for (ResultFile file : outcome.files()) {
+            for (ResultFile file : outcome.filesBeside(names(folder))) {
                 String path = ofMaps ? nameOfMapsPart(file.part()) : file.path();
                 if (!Files.isRegularFile(FileTree.resolve(folder, path))) {
                     throw unverified(folder, path + " is missing");

@@ -11,6 +11,7 @@ import io.quorate.acceptance.hadoop.Balance;
 import io.quorate.acceptance.hadoop.Catalogue;
 import io.quorate.acceptance.hadoop.CopyLines;
 import io.quorate.acceptance.hadoop.Documents;
+import io.quorate.acceptance.hadoop.FirstLines;
 import io.quorate.acceptance.hadoop.Formats;
 import io.quorate.acceptance.hadoop.Habits;
 import io.quorate.acceptance.hadoop.ListedDebits;
@@ -538,6 +539,28 @@ class HadoopIT {
                 .contains("wide is in the format UTF-16");
     }
 
+    @ParameterizedTest
+    @Execution(CONCURRENT)
+    @CsvSource({"lines, gzip, 1", "UTF-8, gzip, 1", "gunzip, gzip, 0", "UTF-16, UTF-16, 0"})
+    void soDoesOneWithAReaderOfItsOwn(String reader, String stored, int exitCode) throws IOException {
+        Path input = Files.createDirectories(lab.file("own-reader-" + reader)).resolve("bank");
+        try (OutputStream file = Files.newOutputStream(input);
+                OutputStream out = stored.equals("gzip") ? new GZIPOutputStream(file) : file) {
+            out.write("700\n".getBytes(stored.equals("gzip") ? StandardCharsets.UTF_8 : StandardCharsets.UTF_16));
+        }
+        Finished run = lab.run(
+                        "hadoop --timeout 4m %s %s %s %s %s %s %s",
+                        "own-reader-" + reader,
+                        JAR,
+                        PrintRecords.class.getName(),
+                        "-Dreader=" + reader,
+                        "-Dmapreduce.job.inputformat.class=" + FirstLines.class.getName(),
+                        input,
+                        input.resolveSibling("out"))
+                .expect(exitCode);
+        assertThat(exitCode == 0 ? run.out() : run.err()).contains(exitCode == 0 ? "700\n" : "bank is compressed");
+    }
+
     @Test
     @Execution(CONCURRENT)
     void aCombinedSplitHoldsNoBufferForEachOfItsFiles() throws IOException, InterruptedException {
@@ -800,6 +823,15 @@ class HadoopIT {
 
     @ParameterizedTest
     @Execution(CONCURRENT)
+    @ValueSource(strings = {"joined", "cached"})
+    void itDoesHoweverATaskLearnsThatFolder(String id) {
+        String command = "hadoop --timeout 4m " + id;
+        balance(command, id, id + " due staged/owed").expect(0);
+        assertThat(balance(command, id, id + " due staged/due").expect(3).out()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @Execution(CONCURRENT)
     @CsvSource({"robbed-folder, /", "robbed-glob, /part-*"})
     void aJobIsNotBoundToWhatAnotherProcessHasLeftOfItsInput(String id, String ending) {
         assertThat(balance("hadoop --timeout 4m " + id, id, "robbed due " + ending)
@@ -820,11 +852,17 @@ class HadoopIT {
 
     @Test
     @Execution(CONCURRENT)
-    void aLazyPartMayHaveOnlyRecordsWithoutBytes() {
+    void aLazyPartMayHaveOnlyRecordsWithoutBytes() throws IOException {
         assertThat(balance("hadoop --timeout 4m blank", "blank", "blank due")
                         .expect(0)
                         .out())
                 .isEqualTo("700\n");
+        Path output = lab.file("blank/blank");
+        assertThat(output.resolve("part-m-00000")).isEmptyFile();
+        lab.run("verify %s", output).expect(0);
+        balance("hadoop --timeout 4m blank", "blank", "blank due").expect(0);
+        Files.writeString(output.resolve("part-m-00000"), "1");
+        assertThat(lab.run("verify %s", output).err()).contains("does not verify");
     }
 
     @Test
@@ -850,10 +888,11 @@ class HadoopIT {
 
     @Test
     @Execution(CONCURRENT)
-    @ExpectedToFail(value = "a dataset needs a file", withExceptions = AssertionError.class)
     void itMayAlsoBecomeADataset() {
-        balance("hadoop --timeout 4m no-parts", "no-parts", "lazy due quorate:/no-parts")
-                .expect(0);
+        assertThat(balance("hadoop --timeout 4m no-parts", "no-parts", "lazy due quorate:/no-parts")
+                        .expect(0)
+                        .out())
+                .isEqualTo("0\n");
     }
 
     @Test
@@ -886,9 +925,24 @@ class HadoopIT {
 
     @Test
     @Execution(CONCURRENT)
-    @ExpectedToFail(value = "a driver's jobs are numbered as they arrive", withExceptions = AssertionError.class)
     void aDriverRepeatsThoughItsJobsComeInAnotherOrder() {
         repeatBalance("raced");
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    @ExpectedToFail(
+            value = "a new job that comes before a bound one looks like another command",
+            withExceptions = AssertionError.class)
+    void itAlsoDoesIfItsFirstRunWasBrokenOff() {
+        repeatBalance("broken-off");
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    @ExpectedToFail(value = "tasks see the path of a cached file", withExceptions = AssertionError.class)
+    void aDriverRepeatsThoughItCachesAFileFromARandomlyNamedFolder() {
+        repeatBalance("shipped");
     }
 
     private static void repeatBalance(String id) {

@@ -145,6 +145,9 @@ final class Connection implements InvocationHandler {
         if (result.failure().isEmpty() && !areKnown) {
             return new UnknownCounters();
         }
+        totals.keySet()
+                .removeIf(name ->
+                        name.equals(Description.PLACE_SEEN_COUNTER) || name.startsWith(Description.BLANK_PART_COUNTER));
         Counters counters = new Counters();
         totals.forEach((name, value) -> {
             CounterName parsed = CounterName.parse(name);

@@ -34,7 +34,7 @@ public final class DatasetFileSystem extends QuorateFileSystem {
                 return status(path, files.get(place.path()), false);
             }
             String next = files.ceilingKey(place.folderPrefix());
-            if (next == null || !next.startsWith(place.folderPrefix())) {
+            if (!place.path().isEmpty() && (next == null || !next.startsWith(place.folderPrefix()))) {
                 throw new FileNotFoundException("dataset " + place.dataset() + " has no " + place.path());
             }
         }

@@ -1,9 +1,18 @@
 package io.quorate.hadoop.driver;
 
 import io.quorate.hadoop.settings.FrameworkSettings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.mapreduce.MRJobConfig;
+import org.apache.hadoop.util.ApplicationClassLoader;
+import org.apache.hadoop.util.StringUtils;
 
 /**
  * Refuses a job that has changed a setting of Hadoop's framework, unless that is known to be honoured or harmless.
@@ -17,7 +26,7 @@ final class IgnoredSettings {
             "mapreduce\\.(job|map)\\.output\\.(key|value|group)\\..*|mapreduce\\.job\\.combiner\\.group\\..*",
             "mapreduce\\.input\\..*|mapreduce\\.output\\.fileoutputformat\\.compress.*",
             "mapreduce\\.job\\.input\\.file\\..*",
-            // Hadoop sets these anew in every task, and so does the adapter.
+            // A task gets these as it does on Hadoop.
             "mapreduce\\.task\\.(id|attempt\\.id|ismap|partition)|mapreduce\\.map\\.input\\.file"));
 
     /** The framework reads these too, though neither its defaults nor its constants name them. */
@@ -43,6 +52,32 @@ final class IgnoredSettings {
                     && !FrameworkSettings.isHarmless(name, setting.getValue())) {
                 throw new Unsupported("the setting " + name + "=" + setting.getValue()
                         + ", which Quorate would ignore though it can change a result,");
+            }
+        }
+    }
+
+    /** A task has one class loader, with Hadoop's usual system classes. Another list matters only for a class that both have. */
+    static void refuseSystemClasses(Configuration job, List<Path> jars) throws IOException, Unsupported {
+        String setting = MRJobConfig.MAPREDUCE_JOB_CLASSLOADER_SYSTEM_CLASSES;
+        List<String> given = List.of(job.getTrimmedStrings(setting));
+        if (given.isEmpty() || !job.getBoolean(MRJobConfig.MAPREDUCE_JOB_CLASSLOADER, false)) {
+            return;
+        }
+        List<String> usual = List.of(StringUtils.getTrimmedStrings(ApplicationClassLoader.SYSTEM_CLASSES_DEFAULT));
+        for (Path jar : jars) {
+            try (ZipFile content = new ZipFile(jar.toFile())) {
+                Optional<String> moved = content.stream()
+                        .map(ZipEntry::getName)
+                        .filter(name ->
+                                name.endsWith(".class") && IgnoredSettings.class.getResource("/" + name) != null)
+                        .map(name -> name.replaceFirst("\\.class$", ""))
+                        .filter(name -> ApplicationClassLoader.isSystemClass(name, given)
+                                != ApplicationClassLoader.isSystemClass(name, usual))
+                        .findFirst();
+                if (moved.isPresent()) {
+                    throw new Unsupported("the setting " + setting + ", where it chooses between Hadoop's "
+                            + moved.get() + " and the job's,");
+                }
             }
         }
     }

@@ -4,8 +4,12 @@ import io.quorate.hadoop.driver.SharedDisk.Side;
 import io.quorate.hadoop.launch.Backend;
 import io.quorate.hadoop.launch.Program;
 import io.quorate.hadoop.launch.Step;
+import io.quorate.hadoop.task.Description;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -35,7 +39,7 @@ public final class Session {
     private final Map<String, NavigableMap<String, Long>> datasets = new ConcurrentHashMap<>();
     private final Map<Path, Integer> stepsByOutput = new HashMap<>();
     private final Set<String> datasetsOfMaps = ConcurrentHashMap.newKeySet();
-    private int steps;
+    private final BitSet steps = new BitSet();
 
     private Session(Program program, Backend backend) {
         this.program = program;
@@ -78,6 +82,7 @@ public final class Session {
         NavigableMap<String, Long> shown = new TreeMap<>();
         files.forEach((path, length) ->
                 shown.put(datasetsOfMaps.contains(dataset) ? path.replace("part-r-", "part-m-") : path, length));
+        shown.remove(Step.Dataset.NO_PARTS, 0L);
         return shown;
     }
 
@@ -98,18 +103,47 @@ public final class Session {
         return Optional.ofNullable(stepsByOutput.get(folder));
     }
 
-    /** One at a time, so that a repeated command gives its jobs the same numbers. */
+    /**
+     * Runs one job at a time, under the lowest number that is free. Threads may have submitted in another order when the command
+     * first ran, so a job whose number is another's looks for itself among the later jobs of that run.
+     */
     synchronized Backend.Result run(JobConf job) throws IOException {
         for (org.apache.hadoop.fs.Path input : FileInputFormat.getInputPaths(job)) {
             disk.jobReads(Path.of(input.toUri().getPath()));
         }
+        // An input format may change the settings.
+        JobConf untouched = new JobConf(job);
+        int lowest = steps.nextClearBit(1);
+        steps.set(lowest);
+        try {
+            return runAs(lowest, job);
+        } catch (Backend.Conflict conflict) {
+            for (int number = steps.nextClearBit(lowest);
+                    backend.hasEarlierJob(number);
+                    number = steps.nextClearBit(number + 1)) {
+                try {
+                    Backend.Result result = runAs(number, new JobConf(untouched));
+                    steps.clear(lowest);
+                    steps.set(number);
+                    return result;
+                } catch (Backend.Conflict another) {
+                    conflict.addSuppressed(another);
+                }
+            }
+            backend.giveUp(conflict);
+            throw conflict;
+        }
+    }
+
+    private Backend.Result runAs(int number, JobConf job) throws IOException {
         SUBMITTING.set(true);
         try {
-            Step step = new Translation(this, job).step(++steps);
+            Step step = new Translation(this, job).step(number);
             Backend.Result result = backend.run(step);
             if (step.output().orElse(null) instanceof Step.Folder folder) {
                 stepsByOutput.put(folder.path(), step.number());
                 if (result.failure().isEmpty()) {
+                    addBlankParts(folder, result);
                     boolean isLocal = job.get(FileOutputFormat.OUTDIR).startsWith("file:");
                     disk.jobWrote(isLocal ? Side.LOCAL : Side.DEFAULT, folder.path());
                 }
@@ -122,6 +156,15 @@ public final class Session {
             throw refuse(e.getMessage());
         } finally {
             SUBMITTING.remove();
+        }
+    }
+
+    private static void addBlankParts(Step.Folder folder, Backend.Result result) throws IOException {
+        for (String counter : result.counters().keySet()) {
+            if (counter.matches(Description.BLANK_PART_COUNTER + "\\d+")) {
+                String name = counter.replace(Description.BLANK_PART_COUNTER, folder.ofMaps() ? "part-m-" : "part-r-");
+                Files.write(folder.path().resolve(name), new byte[0], StandardOpenOption.CREATE);
+            }
         }
     }
 

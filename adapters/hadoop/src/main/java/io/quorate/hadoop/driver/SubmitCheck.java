@@ -32,6 +32,9 @@ final class SubmitCheck {
     private static final String LISTS_FOLDERS =
             "java/io/File\\.list(Files)?|java/nio/file/Files\\.(list|walk.*|find|newDirectoryStream)";
 
+    private static final String MAY_LIST_FOLDERS =
+            "java/lang/(ProcessBuilder\\..*|Runtime\\.exec)|org/apache/hadoop/.*\\.(list|glob|iterateFiles)\\w*";
+
     private static final String ABSOLUTE = "java/io/File\\.(get(Absolute|Canonical).*|toUR[IL])"
             + "|java/nio/file/Path\\.(toAbsolutePath|toUri)|.*LocalFileSystem\\.makeQualified|.*FileSystem\\.getLocal";
 
@@ -139,10 +142,11 @@ final class SubmitCheck {
         words.addAll(session.namesComputedFrom(quoted, values));
         words.addAll(whole);
         boolean listsFolders = code.mentions(LISTS_FOLDERS);
+        boolean maySeeBothLinks = listsFolders || code.mentions(MAY_LIST_FOLDERS);
         Set<Path> inputs = new HashSet<>(shipped.inputs());
         for (Path name : words.stream().flatMap(SubmitCheck::asPath).toList()) {
             Path file = ShownPaths.HERE.resolve(name).normalize();
-            if (!listsFolders && shipped.typed().contains(name.normalize())) {
+            if (!maySeeBothLinks && shipped.typed().contains(name.normalize())) {
                 openedAsTyped.add(name.normalize());
             } else if ((Files.isRegularFile(file) || (listsFolders && isSubmittersFolder(name)))
                     && !SYSTEM.matcher(file.toString()).matches()

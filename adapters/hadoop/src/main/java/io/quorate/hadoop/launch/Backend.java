@@ -26,6 +26,23 @@ public interface Backend {
     /** Returns when the job has ended, and its output is where the step wants it. */
     Result run(Step step) throws IOException;
 
+    /** What {@link #run} throws if the step's number, or a name that it needs, is bound to something else. */
+    final class Conflict extends IOException {
+        private static final long serialVersionUID = 1;
+
+        public Conflict(RuntimeException cause) {
+            super(cause.getMessage(), cause);
+        }
+    }
+
+    /** Whether an earlier run has a job with this number. A step that then gets the number binds no input. */
+    default boolean hasEarlierJob(int step) {
+        return false;
+    }
+
+    /** Notes that the job conflicts under every number. */
+    default void giveUp(Conflict conflict) {}
+
     /** Throws, for a job that cannot be submitted. */
     void refuse(String reason);
 

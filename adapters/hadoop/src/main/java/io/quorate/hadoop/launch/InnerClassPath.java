@@ -20,10 +20,12 @@ import java.util.zip.ZipOutputStream;
 
 /** What {@code hadoop jar} puts on the class path from inside a jar: {@code classes/}, and each archive or folder in {@code lib/}. */
 public final class InnerClassPath {
-    /** The name of the jar that is made of {@code classes/}. */
-    public static final String CLASSES_JAR = "classes.jar";
+    /** Below the scratch folder, each by its path in the job's jar: the archives, and the jars that are made of folders. */
+    private static final String ARCHIVES = "archives";
 
-    private static final Pattern ROOT = Pattern.compile("classes/|lib/[^/]+/|lib/[^/]+\\.(?i:jar|zip)\\z");
+    private static final String FOLDERS = "folders";
+
+    private static final Pattern ROOT = Pattern.compile("classes/|lib/(?!\\.\\.?/)[^/]+/|lib/[^/]+\\.(?i:jar|zip)\\z");
 
     /** The jars are part of the job's identity, so their bytes depend on no clock, time zone or compressor. */
     private static final LocalDateTime ENTRY_TIME = LocalDateTime.of(2000, 1, 1, 0, 0);
@@ -42,8 +44,9 @@ public final class InnerClassPath {
         }
         List<Path> unpacked = new ArrayList<>();
         for (Map.Entry<String, List<JarEntry>> root : byRoot.entrySet()) {
-            Path copy = scratch.resolve(
-                    root.getKey().equals("classes/") ? CLASSES_JAR : "library-" + unpacked.size() + ".jar");
+            Path copy = scratch.resolve(root.getKey().endsWith("/") ? FOLDERS : ARCHIVES)
+                    .resolve(root.getKey());
+            Files.createDirectories(copy.getParent());
             if (root.getKey().endsWith("/")) {
                 repack(jar, root.getKey(), root.getValue(), copy);
             } else {
@@ -54,6 +57,14 @@ public final class InnerClassPath {
             unpacked.add(copy);
         }
         return unpacked;
+    }
+
+    /** The path in the job's jar of one that {@link #unpack} has made. That of a folder ends with a slash. */
+    public static String origin(Path jar, Path scratch) {
+        Path folders = scratch.resolve(FOLDERS);
+        return jar.startsWith(folders)
+                ? folders.relativize(jar) + "/"
+                : scratch.resolve(ARCHIVES).relativize(jar).toString();
     }
 
     private static void repack(JarFile jar, String folder, List<JarEntry> entries, Path target) throws IOException {

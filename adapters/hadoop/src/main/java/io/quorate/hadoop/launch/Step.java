@@ -10,7 +10,7 @@ import java.util.SortedMap;
  * One of a driver's jobs, as a job of ours.
  *
  * @param number from 1, in the order of submission
- * @param places the parameters that name folders which no task looks at, and so may differ in a repeat
+ * @param places the parameters that name folders which may differ in a repeat, unless a map has seen them
  * @param files to ship, by name
  * @param output empty if the job writes nothing
  * @param lazyOutput whether an empty part is left out
@@ -37,7 +37,10 @@ public record Step(
     public record LocalFiles(SortedMap<String, Path> files) implements Input {}
 
     /** A dataset at the sites. */
-    public record Dataset(String name) implements Input, Output {}
+    public record Dataset(String name) implements Input, Output {
+        /** A dataset needs a file, so that of a job without parts has this empty one. No driver is shown it. */
+        public static final String NO_PARTS = "quorate-no-parts";
+    }
 
     /** A folder on the submitter's machine. The parts of a job that has only maps must get Hadoop's names, {@code part-m-}. */
     public record Folder(Path path, boolean ofMaps) implements Output {}

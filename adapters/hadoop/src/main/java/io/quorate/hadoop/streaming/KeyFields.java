@@ -84,7 +84,12 @@ final class KeyFields implements KeyOrder {
             Bytes one = cut(part, left, leftStart, leftLength);
             Bytes other = cut(part, right, rightStart, rightLength);
             int order = one.compareTo(other);
-            if (order != 0 && part.flags().indexOf('n') >= 0) {
+            // As in Hadoop, a key that ends before the part comes first, even before a negative number.
+            boolean leftHasIt = one.offset() < leftStart + leftLength;
+            boolean rightHasIt = other.offset() < rightStart + rightLength;
+            if (leftHasIt != rightHasIt) {
+                order = leftHasIt ? 1 : -1;
+            } else if (order != 0 && part.flags().indexOf('n') >= 0) {
                 order = leadingNumber(one).compareTo(leadingNumber(other));
             }
             if (order != 0) {

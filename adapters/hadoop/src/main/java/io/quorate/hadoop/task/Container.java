@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.apache.hadoop.util.RunJar;
@@ -21,6 +22,9 @@ import org.apache.hadoop.util.RunJar;
 record Container(Path root) {
     /** The libraries that a job with its own class loader may replace. YARN always takes Hadoop and its logging from the system. */
     private static final String WITHOUT_SYSTEM_CLASSES = "(asm|lz4-java|slf4j-\\w+|snappy-java)\\.jar";
+
+    /** YARN unpacks all of {@code lib/}. These are its files that are not shipped apart. */
+    private static final Pattern BESIDE_LIBRARIES = Pattern.compile("lib/[^/]+(?<!\\.(?i:jar|zip))");
 
     Path working() {
         return root.resolve("work");
@@ -86,6 +90,10 @@ record Container(Path root) {
                 RunJar.unJar(jar.toFile(), working().resolve(name).toFile(), RunJar.MATCH_ANY);
             } else {
                 link(name, jar);
+            }
+            if (index == 0) {
+                RunJar.unJar(
+                        jar.toFile(), working().resolve(MRJobConfig.JOB_JAR).toFile(), BESIDE_LIBRARIES);
             }
         }
     }

@@ -11,6 +11,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.lang.reflect.Constructor;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
@@ -23,9 +24,17 @@ import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.apache.hadoop.mapreduce.Mapper;
 import org.apache.hadoop.mapreduce.Partitioner;
 import org.apache.hadoop.mapreduce.RecordReader;
+import org.apache.hadoop.mapreduce.TaskAttemptContext;
 import org.apache.hadoop.mapreduce.TaskCounter;
 import org.apache.hadoop.mapreduce.lib.input.DelegatingInputFormat;
 import org.apache.hadoop.mapreduce.lib.input.FileSplit;
+import org.apache.hadoop.mapreduce.lib.input.FixedLengthInputFormat;
+import org.apache.hadoop.mapreduce.lib.input.KeyValueTextInputFormat;
+import org.apache.hadoop.mapreduce.lib.input.NLineInputFormat;
+import org.apache.hadoop.mapreduce.lib.input.SequenceFileAsBinaryInputFormat;
+import org.apache.hadoop.mapreduce.lib.input.SequenceFileAsTextInputFormat;
+import org.apache.hadoop.mapreduce.lib.input.SequenceFileInputFormat;
+import org.apache.hadoop.mapreduce.lib.input.TextInputFormat;
 import org.apache.hadoop.mapreduce.lib.map.MultithreadedMapper;
 import org.apache.hadoop.mapreduce.lib.map.WrappedMapper;
 import org.apache.hadoop.mapreduce.lib.partition.HashPartitioner;
@@ -35,7 +44,18 @@ import org.apache.hadoop.mapreduce.task.TaskAttemptContextImpl;
 /** In a task's JVM: runs a Hadoop mapper on a split, and then the combiner, if any, once on all of its sorted output. */
 @SuppressWarnings("unchecked") // The classes come from the configuration, and as in Hadoop a wrong one shows in use.
 final class MapRunner {
-    private record Input(Description.Source source, InputSplit split, ReaderCheck check) {}
+    private record Input(List<Description.Source> files, InputSplit split, ReaderCheck check) {
+        Description.Source source() {
+            return files.get(0);
+        }
+
+        /** Call before the job's code gets the split, which is its only way to the paths of its input. */
+        void noteShown(HadoopTask task) {
+            if (files.stream().anyMatch(file -> !file.shown().folder().equals(Description.WORKING_FOLDER))) {
+                task.hasSeenItsPlace = true;
+            }
+        }
+    }
 
     private interface ReaderCheck {
         /** Checks the files for an initialised reader, and returns the split that the mapper is shown. */
@@ -51,7 +71,9 @@ final class MapRunner {
             FileCuts.Stretch read = cuts.startingIn(content).orElseThrow();
             Path path = task.show(source, content);
             FileSplit stretch = new FileSplit(path, read.offsetBytes(), read.lengthBytes(), new String[0]);
-            MapRunner.run(task, new Input(source, stretch, reader -> reading.afterInitialising(task, reader, stretch)));
+            MapRunner.run(
+                    task,
+                    new Input(List.of(source), stretch, reader -> reading.afterInitialising(task, reader, stretch)));
         }
     }
 
@@ -68,6 +90,16 @@ final class MapRunner {
         }
     }
 
+    /** Not those that combine files, whose readers put each path into the configuration. */
+    private static final Set<Class<?>> FORMATS_THAT_TELL_NO_PATH = Set.of(
+            TextInputFormat.class,
+            KeyValueTextInputFormat.class,
+            NLineInputFormat.class,
+            FixedLengthInputFormat.class,
+            SequenceFileInputFormat.class,
+            SequenceFileAsTextInputFormat.class,
+            SequenceFileAsBinaryInputFormat.class);
+
     private MapRunner() {}
 
     private static Input open(HadoopTask task, Description.OwnSplit own, List<Integer> indexes)
@@ -78,7 +110,7 @@ final class MapRunner {
                         new DataInputStream(new ByteArrayInputStream(own.bytes().copyBytes())));
         OwnSplitReading reading = new OwnSplitReading(task);
         reading.show(split, own.files(), indexes);
-        return new Input(own.files().get(0), split, reader -> {
+        return new Input(own.files(), split, reader -> {
             reading.afterInitialising(reader);
             return split;
         });
@@ -150,21 +182,29 @@ final class MapRunner {
         JobConf configuration = task.configuration;
         Description.Source source = input.source();
         InputSplit split = input.split();
-        // Hadoop sets this only for its old API.
-        if (split instanceof FileSplit file) {
-            configuration.set(MRJobConfig.MAP_INPUT_FILE, file.getPath().toString());
-        }
+
         InputFormat<Object, Object> format =
                 task.instantiate(InputFormat.class, configuration.getClassByName(source.format()));
         Mapper<Object, Object, Object, Object> mapper =
                 task.instantiate(Mapper.class, configuration.getClassByName(source.mapper()));
+        if (!isReadByHadoopAlone(format, split)) {
+            input.noteShown(task);
+        }
         try (RecordReader<Object, Object> reader =
                 format.createRecordReader(split, new TaskAttemptContextImpl(configuration, task.id, task))) {
             CountedWriter writer = new CountedWriter(task, TaskCounter.MAP_OUTPUT_RECORDS, sink);
-            reader.initialize(split, contextOf(task, tagged(task, source, split), reader, writer));
+            reader.initialize(split, contextOf(task, input, tagged(task, source, split), reader, writer));
             InputSplit shown = input.check().apply(reader);
-            mapper.run(contextOf(task, tagged(task, source, shown), reader, writer));
+            mapper.run(contextOf(task, input, tagged(task, source, shown), reader, writer));
         }
+    }
+
+    private static boolean isReadByHadoopAlone(InputFormat<?, ?> format, InputSplit split)
+            throws NoSuchMethodException {
+        Class<?> maker = format.getClass()
+                .getMethod("createRecordReader", InputSplit.class, TaskAttemptContext.class)
+                .getDeclaringClass();
+        return split.getClass() == FileSplit.class && FORMATS_THAT_TELL_NO_PATH.contains(maker);
     }
 
     /** Hadoop wraps the splits of MultipleInputs in a class that it hides, and mappers unwrap them by reflection. */
@@ -186,13 +226,24 @@ final class MapRunner {
     }
 
     private static Mapper<Object, Object, Object, Object>.Context contextOf(
-            HadoopTask task, InputSplit split, RecordReader<Object, Object> reader, CountedWriter writer)
+            HadoopTask task, Input input, InputSplit split, RecordReader<Object, Object> reader, CountedWriter writer)
             throws IOException {
         Counter read = task.getCounter(TaskCounter.MAP_INPUT_RECORDS);
         return new WrappedMapper<>()
                 .getMapContext(
                         new MapContextImpl<>(
                                 task.configuration, task.id, reader, writer, task.committer(), task, split) {
+                            private boolean isNoted;
+
+                            @Override
+                            public InputSplit getInputSplit() {
+                                if (!isNoted) {
+                                    input.noteShown(task);
+                                    isNoted = true;
+                                }
+                                return super.getInputSplit();
+                            }
+
                             @Override
                             public boolean nextKeyValue() throws IOException, InterruptedException {
                                 task.kernel.progress();

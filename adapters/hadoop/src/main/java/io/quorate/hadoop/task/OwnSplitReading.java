@@ -70,7 +70,7 @@ final class OwnSplitReading {
                 long lengthBytes = decoded(index).fileLengthBytes();
                 SplitPaths.move(split, piece, isFirstPiece ? 0 : lengthBytes, isFirstPiece ? lengthBytes : 0);
             } else {
-                content = () -> checked(task.openInput(index));
+                content = () -> checked(new TextIfReadAsText(task, index));
             }
             paths.add(task.show(file, content));
         }

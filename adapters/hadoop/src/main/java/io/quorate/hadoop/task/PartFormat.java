@@ -6,6 +6,8 @@ import io.quorate.api.Bytes;
 import io.quorate.api.BytesBuilder;
 import java.io.IOException;
 import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.io.DataOutputBuffer;
@@ -36,6 +38,9 @@ abstract class PartFormat {
     final boolean isLazy;
 
     private final BiConsumer<Bytes, Bytes> part;
+
+    private boolean hasRecords;
+    private boolean hasBytes;
 
     private PartFormat(Configuration configuration, BiConsumer<Bytes, Bytes> part) {
         this.configuration = configuration;
@@ -81,7 +86,16 @@ abstract class PartFormat {
     abstract Bytes encode(Object key, Object value) throws IOException;
 
     void append(Bytes encoded) throws IOException {
+        hasRecords = true;
+        hasBytes |= encoded.length() > 0;
         part.accept(encoded, NOTHING);
+    }
+
+    /** The counter that tells of a lazy part which has records and no bytes, if this is one. */
+    Optional<String> counterIfBlank(int number) {
+        return isLazy && hasRecords && !hasBytes
+                ? Optional.of(Description.BLANK_PART_COUNTER + String.format(Locale.ROOT, "%05d", number))
+                : Optional.empty();
     }
 
     void finishPart() throws IOException {}

@@ -299,7 +299,7 @@ class DriverFileSystemTest implements Backend {
 
     @Override
     public String nameOfUpload(int step) {
-        throw new UnsupportedOperationException();
+        return "input";
     }
 
     @Override

@@ -186,6 +186,17 @@ class DeadStageTest {
                 .containsExactlyInAnyOrderElementsOf(expected.lines().toList());
     }
 
+    static Stream<String> commandsWhoseLastStageMayDie() {
+        return SURROUNDINGS.stream().map(form -> form.replace("@", "cat | @; true"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("commandsWhoseLastStageMayDie")
+    void aLastStageThatEndsWithTheStatusOfSigpipeFailsTheTaskWhereverItIs(String command) {
+        assertThatThrownBy(() -> run.result(command.replace("@", "awk 'END { exit 141 }'"), "NONE"))
+                .hasMessageContaining("signal 13");
+    }
+
     @Test
     void sigpipeIsADeathWhileTheNextStageStillReads() {
         assertThatThrownBy(() -> run.result("sh -c 'sed -n 1p; kill -PIPE $$' | sort", "NONE"))

@@ -34,8 +34,12 @@ class ContainerTest {
     @Test
     void aCachedFileCanBeRunAndHasASecondNameOnlyIfTasksUseThat(@TempDir Path folder) throws IOException {
         Path download = Files.writeString(folder.resolve("download"), "7");
+        Path jar = jarWith("factor", folder);
         Container container = new Container(folder.resolve("container"));
-        container.localise(job(Map.of()), new Places(Map.of(Description.WORKING_FOLDER, "/home")), name -> download);
+        container.localise(
+                job(Map.of()),
+                new Places(Map.of(Description.WORKING_FOLDER, "/home")),
+                name -> name.equals(Description.nameOfJar(0)) ? jar : download);
         assertThat(container.working().toFile().list())
                 .containsExactlyInAnyOrder("eur.csv", "cached.jar", "fees", "tables", "library.jar", "job.jar", "tmp");
         assertThat(container.working().resolve("eur.csv")).isExecutable().hasContent("7");
@@ -80,13 +84,26 @@ class ContainerTest {
                 .containsExactly(".", "/adapter", "/1", "job.jar/job.jar", "/0");
     }
 
-    @Test
-    void theClassesFolderOfTheJobsJarIsUnpacked(@TempDir Path folder) throws IOException {
+    private static Path jarWith(String entry, Path folder) throws IOException {
         Path jar = folder.resolve("app.jar");
         try (ZipOutputStream out = new ZipOutputStream(Files.newOutputStream(jar))) {
-            out.putNextEntry(new ZipEntry("factor"));
+            out.putNextEntry(new ZipEntry(entry));
             out.write('7');
         }
+        return jar;
+    }
+
+    @Test
+    void aFileBesideTheJobsLibrariesIsUnpacked(@TempDir Path folder) throws IOException {
+        Path jar = jarWith("lib/factor", folder);
+        Container container = new Container(folder.resolve("container"));
+        container.localise(job(Map.of()), new Places(Map.of(Description.WORKING_FOLDER, "/home")), name -> jar);
+        assertThat(container.working().resolve("job.jar/lib/factor")).hasContent("7");
+    }
+
+    @Test
+    void theClassesFolderOfTheJobsJarIsUnpacked(@TempDir Path folder) throws IOException {
+        Path jar = jarWith("factor", folder);
         Container container = new Container(folder.resolve("container"));
         Description job = new Description(
                 new TreeMap<>(),

@@ -13,14 +13,18 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.io.LongWritable;
 import org.apache.hadoop.io.NullWritable;
 import org.apache.hadoop.io.Text;
+import org.apache.hadoop.mapreduce.InputSplit;
 import org.apache.hadoop.mapreduce.Job;
 import org.apache.hadoop.mapreduce.MRJobConfig;
 import org.apache.hadoop.mapreduce.MapContext;
 import org.apache.hadoop.mapreduce.Mapper;
 import org.apache.hadoop.mapreduce.OutputFormat;
+import org.apache.hadoop.mapreduce.RecordReader;
+import org.apache.hadoop.mapreduce.TaskAttemptContext;
 import org.apache.hadoop.mapreduce.TaskCounter;
 import org.apache.hadoop.mapreduce.lib.input.FileInputFormat;
 import org.apache.hadoop.mapreduce.lib.input.FileSplit;
+import org.apache.hadoop.mapreduce.lib.input.LineRecordReader;
 import org.apache.hadoop.mapreduce.lib.input.MultipleInputs;
 import org.apache.hadoop.mapreduce.lib.input.TextInputFormat;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
@@ -63,6 +67,27 @@ public final class Balance extends Mapper<LongWritable, Text, NullWritable, Long
         @Override
         protected void map(LongWritable offset, Text line, Context context) throws IOException, InterruptedException {
             context.write(NullWritable.get(), NullWritable.get());
+        }
+    }
+
+    /** Reads no debits, and knows them without any call of its split. */
+    public static final class Joining extends TextInputFormat {
+        @Override
+        public RecordReader<LongWritable, Text> createRecordReader(InputSplit split, TaskAttemptContext context) {
+            boolean isDebit = String.valueOf(split).contains("/owed/");
+            return new LineRecordReader() {
+                @Override
+                public boolean nextKeyValue() throws IOException {
+                    return !isDebit && super.nextKeyValue();
+                }
+            };
+        }
+    }
+
+    public static final class ByCachedFile implements Rule {
+        @Override
+        public boolean isDebit(MapContext<?, ?, ?, ?> context) throws IOException {
+            return context.getCacheFiles()[0].getPath().contains("/owed/");
         }
     }
 
@@ -261,6 +286,17 @@ public final class Balance extends Mapper<LongWritable, Text, NullWritable, Long
                 inputs += "," + sum(settings, mapper, inputs, "between-" + UUID.randomUUID());
             }
             case "dated" -> inputs = sum(settings, Credits.class, inputs, arguments[2]);
+            case "joined" -> {
+                mapper = Credits.class;
+                inputs = sum(settings, mapper, inputs, arguments[2]);
+                settings.set(MRJobConfig.INPUT_FORMAT_CLASS_ATTR, Joining.class.getName());
+            }
+            case "cached" -> {
+                mapper = Ruled.class;
+                settings.set(
+                        MRJobConfig.CACHE_FILES, sum(settings, Credits.class, inputs, arguments[2]) + "/part-r-00000");
+                settings.set("rule", ByCachedFile.class.getName());
+            }
             case "robbed", "pruned" -> {
                 settings.setInt(MRJobConfig.NUM_REDUCES, 2);
                 inputs += "," + sum(settings, Credits.class, inputs, "between");
@@ -279,13 +315,24 @@ public final class Balance extends Mapper<LongWritable, Text, NullWritable, Long
                 lazy.setInt(MRJobConfig.NUM_REDUCES, 0);
                 inputs += "," + sum(lazy, Blank.class, inputs, "blank");
             }
-            case "raced" -> {
+            case "shipped" ->
+                settings.set(
+                        MRJobConfig.CACHE_FILES,
+                        Files.writeString(
+                                        Files.createTempDirectory(new File(".").toPath(), "rates")
+                                                .resolve("eur"),
+                                        "7")
+                                .toString());
+            case "raced", "broken-off" -> {
                 // As two threads would, in one order and then in the other.
                 boolean isFirstTime = new File("raced").createNewFile();
                 for (String name : isFirstTime ? List.of("east", "west") : List.of("west", "east")) {
                     Configuration own = new Configuration();
                     own.set("region", name);
                     sum(own, mapper, inputs, name + "-" + isFirstTime);
+                    if (isFirstTime && arguments[0].equals("broken-off")) {
+                        return;
+                    }
                 }
             }
             default -> {}

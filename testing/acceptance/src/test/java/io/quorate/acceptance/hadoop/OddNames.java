@@ -17,8 +17,14 @@ import org.apache.hadoop.util.GenericOptionsParser;
 public final class OddNames extends Mapper<Object, Text, String, String> {
     private static final List<String> GROUPS = List.of("a", "a:", "a::b", "a%3A", "a%3A:");
     private static final List<String> NAMES = List.of("b", ":b", "b::b", "%3Ab");
-    private static final List<String> SETTINGS =
-            List.of("blank", "dfs.block.size", "dfs.blocksize", "dfs.write.packet.size", "fee", "charge");
+    private static final List<String> SETTINGS = List.of(
+            "blank",
+            "dfs.block.size",
+            "dfs.blocksize",
+            "dfs.write.packet.size",
+            "fee",
+            "charge",
+            "mapreduce.map.input.file");
 
     public static void main(String[] words) throws Exception {
         Configuration.addDeprecation("fee", "charge");
