@@ -22,6 +22,8 @@ The case `surroundings` of `AgainstYarnIT` lists the working directory. `Contain
 
 A task that computes the typed path in a way that the check cannot follow no longer finds the file, just as on a cluster.
 
-## What is left
+## A second fix
 
-A job that names the typed path, and lists its folder through a process or through Hadoop's local file system, still sees both links.
+A job that named the typed path, and listed its folder through a process or Hadoop's local file system, still got both links. Tasks that start a process, or use Hadoop's local file system and call any of its `list` or `glob`, now count as listing.
+That also refuses such a job if it lists nothing; `quorate.allow.unshipped.files` gives it YARN's one link. `TranslationTest.tasksThatMayListTheirFolderGetNoSecondLinkToACachedFile` shows it.
+This still rests on the scan at submit, so a listing by native code, or by a class whose name is computed, is not seen.

@@ -9,9 +9,6 @@
 | `delete`, `mkdirs` and an upload of what `java.io` lists certified an empty result | That listing is not seen | A job is refused, and the files come back, if its folder is empty and the trash has files from it |
 | A repeat failed with a read-only home | The trash was always there | It is then in the working directory. This has no test, since the superuser can write anywhere |
 | A repeat was refused for its own download | The copy's look at its target was taken for a wish to read it | A copy's target is not put back |
-| `FileUtil.copy` to a `java.io.File` of the same name empties the file | The JDK truncates it, after Hadoop has opened it | **Open** |
+| `FileUtil.copy` to a `java.io.File` of the same name empties the file | The JDK truncates it, after Hadoop has opened it | [The stream reads a copy](download-emptied-its-source.md) |
 
-For the last, a copy of each file at each `open` would keep the bytes, but a format that reads the footers of large inputs would then copy them all. A copy only for that one
-caller, or a stream that refuses once its file has shrunk, has not been tried.
-
-**Tests.** `DriverFileSystemTest`. `aDownloadToAJavaFileOfTheSameNameChangesNothing` is expected to fail.
+**Tests.** `DriverFileSystemTest`.

@@ -11,7 +11,8 @@ It was found on running processes by a model that tried to break the fixes of st
 
 ## The fix
 
-With that setting, only the libraries that hold none of Hadoop's default system classes follow the job's jars. The task still has one class loader, and `mapreduce.job.classloader.system.classes` has no effect.
+With that setting, only the libraries that hold none of Hadoop's default system classes follow the job's jars. The task still has one class loader, so `mapreduce.job.classloader.system.classes` can have no effect.
+It was ignored at first. Now it is refused if it decides otherwise than Hadoop's default about a class that both the job and Hadoop have (`TranslationTest.aListOfSystemClassesIsRefusedOnlyIfItWouldChooseAnotherClass`).
 
 ## The test
 

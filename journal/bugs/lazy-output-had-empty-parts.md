@@ -23,6 +23,13 @@ Its dataset holds one empty file that no mapper is given.
 
 ## What it costs
 
-An older client misses those files when it verifies the folder. A job that writes nothing cannot become a dataset, which needs a file. That is refused, and is a known issue.
+An older client misses those files when it verifies the folder.
 `from-job` sends the parts after a gap itself, since a site copies a part only to the file with its number.
-A lazy text part whose records all have neither key nor value fails the job: Hadoop makes an empty file for it, and the receipt cannot say so.
+
+## Two later fixes
+
+A job that wrote nothing could not have the output `quorate:/NAME`, since a dataset needs a file. It now gets one empty file that drivers are not shown (`HadoopIT.itMayAlsoBecomeADataset`).
+
+A text part whose records all have neither key nor value had no file, where Hadoop makes an empty one. A receipt's parts cannot tell the two apart, so the task says it in a counter, and the driver's side makes the file.
+`verify` and `get` accept a file for an omitted part if it is empty, as certified (`HadoopIT.aLazyPartMayHaveOnlyRecordsWithoutBytes`).
+`get` itself and a dataset still have no such file, nor has a driver's output if no site knows the job's counters.

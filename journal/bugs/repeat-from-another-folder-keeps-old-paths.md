@@ -22,6 +22,4 @@ The folder between two jobs is part of it if the tasks' code asks for its split 
 
 A command with local input must be repeated from its first folder, or its result fetched with `get`. A driver with a randomly named folder exits with 3 when repeated if the job that reads the folder looks at its split.
 
-## What is left
-
-Code that learns its split's path in a way that the scan at submit cannot follow, as through a class whose name it computes, still gets the first name of a folder between two jobs, with the warning.
+The scan of the code missed some ways to a path, and [has been replaced](task-learnt-its-path-unnoticed.md).

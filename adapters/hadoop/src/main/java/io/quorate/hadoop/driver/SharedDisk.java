@@ -72,7 +72,12 @@ final class SharedDisk {
     /** Opens a file of the default file system so that no write to the local disk can change what is read. */
     synchronized FSDataInputStream openApart(Path path, Opener opener) throws IOException {
         requireNotOverwritten(path);
-        Snapshots.Snapshot snapshot = snapshots.open(canonical(path));
+        Path file = canonical(path);
+        boolean mayBeHadoopsStream = madeFiles.contains(file) && !parts.containsKey(file);
+        if (!mayBeHadoopsStream && Files.size(file) == 0 && OpenFiles.isBeingWritten(file)) {
+            throw conflict("overwriting", Side.LOCAL, file);
+        }
+        Snapshots.Snapshot snapshot = snapshots.open(file);
         return new FSDataInputStream(opener.open(snapshot.copy)) {
             private boolean isClosed;
 

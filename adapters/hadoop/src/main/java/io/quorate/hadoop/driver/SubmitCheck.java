@@ -32,8 +32,10 @@ final class SubmitCheck {
     private static final String LISTS_FOLDERS =
             "java/io/File\\.list(Files)?|java/nio/file/Files\\.(list|walk.*|find|newDirectoryStream)";
 
-    private static final String MAY_LIST_FOLDERS =
-            "java/lang/(ProcessBuilder\\..*|Runtime\\.exec)|org/apache/hadoop/.*\\.(list|glob|iterateFiles)\\w*";
+    private static final String STARTS_PROCESSES = "java/lang/(ProcessBuilder\\..*|Runtime\\.exec)";
+    private static final String LISTS_THROUGH_HADOOP = "org/apache/hadoop/.*\\.(list|glob)\\w*";
+    private static final String LOCAL_THROUGH_HADOOP =
+            "file:.*|.*\\.(getLocal\\w*|newInstanceLocal)|.*(LocalFileSystem|/FileUtil)\\..*|java/.*\\.toU(RI|ri)";
 
     private static final String ABSOLUTE = "java/io/File\\.(get(Absolute|Canonical).*|toUR[IL])"
             + "|java/nio/file/Path\\.(toAbsolutePath|toUri)|.*LocalFileSystem\\.makeQualified|.*FileSystem\\.getLocal";
@@ -142,7 +144,9 @@ final class SubmitCheck {
         words.addAll(session.namesComputedFrom(quoted, values));
         words.addAll(whole);
         boolean listsFolders = code.mentions(LISTS_FOLDERS);
-        boolean maySeeBothLinks = listsFolders || code.mentions(MAY_LIST_FOLDERS);
+        boolean maySeeBothLinks = listsFolders
+                || code.mentions(STARTS_PROCESSES)
+                || (code.mentions(LISTS_THROUGH_HADOOP) && code.mentions(LOCAL_THROUGH_HADOOP));
         Set<Path> inputs = new HashSet<>(shipped.inputs());
         for (Path name : words.stream().flatMap(SubmitCheck::asPath).toList()) {
             Path file = ShownPaths.HERE.resolve(name).normalize();

@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DriverFileSystemTest implements Backend {
     private final List<String> refusals = new ArrayList<>();
@@ -270,6 +271,24 @@ class DriverFileSystemTest implements Backend {
         }
         end.close();
         assertThat(refusals).isEmpty();
+    }
+
+    @Test
+    void aDownloadWhoseTargetIsOpenedFirstIsRefused() throws IOException {
+        try (OutputStream unused = Files.newOutputStream(input)) {
+            assertRefused(() -> cluster.open(at("in/amounts")).close());
+        }
+        assertThat(cluster.open(at("in/amounts"))).isEmpty();
+        try (OutputStream unused = cluster.create(at("own"))) {
+            assertThat(cluster.open(at("own"))).isEmpty();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "the JDK truncates it before Hadoop is told of it", withExceptions = AssertionError.class)
+    void andItsFileSurvives() throws IOException {
+        aDownloadWhoseTargetIsOpenedFirstIsRefused();
+        assertInputIsUntouched();
     }
 
     private void assertInputIsUntouched() {
