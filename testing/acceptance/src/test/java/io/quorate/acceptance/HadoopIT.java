@@ -945,6 +945,12 @@ class HadoopIT {
         repeatBalance("shipped");
     }
 
+    @Test
+    @Execution(CONCURRENT)
+    void aDriverRepeatsThoughItSkipsAJobWhoseOutputIsThere() {
+        repeatBalance("resumed");
+    }
+
     private static void repeatBalance(String id) {
         for (int time = 0; time < 2; time++) {
             balance("hadoop --timeout 4m " + id, id, id + " due").expect(0);

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.io.MD5Hash;
 import org.apache.hadoop.mapred.FileInputFormat;
 import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapreduce.MRJobConfig;
@@ -36,19 +37,29 @@ public final class Session {
     final Namespace namespace = new Namespace(name -> filesOf(name).isPresent());
     final SharedDisk disk;
     private final Backend backend;
+    private final UndoLog log;
     private final Map<String, NavigableMap<String, Long>> datasets = new ConcurrentHashMap<>();
     private final Map<Path, Integer> stepsByOutput = new HashMap<>();
     private final Set<String> datasetsOfMaps = ConcurrentHashMap.newKeySet();
     private final BitSet steps = new BitSet();
 
-    private Session(Program program, Backend backend) {
+    /** Set while a job is tried as the successor of one that this run has skipped. */
+    private Optional<Integer> skippedStep = Optional.empty();
+
+    private Session(Program program, Backend backend) throws IOException {
         this.program = program;
         this.backend = backend;
-        disk = new SharedDisk(new Trash(program.trash()), reason -> refuseInput(new IOException(reason)));
+        // Only a repeat undoes a run. A command with another ID may have been given other files in the same folder.
+        String command = List.of(backend.nameOfUpload(1), ShownPaths.HERE, program.arguments())
+                .toString();
+        log = new UndoLog(program.trash().resolveSibling(".quorate-undo-" + MD5Hash.digest(command)));
+        Trash trash = new Trash(program.trash(), log);
+        log.undo(trash);
+        disk = new SharedDisk(trash, reason -> refuseInput(new IOException(reason)));
     }
 
     /** The launcher calls this, once for each class loader. */
-    public static void open(Program program, Backend backend) {
+    public static void open(Program program, Backend backend) throws IOException {
         ConfigUtil.loadResources();
         Configuration.addDefaultResource("quorate-driver.xml");
         // Hadoop's limits on counters hold for each task. The driver must be able to read all that they add up to.
@@ -57,8 +68,20 @@ public final class Session {
         unlimited.setInt(MRJobConfig.COUNTER_GROUPS_MAX_KEY, Integer.MAX_VALUE);
         Limits.init(unlimited);
         current = new Session(program, backend);
-        SharedDisk disk = current.disk;
-        backend.closeAtEnd(() -> disk.settle(ShownPaths.HERE.getRoot()));
+        backend.closeAtEnd(current::end);
+    }
+
+    private void end() throws IOException {
+        // The JVM runs its shutdown hooks from such a thread, and the driver's own go on meanwhile.
+        if (Thread.getAllStackTraces().keySet().stream()
+                .anyMatch(thread -> thread.getName().matches("SIG\\w+ handler"))) {
+            return;
+        }
+        try {
+            disk.settle(ShownPaths.HERE.getRoot());
+        } finally {
+            log.discard();
+        }
     }
 
     /** Whether this thread works for an input format, which may look into every file of a large input. */
@@ -100,7 +123,8 @@ public final class Session {
 
     /** Which of this driver's jobs last wrote the folder. */
     synchronized Optional<Integer> stepThatWrote(Path folder) {
-        return Optional.ofNullable(stepsByOutput.get(folder));
+        return Optional.ofNullable(stepsByOutput.get(folder))
+                .or(() -> skippedStep.filter(step -> Files.exists(folder.resolve("_SUCCESS"))));
     }
 
     /**
@@ -121,18 +145,31 @@ public final class Session {
             for (int number = steps.nextClearBit(lowest);
                     backend.hasEarlierJob(number);
                     number = steps.nextClearBit(number + 1)) {
-                try {
-                    Backend.Result result = runAs(number, new JobConf(untouched));
+                Optional<Backend.Result> result = repeatAs(number, untouched);
+                if (result.isPresent()) {
                     steps.clear(lowest);
                     steps.set(number);
-                    return result;
-                } catch (Backend.Conflict another) {
-                    conflict.addSuppressed(another);
+                    return result.get();
                 }
             }
             backend.giveUp(conflict);
             throw conflict;
         }
+    }
+
+    /** Empty if that number is another job's. A driver that resumes reads an output which an earlier run has left. */
+    private Optional<Backend.Result> repeatAs(int number, JobConf job) throws IOException {
+        for (Optional<Integer> skipped : List.of(Optional.<Integer>empty(), Optional.of(number - 1))) {
+            skippedStep = skipped;
+            try {
+                return Optional.of(runAs(number, new JobConf(job)));
+            } catch (Backend.Conflict another) {
+                // The caller reports the first conflict.
+            } finally {
+                skippedStep = Optional.empty();
+            }
+        }
+        return Optional.empty();
     }
 
     private Backend.Result runAs(int number, JobConf job) throws IOException {

@@ -16,13 +16,15 @@ import java.util.TreeMap;
 /** Keeps the files that a driver has removed and that a cluster might have kept, each under its whole path. Not thread-safe. */
 final class Trash {
     private final Path folder;
+    private final UndoLog log;
 
     /** For the side that removed them: where the files lie now, by their former paths. */
     private final Map<Side, NavigableMap<String, Path>> kept =
             Map.of(Side.LOCAL, new TreeMap<>(), Side.DEFAULT, new TreeMap<>());
 
     /** @param folder is made when it is first needed */
-    Trash(Path folder) {
+    Trash(Path folder, UndoLog log) {
+        this.log = log;
         this.folder = folder;
     }
 
@@ -56,6 +58,7 @@ final class Trash {
     Path copyIn(Path file) throws IOException {
         makeFolder();
         Path copy = Files.createTempDirectory(folder, "opened-").resolve(file.getFileName());
+        log.note(file, copy);
         return Files.copy(file, copy, StandardCopyOption.COPY_ATTRIBUTES);
     }
 
@@ -102,6 +105,7 @@ final class Trash {
             place = place.resolveSibling(file.getFileName() + "." + System.nanoTime());
         }
         Files.createDirectories(place.getParent());
+        log.note(file, place);
         return Files.move(file, place);
     }
 }

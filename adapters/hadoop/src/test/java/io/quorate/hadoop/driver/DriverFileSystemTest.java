@@ -49,6 +49,10 @@ class DriverFileSystemTest implements Backend {
     void startADriver() throws IOException {
         input = Files.writeString(Files.createDirectory(folder.resolve("in")).resolve("amounts"), "700");
         Files.createSymbolicLink(folder.resolve("link"), input.getParent());
+        runTheCommand();
+    }
+
+    private void runTheCommand() throws IOException {
         Session.open(
                 new Program(
                         folder, List.of(), List.of(), List.of(), OptionalLong.empty(), folder, folder.resolve("trash")),
@@ -289,6 +293,26 @@ class DriverFileSystemTest implements Backend {
     void andItsFileSurvives() throws IOException {
         aDownloadWhoseTargetIsOpenedFirstIsRefused();
         assertInputIsUntouched();
+    }
+
+    @Test
+    void theRepeatOfAKilledDriverFindsTheFilesThatItHadClearedOrCutShort() throws IOException {
+        cluster.delete(at("in"), true);
+        runTheCommand();
+        assertInputIsUntouched();
+        try (InputStream unused = cluster.open(at("in/amounts"))) {
+            Files.writeString(input, "7");
+        }
+        runTheCommand();
+        assertInputIsUntouched();
+    }
+
+    @Test
+    void whatADriverThatEndedHasDeletedStaysAway() throws IOException {
+        cluster.delete(at("in"), true);
+        end.close();
+        runTheCommand();
+        assertThat(input).doesNotExist();
     }
 
     private void assertInputIsUntouched() {

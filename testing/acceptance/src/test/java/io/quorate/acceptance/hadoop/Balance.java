@@ -285,6 +285,10 @@ public final class Balance extends Mapper<LongWritable, Text, NullWritable, Long
                 mapper = Credits.class;
                 inputs += "," + sum(settings, mapper, inputs, "between-" + UUID.randomUUID());
             }
+            case "resumed" ->
+                inputs = new File("between/_SUCCESS").exists()
+                        ? "between"
+                        : sum(settings, Credits.class, inputs, "between");
             case "dated" -> inputs = sum(settings, Credits.class, inputs, arguments[2]);
             case "joined" -> {
                 mapper = Credits.class;
