@@ -1,6 +1,5 @@
 package io.quorate.cli;
 
-import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.quorate.client.QuorateException;
@@ -189,10 +188,13 @@ abstract class DriverRun implements Backend {
         if (!Files.isDirectory(trash)) {
             return;
         }
-        if (Iterables.all(
-                MoreFiles.fileTraverser().breadthFirst(trash), MoreFiles.isDirectory(LinkOption.NOFOLLOW_LINKS))) {
-            delete(trash);
-        } else {
+        // Only empty folders go. After a signal, the driver may still be moving files here.
+        for (Path each : MoreFiles.fileTraverser().depthFirstPostOrder(trash)) {
+            if (Files.isDirectory(each, LinkOption.NOFOLLOW_LINKS)) {
+                boolean unused = each.toFile().delete();
+            }
+        }
+        if (Files.exists(trash)) {
             terminal.warn("the driver removed files that a cluster might have left on this disk. They are kept in "
                     + trash + "; delete that folder if you do not need them");
         }
