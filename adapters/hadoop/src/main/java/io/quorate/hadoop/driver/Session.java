@@ -4,8 +4,12 @@ import io.quorate.hadoop.driver.SharedDisk.Side;
 import io.quorate.hadoop.launch.Backend;
 import io.quorate.hadoop.launch.Program;
 import io.quorate.hadoop.launch.Step;
+import io.quorate.hadoop.task.Description;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.io.MD5Hash;
 import org.apache.hadoop.mapred.FileInputFormat;
 import org.apache.hadoop.mapred.JobConf;
 import org.apache.hadoop.mapreduce.MRJobConfig;
@@ -26,24 +31,35 @@ import org.apache.hadoop.mapreduce.util.ConfigUtil;
 /** One run of a driver. Hadoop makes its plug-ins by reflection, so they find this in a static field. Thread-safe. */
 public final class Session {
     private static volatile Session current;
+    private static final ThreadLocal<Boolean> SUBMITTING = new InheritableThreadLocal<>();
 
     final Program program;
     final Namespace namespace = new Namespace(name -> filesOf(name).isPresent());
     final SharedDisk disk;
     private final Backend backend;
+    private final UndoLog log;
     private final Map<String, NavigableMap<String, Long>> datasets = new ConcurrentHashMap<>();
     private final Map<Path, Integer> stepsByOutput = new HashMap<>();
     private final Set<String> datasetsOfMaps = ConcurrentHashMap.newKeySet();
-    private int steps;
+    private final BitSet steps = new BitSet();
 
-    private Session(Program program, Backend backend) {
+    /** Set while a job is tried as the successor of one that this run has skipped. */
+    private Optional<Integer> skippedStep = Optional.empty();
+
+    private Session(Program program, Backend backend) throws IOException {
         this.program = program;
         this.backend = backend;
-        disk = new SharedDisk(new Trash(program.trash()), reason -> refuseInput(new IOException(reason)));
+        // Only a repeat undoes a run. A command with another ID may have been given other files in the same folder.
+        String command = List.of(backend.nameOfUpload(1), ShownPaths.HERE, program.arguments())
+                .toString();
+        log = new UndoLog(program.trash().resolveSibling(".quorate-undo-" + MD5Hash.digest(command)));
+        Trash trash = new Trash(program.trash(), log);
+        log.undo(trash);
+        disk = new SharedDisk(trash, reason -> refuseInput(new IOException(reason)));
     }
 
     /** The launcher calls this, once for each class loader. */
-    public static void open(Program program, Backend backend) {
+    public static void open(Program program, Backend backend) throws IOException {
         ConfigUtil.loadResources();
         Configuration.addDefaultResource("quorate-driver.xml");
         // Hadoop's limits on counters hold for each task. The driver must be able to read all that they add up to.
@@ -52,6 +68,25 @@ public final class Session {
         unlimited.setInt(MRJobConfig.COUNTER_GROUPS_MAX_KEY, Integer.MAX_VALUE);
         Limits.init(unlimited);
         current = new Session(program, backend);
+        backend.closeAtEnd(current::end);
+    }
+
+    private void end() throws IOException {
+        // The JVM runs its shutdown hooks from such a thread, and the driver's own go on meanwhile.
+        if (Thread.getAllStackTraces().keySet().stream()
+                .anyMatch(thread -> thread.getName().matches("SIG\\w+ handler"))) {
+            return;
+        }
+        try {
+            disk.settle(ShownPaths.HERE.getRoot());
+        } finally {
+            log.discard();
+        }
+    }
+
+    /** Whether this thread works for an input format, which may look into every file of a large input. */
+    static boolean isSubmitting() {
+        return SUBMITTING.get() != null;
     }
 
     static Session current() {
@@ -70,6 +105,7 @@ public final class Session {
         NavigableMap<String, Long> shown = new TreeMap<>();
         files.forEach((path, length) ->
                 shown.put(datasetsOfMaps.contains(dataset) ? path.replace("part-r-", "part-m-") : path, length));
+        shown.remove(Step.Dataset.NO_PARTS, 0L);
         return shown;
     }
 
@@ -87,20 +123,64 @@ public final class Session {
 
     /** Which of this driver's jobs last wrote the folder. */
     synchronized Optional<Integer> stepThatWrote(Path folder) {
-        return Optional.ofNullable(stepsByOutput.get(folder));
+        return Optional.ofNullable(stepsByOutput.get(folder))
+                .or(() -> skippedStep.filter(step -> Files.exists(folder.resolve("_SUCCESS"))));
     }
 
-    /** One at a time, so that a repeated command gives its jobs the same numbers. */
+    /**
+     * Runs one job at a time, under the lowest number that is free. Threads may have submitted in another order when the command
+     * first ran, so a job whose number is another's looks for itself among the later jobs of that run.
+     */
     synchronized Backend.Result run(JobConf job) throws IOException {
         for (org.apache.hadoop.fs.Path input : FileInputFormat.getInputPaths(job)) {
             disk.jobReads(Path.of(input.toUri().getPath()));
         }
+        // An input format may change the settings.
+        JobConf untouched = new JobConf(job);
+        int lowest = steps.nextClearBit(1);
+        steps.set(lowest);
         try {
-            Step step = new Translation(this, job).step(++steps);
+            return runAs(lowest, job);
+        } catch (Backend.Conflict conflict) {
+            for (int number = steps.nextClearBit(lowest);
+                    backend.hasEarlierJob(number);
+                    number = steps.nextClearBit(number + 1)) {
+                Optional<Backend.Result> result = repeatAs(number, untouched);
+                if (result.isPresent()) {
+                    steps.clear(lowest);
+                    steps.set(number);
+                    return result.get();
+                }
+            }
+            backend.giveUp(conflict);
+            throw conflict;
+        }
+    }
+
+    /** Empty if that number is another job's. A driver that resumes reads an output which an earlier run has left. */
+    private Optional<Backend.Result> repeatAs(int number, JobConf job) throws IOException {
+        for (Optional<Integer> skipped : List.of(Optional.<Integer>empty(), Optional.of(number - 1))) {
+            skippedStep = skipped;
+            try {
+                return Optional.of(runAs(number, new JobConf(job)));
+            } catch (Backend.Conflict another) {
+                // The caller reports the first conflict.
+            } finally {
+                skippedStep = Optional.empty();
+            }
+        }
+        return Optional.empty();
+    }
+
+    private Backend.Result runAs(int number, JobConf job) throws IOException {
+        SUBMITTING.set(true);
+        try {
+            Step step = new Translation(this, job).step(number);
             Backend.Result result = backend.run(step);
             if (step.output().orElse(null) instanceof Step.Folder folder) {
                 stepsByOutput.put(folder.path(), step.number());
                 if (result.failure().isEmpty()) {
+                    addBlankParts(folder, result);
                     boolean isLocal = job.get(FileOutputFormat.OUTDIR).startsWith("file:");
                     disk.jobWrote(isLocal ? Side.LOCAL : Side.DEFAULT, folder.path());
                 }
@@ -111,6 +191,17 @@ public final class Session {
             return result;
         } catch (Unsupported e) {
             throw refuse(e.getMessage());
+        } finally {
+            SUBMITTING.remove();
+        }
+    }
+
+    private static void addBlankParts(Step.Folder folder, Backend.Result result) throws IOException {
+        for (String counter : result.counters().keySet()) {
+            if (counter.matches(Description.BLANK_PART_COUNTER + "\\d+")) {
+                String name = counter.replace(Description.BLANK_PART_COUNTER, folder.ofMaps() ? "part-m-" : "part-r-");
+                Files.write(folder.path().resolve(name), new byte[0], StandardOpenOption.CREATE);
+            }
         }
     }
 
