@@ -2,6 +2,7 @@ package io.quorate.cli;
 
 import com.google.gson.JsonArray;
 import io.quorate.client.Client;
+import io.quorate.client.FolderLock;
 import io.quorate.client.QuorateException;
 import io.quorate.protocol.model.ClientRole;
 import io.quorate.protocol.model.Federation;
@@ -9,6 +10,7 @@ import io.quorate.transport.FederationFile;
 import io.quorate.transport.Member;
 import io.quorate.transport.PublicHalf;
 import io.quorate.transport.SiteEntry;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -43,9 +45,19 @@ final class FederationCommand {
         @Override
         public final void run() {
             Main main = Main.of(command);
-            FederationFile file = next(main);
-            file.write(main.home().resolve(FederationFile.NAME));
-            show(main.terminal(), file);
+            show(main.terminal(), change(main));
+        }
+
+        /** One at a time, or a change would undo another that was made since it read the file. */
+        @SuppressWarnings("try")
+        private FederationFile change(Main main) {
+            try (FolderLock lock = FolderLock.take(main.home())) {
+                FederationFile file = next(main);
+                file.write(main.home().resolve(FederationFile.NAME));
+                return file;
+            } catch (IOException e) {
+                throw QuorateException.refused("cannot lock " + main.home() + ": " + e);
+            }
         }
     }
 

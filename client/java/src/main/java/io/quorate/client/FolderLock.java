@@ -11,7 +11,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.concurrent.locks.Lock;
 
 /** Lets one thread of one process write to a folder at a time. It ends with its process, and leaves no file behind. */
-final class FolderLock implements Closeable {
+public final class FolderLock implements Closeable {
     private static final String NAME = ".quorate-lock";
 
     // The system's lock belongs to the whole process, so threads take turns here first.
@@ -28,7 +28,7 @@ final class FolderLock implements Closeable {
     }
 
     /** Makes the folder, and waits for whoever has it. */
-    static FolderLock take(Path folder) throws IOException {
+    public static FolderLock take(Path folder) throws IOException {
         Path file = Files.createDirectories(folder).toRealPath().resolve(NAME);
         Lock turn = THREADS.get(file);
         try {
