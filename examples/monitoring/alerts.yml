@@ -78,11 +78,11 @@ groups:
 
       - alert: QuorateHeapFilling
         # A coordinator keeps about 1 KB for every job there has been, and more for each dataset and each output under repair.
-        expr: quorate_heap_kept_ratio > 0.5
+        expr: quorate_heap_kept_ratio > 0.5 or quorate_heap_names_ratio > 0.8
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: "The heap at {{ $labels.instance }} is half full. Raise -Xmx in QUORATE_SITE_OPTIONS, and restart it."
+          summary: "The heap at {{ $labels.instance }} is filling. Raise -Xmx in QUORATE_SITE_OPTIONS, and restart it."
 
       - alert: QuorateJournalSlow
         # Every vote waits for a sync, so no priority helps. See journal/one-queue.md.

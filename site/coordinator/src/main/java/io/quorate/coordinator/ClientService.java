@@ -105,8 +105,11 @@ final class ClientService extends ClientServiceGrpc.ClientServiceImplBase {
         List<Decision> page = new ArrayList<>();
         for (int bytes = 0; bytes < PAGE_BYTES && page.size() < names.size(); ) {
             Decision decision = core.decision(names.get(page.size())).orElseThrow();
-            page.add(decision);
             bytes += decision.getSerializedSize();
+            // A large one begins a page, so that it is sent, and charged to its client, as soon as it is read.
+            if (page.isEmpty() || bytes <= 2 * PAGE_BYTES) {
+                page.add(decision);
+            }
         }
         return page;
     }
@@ -166,17 +169,18 @@ final class ClientService extends ClientServiceGrpc.ClientServiceImplBase {
 
     private CompletableFuture<LookupReply> await(Context call, String client, String name, int unsignedWaitMillis) {
         long waitMillis = Math.min(Integer.toUnsignedLong(unsignedWaitMillis), LONGEST_WAIT_MILLIS);
-        CompletableFuture<Optional<Decision>> waiter = loop.awaitDecision(client, name, waitMillis);
+        CompletableFuture<Boolean> waiter = loop.awaitDecision(client, name, waitMillis);
         // Or a client could pile up waiters, by asking and hanging up.
-        call.addListener(ended -> waiter.complete(Optional.empty()), Runnable::run);
-        return waiter.thenCompose(known -> call.isCancelled()
+        call.addListener(ended -> waiter.complete(false), Runnable::run);
+        // The decision is read last, since no client is charged for what waits for the core thread.
+        return waiter.thenCompose(over -> call.isCancelled()
                 ? CompletableFuture.completedFuture(LookupReply.getDefaultInstance())
-                : loop.read(client, core -> replyOn(core, name, known)));
+                : loop.read(client, core -> replyOn(core, name)));
     }
 
-    private static LookupReply replyOn(SiteCore core, String name, Optional<Decision> known) {
+    private static LookupReply replyOn(SiteCore core, String name) {
         LookupReply.Builder reply = LookupReply.newBuilder();
-        known.or(() -> core.decision(name))
+        core.decision(name)
                 .ifPresentOrElse(
                         decision -> reply.setDecision(decision)
                                 .setUnsaved(core.storageOf(name) == SiteCore.Storage.UNSAVED)

@@ -12,6 +12,7 @@ import io.quorate.coordinator.console.DeliveryWatch;
 import io.quorate.coordinator.console.WatchedRoots;
 import io.quorate.coordinator.core.CoreLoop;
 import io.quorate.coordinator.core.CoreShell;
+import io.quorate.coordinator.core.FatalOffers;
 import io.quorate.coordinator.core.Journal;
 import io.quorate.coordinator.core.Threads;
 import io.quorate.coordinator.engine.EngineSupervisor;
@@ -20,6 +21,7 @@ import io.quorate.coordinator.store.FileIdentity;
 import io.quorate.coordinator.store.SiteFiles;
 import io.quorate.coordinator.store.StoreWatch;
 import io.quorate.coordinator.store.StoreWorker;
+import io.quorate.protocol.admission.HeapBudget;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Effects;
 import io.quorate.protocol.core.Outbox;
@@ -77,6 +79,7 @@ final class Coordinator implements CoreShell {
     private final Server server;
     private final ScheduledExecutorService watch =
             Executors.newSingleThreadScheduledExecutor(Threads.essential("watch"));
+    private HeapWatch heapWatch;
     private String loggedTrouble = "";
 
     Coordinator(SiteConfiguration site, Journal journal) throws IOException {
@@ -96,7 +99,11 @@ final class Coordinator implements CoreShell {
                 journal.reader());
         Recovered recovered = journal.recover();
         chronicle = new Chronicle(journal.openReader(), InstantSource.system(), chronicler);
-        loop = new CoreLoop(recoverCore(context, recovered), handlers, metrics);
+        loop = new CoreLoop(
+                recoverCore(context, recovered),
+                new FatalOffers(StateFolder.fatalOffersIn(site.state())),
+                handlers,
+                metrics);
         peers = new Peers(site.identity(), site.peers(), loop::post, metrics);
         FileHost fileHost = new FileHost(loop, this::command);
         AttemptLog attempts = new AttemptLog();
@@ -108,7 +115,8 @@ final class Coordinator implements CoreShell {
                 },
                 metrics);
         Store files = site.openStore();
-        store = new StoreWorker(files, event -> {
+        HeapBudget heap = site.queue().heap();
+        store = new StoreWorker(files, heap, event -> {
             // Each event answers a command, so the core itself bounds how many can wait.
             var unused = loop.post(new Event.FromStore(event));
         });
@@ -123,7 +131,7 @@ final class Coordinator implements CoreShell {
                 }));
         WatchedRoots watched = new WatchedRoots(StateFolder.deliveriesIn(site.state()), InstantSource.system());
         deliveries = new DeliveryWatch(watched, files, chronicle, InstantSource.system(), handlers);
-        server = Servers.builder(site.identity(), members, site.listen(), accesses::record)
+        server = Servers.builder(site.identity(), members, site.listen(), heap.callBytes(), accesses::record)
                 .executor(handlers)
                 .addService(peers.service())
                 .addService(Servers.forClients(watched))
@@ -156,6 +164,8 @@ final class Coordinator implements CoreShell {
         haltOnLossOf(StateFolder.lockIn(site.state()));
         haltOnLossOf(StateFolder.journalIn(site.state()));
         Threads.repeat(watch, 3_000, 3_000, this::logRegister);
+        heapWatch.warnOfASmallHeap(site.federation().federation());
+        Threads.repeat(watch, 0, 60_000, () -> heapWatch.look(loop));
         FederationWatch clients = new FederationWatch(site.federationPath(), site.federation(), this::adopt);
         Threads.repeat(watch, 1_000, 1_000, clients::look);
         LOG.info(
@@ -258,7 +268,9 @@ final class Coordinator implements CoreShell {
             journal.commit(changes);
             recovered = journal.recover();
         }
-        SiteCore core = new Site(context, site.queue(), Custody.RECENT_JOBS, recovered, CoreLoop.nowMillis());
+        Site recoveredSite = new Site(context, site.queue(), Custody.RECENT_JOBS, recovered, CoreLoop.nowMillis());
+        heapWatch = new HeapWatch(site.queue().heap(), recoveredSite::permanentBytes, metrics);
+        SiteCore core = recoveredSite;
         for (CoordinatorHook hook : hooks) {
             LOG.warn("fault injection is on the classpath: {}", hook.getClass().getName());
             core = hook.wrap(core, context);

@@ -3,9 +3,11 @@ package io.quorate.coordinator;
 import com.google.common.net.HostAndPort;
 import io.quorate.coordinator.console.ConsoleSettings;
 import io.quorate.coordinator.engine.EngineSettings;
+import io.quorate.protocol.admission.HeapBudget;
 import io.quorate.protocol.admission.QueueLimits;
 import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Federation;
 import io.quorate.store.Store;
 import io.quorate.store.StoreKey;
 import io.quorate.transport.FederationFile;
@@ -108,7 +110,7 @@ record SiteConfiguration(
                 hadoop,
                 EngineSection.read(site.table("engine"), state, identityFolder, storeUri, hadoop, storeKeyOf(identity)),
                 timing(site.table("timing")),
-                queue(site.table("jobs")));
+                queue(site.table("jobs"), federation.federation()));
     }
 
     private static List<SiteEntry> peers(TomlSettings overrides, FederationFile federation, String self) {
@@ -132,11 +134,12 @@ record SiteConfiguration(
         return timing;
     }
 
-    private static QueueLimits queue(TomlSettings settings) {
+    private static QueueLimits queue(TomlSettings settings, Federation federation) {
         return new QueueLimits(
                 settings.optionalNumber("running", 1).orElse(QueueLimits.DEFAULT.running()),
                 settings.optionalNumber("waiting", 0).orElse(QueueLimits.DEFAULT.waiting()),
-                Math.max(QueueLimits.DEFAULT.heapBytes(), Runtime.getRuntime().maxMemory()));
+                HeapBudget.of(
+                        Runtime.getRuntime().maxMemory(), federation.sites().size(), federation.faults()));
     }
 
     private static URI storeUri(String text) {

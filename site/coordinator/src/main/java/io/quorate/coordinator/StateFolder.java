@@ -126,6 +126,10 @@ final class StateFolder implements AutoCloseable {
         return folder.resolve("deliveries");
     }
 
+    static Path fatalOffersIn(Path folder) {
+        return folder.resolve("fatal-offers");
+    }
+
     static Path lockIn(Path folder) {
         return folder.resolve("coordinator.lock");
     }

@@ -35,7 +35,7 @@ class FileListLimit {
             throw new TooManyFilesException(
                     subject + " has more files than this site has memory for, which is fewer than "
                             + maxBytes / FILE_BYTES
-                            + "; use fewer and larger files, or give every coordinator a larger heap (QUORATE_SITE_OPTIONS=-Xmx4g)");
+                            + "; use fewer and larger files, or give every coordinator a larger heap (-Xmx in QUORATE_SITE_OPTIONS)");
         }
     }
 }

@@ -45,13 +45,22 @@ final class CallBudget {
      */
     synchronized Optional<Claim> open(Caller caller, long bytes, Runnable hangUp) {
         Account account = accounts.computeIfAbsent(caller, first -> new Account());
-        if (heldBytes + bytes > limitBytes && account.bytes + bytes >= largestAccount().bytes) {
+        if (mustGiveWay(account, bytes)) {
             return Optional.empty();
         }
         Claim claim = new Claim(account, hangUp);
         account.claims.add(claim);
         add(claim, bytes);
         return Optional.of(claim);
+    }
+
+    /** For bytes that do not exist yet. False if the call has given way, or its caller would have to. */
+    synchronized boolean tryAdd(Claim claim, long bytes) {
+        if (mustGiveWay(claim.account, bytes)) {
+            return false;
+        }
+        add(claim, bytes);
+        return claim.account.claims.contains(claim);
     }
 
     /** The bytes have arrived already, so they cannot be refused. Negative ones were let go. */
@@ -71,6 +80,10 @@ final class CallBudget {
         if (claim.account.claims.remove(claim)) {
             charge(claim, -claim.bytes);
         }
+    }
+
+    private boolean mustGiveWay(Account account, long bytes) {
+        return heldBytes + bytes > limitBytes && account.bytes + bytes >= largestAccount().bytes;
     }
 
     private void charge(Claim claim, long bytes) {

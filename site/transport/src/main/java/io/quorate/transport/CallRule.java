@@ -42,6 +42,9 @@ record CallRule(ClientRole role, int requestBytes, int atOnce, int unseenBytes) 
     /** A thread, and a piece or page on its way out. */
     private static final int WORK_BYTES = 512 << 10;
 
+    /** A page, and a reference to each of some hundred thousand names. */
+    private static final int LIST_BYTES = 2 << 20;
+
     private static final CallRule QUESTION = new CallRule(READ, NAME_BYTES, QUESTIONS, CALL_BYTES);
     private static final CallRule UNLISTED = new CallRule(OPERATE, NAME_BYTES, WRITES, WORK_BYTES);
     private static final Map<String, CallRule> BY_METHOD = Map.ofEntries(
@@ -50,7 +53,7 @@ record CallRule(ClientRole role, int requestBytes, int atOnce, int unseenBytes) 
             Map.entry("DescribeJob", QUESTION),
             Map.entry("DescribeSite", QUESTION),
             Map.entry("Examine", QUESTION),
-            Map.entry("List", new CallRule(READ, NAME_BYTES, READS, WORK_BYTES)),
+            Map.entry("List", new CallRule(READ, NAME_BYTES, READS, LIST_BYTES)),
             Map.entry("Download", new CallRule(CONFINED, NAME_BYTES, READS, WORK_BYTES)),
             Map.entry("DescribeFolder", new CallRule(CONFINED, NAME_BYTES, READS, WORK_BYTES)),
             Map.entry("CheckOffer", new CallRule(SUBMIT, NAME_BYTES, QUESTIONS, CALL_BYTES)),
@@ -64,6 +67,11 @@ record CallRule(ClientRole role, int requestBytes, int atOnce, int unseenBytes) 
             Map.entry("Cut", new CallRule(SUBMIT, PIECE_BYTES, WRITES, WORK_BYTES)),
             Map.entry("Prepare", new CallRule(SUBMIT, PIECE_BYTES, WRITES, WORK_BYTES)),
             Map.entry("Survey", new CallRule(SUBMIT, NAME_BYTES, WRITES, WORK_BYTES)));
+
+    /** The part of {@link #unseenBytes} that is for answers on their way out. */
+    int prepaidAnswerBytes() {
+        return Math.min(unseenBytes, WORK_BYTES);
+    }
 
     static CallRule of(MethodDescriptor<?, ?> method) {
         return BY_METHOD.getOrDefault(method.getBareMethodName(), UNLISTED);

@@ -96,6 +96,11 @@ final class Doorman extends ServerTransportFilter {
                 .ifPresent(Doorman::close);
     }
 
+    /** A call's rights are checked when it begins, so whoever loses one must begin all its calls again. */
+    synchronized void hangUpAll(Caller caller) {
+        admitted.getOrDefault(caller, Map.of()).values().forEach(Doorman::close);
+    }
+
     synchronized void arrive(Channel channel) {
         if (handshakes.size() >= MAX_HANDSHAKES) {
             close(handshakes.remove(oldestOfBusiestOrigin()).channel());

@@ -5,23 +5,29 @@ import io.grpc.Attributes;
 import io.grpc.Grpc;
 import io.quorate.protocol.model.ClientRole;
 import java.security.cert.CertificateEncodingException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 
 /** Tells who is at the other end of a connection. The name comes from the federation's file, never the certificate. */
 public final class Members {
     private final Map<ByteString, Caller> byCertificate = new ConcurrentHashMap<>();
+    private final List<Consumer<Caller>> demotionListeners = new CopyOnWriteArrayList<>();
     private volatile FederationFile file;
 
     public Members(FederationFile file) {
+        this.file = file;
         follow(file);
     }
 
     /** Takes a file that still lists every member. */
     public void follow(FederationFile next) {
+        FederationFile former = file;
         file = next;
         for (SiteEntry site : next.sites()) {
             byCertificate.put(site.member().certificate(), new Caller(site.name(), Caller.Kind.SITE));
@@ -29,6 +35,22 @@ public final class Members {
         for (Member client : next.clients()) {
             byCertificate.put(client.certificate(), new Caller(client.name(), Caller.Kind.CLIENT));
         }
+        former.clients().stream()
+                .map(Member::name)
+                .filter(client -> losesRights(client, former, next))
+                .map(client -> new Caller(client, Caller.Kind.CLIENT))
+                .forEach(client -> demotionListeners.forEach(listener -> listener.accept(client)));
+    }
+
+    /** The listener is told of each client that has lost a right, once new calls are judged without it. */
+    void onDemotion(Consumer<Caller> listener) {
+        demotionListeners.add(listener);
+    }
+
+    private static boolean losesRights(String client, FederationFile former, FederationFile next) {
+        ClientRole role = next.federation().roleOf(client);
+        return !role.includes(former.federation().roleOf(client))
+                || (role == ClientRole.CONFINED && !next.foldersOf(client).containsAll(former.foldersOf(client)));
     }
 
     /** The one in force. */

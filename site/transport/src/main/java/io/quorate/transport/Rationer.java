@@ -27,16 +27,15 @@ final class Rationer extends ServerStreamTracer.Factory implements ServerInterce
 
     private final Map<Caller, Share> shares = new ConcurrentHashMap<>();
     private final Doorman doorman;
-
-    /** A request is copied as it is parsed, so half of the heap is left even then. */
-    private final CallBudget budget = new CallBudget(Runtime.getRuntime().maxMemory() / 4);
+    private final CallBudget budget;
 
     private static final class Share {
         final Map<String, Semaphore> places = new ConcurrentHashMap<>();
         final AtomicLong heldBytes = new AtomicLong();
     }
 
-    Rationer(Doorman doorman) {
+    Rationer(Doorman doorman, long callBytes) {
+        budget = new CallBudget(callBytes);
         this.doorman = doorman;
     }
 
@@ -73,7 +72,8 @@ final class Rationer extends ServerStreamTracer.Factory implements ServerInterce
         Tab tab = new Tab(method, share, places, claim.get(), hangUp);
         METER.get().tab = tab;
         try {
-            return settling(next.startCall(call, headers), tab);
+            RationedAnswers<Q, R> rationed = new RationedAnswers<>(call, tab::holdAnswers);
+            return settling(rationed.telling(next.startCall(rationed, headers)), tab);
         } catch (RuntimeException failure) {
             tab.close();
             throw failure;
@@ -110,7 +110,7 @@ final class Rationer extends ServerStreamTracer.Factory implements ServerInterce
         };
     }
 
-    /** What one call holds. An excess ends the connection, which unlike the call can be ended from any thread. */
+    /** What one call holds. An excess of requests ends the connection, which unlike the call can be ended from any thread. */
     private final class Tab implements AutoCloseable {
         private final MethodDescriptor<?, ?> method;
         private final Share share;
@@ -118,6 +118,7 @@ final class Rationer extends ServerStreamTracer.Factory implements ServerInterce
         private final CallBudget.Claim claim;
         private final Runnable hangUp;
         private long bytes;
+        private long answerBytes;
         private boolean closed;
 
         Tab(MethodDescriptor<?, ?> method, Share share, Semaphore places, CallBudget.Claim claim, Runnable hangUp) {
@@ -135,11 +136,20 @@ final class Rationer extends ServerStreamTracer.Factory implements ServerInterce
             }
         }
 
-        /** Streams of answers are sent only as fast as they are taken. */
-        synchronized void sent(long more) {
-            if (method.getType().serverSendsOneMessage()) {
-                hold(more);
+        /** False if there is no room. Small answers are part of what the call was charged when it began. */
+        synchronized boolean holdAnswers(long untakenBytes) {
+            long more = Math.max(0, untakenBytes - CallRule.of(method).prepaidAnswerBytes()) - answerBytes;
+            if (closed) {
+                return false;
             }
+            // Room is left for requests, which cannot be refused as gently.
+            boolean fitsShare = share.heldBytes.addAndGet(more) <= MAX_HELD_BYTES * 3 / 4 || more <= 0;
+            if (!fitsShare || !budget.tryAdd(claim, more)) {
+                share.heldBytes.addAndGet(-more);
+                return false;
+            }
+            answerBytes += more;
+            return true;
         }
 
         /** A call's only request is kept until the call ends. Of a stream, the next is read after this one. */
@@ -154,6 +164,7 @@ final class Rationer extends ServerStreamTracer.Factory implements ServerInterce
             if (!closed) {
                 closed = true;
                 release();
+                share.heldBytes.addAndGet(-answerBytes);
                 budget.close(claim);
                 places.release();
             }
@@ -190,13 +201,6 @@ final class Rationer extends ServerStreamTracer.Factory implements ServerInterce
         public void inboundWireSize(long bytes) {
             if (tab != null) {
                 tab.received(bytes);
-            }
-        }
-
-        @Override
-        public void outboundWireSize(long bytes) {
-            if (tab != null) {
-                tab.sent(bytes);
             }
         }
     }

@@ -54,15 +54,18 @@ public final class Servers {
 
     private Servers() {}
 
+    /** For a server that is no site's, and has room for one client. */
     public static ServerBuilder<?> builder(Identity self, FederationFile file, HostAndPort listen) {
-        return builder(self, new Members(file), listen, access -> {});
+        return builder(self, new Members(file), listen, 4 * Rationer.MAX_HELD_BYTES, access -> {});
     }
 
     /** The trail is told of each refusal, and of each download before its first byte leaves. It may block. */
-    public static ServerBuilder<?> builder(Identity self, Members members, HostAndPort listen, Consumer<Access> trail) {
+    public static ServerBuilder<?> builder(
+            Identity self, Members members, HostAndPort listen, long callBytes, Consumer<Access> trail) {
         SILENCED.forEach(logger -> logger.setLevel(Level.SEVERE));
         Doorman doorman = new Doorman(members);
-        Rationer rationer = new Rationer(doorman);
+        members.onDemotion(doorman::hangUpAll);
+        Rationer rationer = new Rationer(doorman, callBytes);
         ServerCredentials credentials = TlsServerCredentials.newBuilder()
                 .keyManager(Transport.keyManager(self))
                 .trustManager(new PinnedTrust(members::hasCertificate, "any member of the federation"))

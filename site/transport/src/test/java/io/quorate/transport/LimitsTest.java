@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterators;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
@@ -14,11 +15,15 @@ import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Server;
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.StreamObserver;
 import io.quorate.protocol.model.ClientRole;
+import io.quorate.protocol.wire.Decision;
 import io.quorate.transport.wire.BlobDigests;
+import io.quorate.transport.wire.ClientServiceGrpc;
 import io.quorate.transport.wire.FileServiceGrpc;
+import io.quorate.transport.wire.ListRequest;
 import io.quorate.transport.wire.Nothing;
 import io.quorate.transport.wire.SurveyReply;
 import io.quorate.transport.wire.SurveyRequest;
@@ -30,9 +35,11 @@ import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
@@ -54,12 +61,14 @@ class LimitsTest {
 
     private final List<AutoCloseable> opened = new ArrayList<>();
     private final Semaphore surveysBegun = new Semaphore(0);
+    private final Semaphore answered = new Semaphore(0);
     private final CompletableFuture<Void> diskAnswers = new CompletableFuture<>();
     private volatile BlobDigests blobsReply = NO_BLOBS;
     private Identity site;
     private Identity flooder;
     private Identity teller;
     private Identity revoked;
+    private Members members;
     private Server server;
 
     @BeforeEach
@@ -71,7 +80,9 @@ class LimitsTest {
         FederationFile file = FederationFile.create(
                         0, List.of(new SiteEntry(site.member(), ANY_PORT)), List.of(flooder.member(), teller.member()))
                 .withClient(revoked.member(), ClientRole.REVOKED);
-        server = Servers.builder(site, file, ANY_PORT)
+        members = new Members(file);
+        server = Servers.builder(site, members, ANY_PORT, 256 << 20, access -> {})
+                .addService(Servers.forClients(new LargeDecisions()))
                 .addService(Servers.forClients(new FileServiceGrpc.FileServiceImplBase() {
                     @Override
                     public void missingBlobs(BlobDigests request, StreamObserver<BlobDigests> reply) {
@@ -222,6 +233,61 @@ class LimitsTest {
 
         assertThatThrownBy(() -> files(connect(teller)).missingBlobs(NO_BLOBS).getDigestsCount())
                 .hasStackTraceContaining("fields");
+    }
+
+    @Test
+    void aClientThatLosesRightsLosesItsOpenCallsAndNoOtherDoes() throws Exception {
+        members.follow(members.file().withClient(teller.member(), ClientRole.SUBMIT));
+        SurveyRequest slow = SurveyRequest.newBuilder().setRoot("slow").build();
+        Future<?> ofRevoked = FileServiceGrpc.newFutureStub(connect(flooder)).survey(slow);
+        Future<?> ofPromoted = FileServiceGrpc.newFutureStub(connect(teller)).survey(slow);
+        assertThat(surveysBegun.tryAcquire(2, 60, SECONDS)).isTrue();
+
+        members.follow(members.file()
+                .withClient(flooder.member(), ClientRole.REVOKED)
+                .withClient(teller.member(), ClientRole.OPERATE));
+        diskAnswers.complete(null);
+
+        assertThatThrownBy(() -> ofRevoked.get(60, SECONDS)).isInstanceOf(ExecutionException.class);
+        assertThat(ofPromoted.get(60, SECONDS)).isNotNull();
+    }
+
+    @Test
+    void listsThatAreNotReadHoldNoMoreThanTheShareAndNoneEndsShort() throws Exception {
+        var stub = ClientServiceGrpc.newBlockingStub(connect(flooder)).withDeadlineAfter(120, SECONDS);
+        List<Iterator<Decision>> lists = new ArrayList<>();
+        while (lists.size() < 6) {
+            lists.add(stub.list(ListRequest.getDefaultInstance()));
+            assertThat(answered.tryAcquire(60, SECONDS)).isTrue();
+        }
+
+        int refused = 0;
+        for (Iterator<Decision> list : lists) {
+            try {
+                assertThat(Iterators.size(list)).isEqualTo(LargeDecisions.COUNT);
+            } catch (StatusRuntimeException refusal) {
+                assertThat(refusal).matches(Busy::explains);
+                refused++;
+            }
+        }
+        assertThat(refused).isBetween(1, lists.size() - 1);
+        assertThat(Iterators.size(stub.list(ListRequest.getDefaultInstance()))).isEqualTo(LargeDecisions.COUNT);
+    }
+
+    /** More of them than a client's window takes unread. */
+    private final class LargeDecisions extends ClientServiceGrpc.ClientServiceImplBase {
+        static final int COUNT = 9;
+
+        private final Decision large = Decision.newBuilder()
+                .setProposal(ByteString.copyFrom(new byte[4 << 20]))
+                .build();
+
+        @Override
+        public void list(ListRequest request, StreamObserver<Decision> reply) {
+            Collections.nCopies(COUNT, large).forEach(reply::onNext);
+            reply.onCompleted();
+            answered.release();
+        }
     }
 
     private static BlobDigests ofBytes(int bytes) {

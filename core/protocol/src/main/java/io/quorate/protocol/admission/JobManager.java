@@ -8,6 +8,7 @@ import io.quorate.protocol.evidence.JobOutput;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.job.BoundStripe;
 import io.quorate.protocol.job.FailureDetector;
+import io.quorate.protocol.job.FailureTexts;
 import io.quorate.protocol.job.History;
 import io.quorate.protocol.job.JobHost;
 import io.quorate.protocol.job.Texts;
@@ -81,7 +82,7 @@ public final class JobManager {
         late = new LateJobs(context, host);
         suspended = new SuspendedJobs(context, journal);
         history = new History(context.archive());
-        site = new VotingContext(context, detector, trust, history, host);
+        site = new VotingContext(context, detector, trust, history, new FailureTexts(), host);
         votes = new Recovered(
                 new TreeMap<>(journal.entries().subMap(VoteLog.PREFIX, VoteLog.PREFIX + Character.MAX_VALUE)));
     }
@@ -189,6 +190,7 @@ public final class JobManager {
         suspended.remove(bound.id());
         specificationBytes.remove(bound.id());
         late.ended(bound.id());
+        site.failureTexts().forget(bound.id());
         job.ifPresent(ended -> ended.keepOutputs(outcome, binding));
         context.outbox().erase(VoteLog.prefixOf(bound.id()));
         context.outbox()

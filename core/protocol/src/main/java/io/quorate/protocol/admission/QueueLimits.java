@@ -10,9 +10,8 @@ import io.quorate.protocol.voting.Pledger;
  *
  * @param running jobs that it starts of its own accord
  * @param waiting further jobs that it accepts
- * @param heapBytes the coordinator's heap, from which the limits in bytes follow
  */
-public record QueueLimits(int running, int waiting, long heapBytes) {
+public record QueueLimits(int running, int waiting, HeapBudget heap) {
     /** Tiny jobs spend their time on round trips, so dozens at once cost nothing. Large ones only share the cores. */
     public static final QueueLimits DEFAULT = new QueueLimits(32, 256);
 
@@ -32,9 +31,8 @@ public record QueueLimits(int running, int waiting, long heapBytes) {
         checkArgument(running >= 1 && waiting >= 0, "a site runs at least one job, and queues none or more");
     }
 
-    /** For the heap of 1 GiB that a coordinator has unless its operator gives it more. */
     public QueueLimits(int running, int waiting) {
-        this(running, waiting, 1L << 30);
+        this(running, waiting, HeapBudget.STANDARD);
     }
 
     /** The memory that a running job takes, counted in tasks. The limit on the number of jobs covers its first stripe. */
@@ -56,24 +54,11 @@ public record QueueLimits(int running, int waiting, long heapBytes) {
 
     /** The most tasks of all jobs that the site starts of its own accord. It also follows those that its peers start. */
     public long tasks() {
-        return heapBytes / 6 / TASK_BYTES;
+        return heap.taskBytes() / 4 / TASK_BYTES;
     }
 
-    /**
-     * The most tasks of a single job, and the most that all jobs in memory weigh together, whoever began them. They take a
-     * sixth of the heap when they are agreed, and about two thirds before.
-     */
+    /** The most tasks of a single job, and the most that all jobs in memory weigh together, whoever began them. */
     public long tasksOfOneJob() {
         return 4 * tasks();
-    }
-
-    /** For the specifications of the jobs that have not ended. A site holds each twice. */
-    public long specificationBytes() {
-        return heapBytes / 16;
-    }
-
-    /** For what datasets and ended jobs leave in memory for good. */
-    public long permanentBytes() {
-        return heapBytes / 4;
     }
 }

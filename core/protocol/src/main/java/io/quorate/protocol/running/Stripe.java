@@ -197,7 +197,7 @@ final class Stripe {
         boolean hadTrouble = state.trouble().isPresent();
         boolean endsTrouble = hadTrouble && !state.hasOutcomeLike(attempt);
         results.counters().add(attempt);
-        results.record(attempt);
+        results.record(site.failureTexts().abridge(job, attempt));
         if (attempt.hasTrouble()) {
             onTrouble(attempt, hadTrouble);
         } else {

@@ -25,7 +25,7 @@ final class AdmissionControl {
     /** Undecided names stay in memory, and pile up while too few sites are up. It is thousands of ordinary requests. */
     private static final long MAX_UNDECIDED_BYTES = 32 << 20;
 
-    private static final String LARGER_HEAP = "give every coordinator a larger heap (QUORATE_SITE_OPTIONS=-Xmx4g)";
+    private static final String LARGER_HEAP = "give every coordinator a larger heap (-Xmx in QUORATE_SITE_OPTIONS)";
 
     private record Hold(long untilMillis, long specificationBytes) {}
 
@@ -64,7 +64,7 @@ final class AdmissionControl {
     }
 
     Optional<String> objectionToAnyName() {
-        return custody.permanentBytes() >= limits.permanentBytes()
+        return custody.permanentBytes() >= limits.heap().permanentBytes()
                 ? Optional.of("the site remembers as many datasets and jobs as its memory allows; " + LARGER_HEAP)
                 : Optional.empty();
     }
@@ -89,7 +89,7 @@ final class AdmissionControl {
                 .mapToLong(held -> held.getValue().specificationBytes())
                 .sum();
         if (jobs.specificationBytes() + othersBytes + hold.specificationBytes()
-                > limitFor(job, limits.specificationBytes())) {
+                > limitFor(job, limits.heap().specificationBytes())) {
             return queueIsFull("jobs that have very many parameters or shipped files");
         }
         holds.put(name, hold);

@@ -16,6 +16,7 @@ import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Request;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.SubmitJob;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -107,14 +108,27 @@ final class Proposals {
     }
 
     SiteCore.Answer offer(Proposal offered, long nowMillis) {
+        Proposal.Builder completed = offered.toBuilder();
+        Optional<SiteCore.Answer> answer;
+        try {
+            answer = examine(completed);
+        } catch (UncheckedIOException unreadableJournal) {
+            throw unreadableJournal;
+        } catch (RuntimeException | StackOverflowError bug) {
+            throw new SiteCore.NothingChangedException(bug);
+        }
+        return answer.orElseGet(() -> admit(completed.build(), nowMillis));
+    }
+
+    /** Empty if the proposal is valid and news. It fills in a job's order of sites, and must change nothing else. */
+    private Optional<SiteCore.Answer> examine(Proposal.Builder offered) {
         if (register.isDecided(offered.getName())) {
-            return new SiteCore.Taken();
+            return Optional.of(new SiteCore.Taken());
         }
         Optional<String> delay = register.refusal().or(() -> mirror.whyNotToSupport(offered.getName()));
         if (delay.isPresent()) {
-            return new SiteCore.NotYet(delay.get());
+            return delay.map(SiteCore.NotYet::new);
         }
-        Proposal proposal = offered;
         if (offered.hasJob()) {
             SubmitJob job = context.verifier()
                     .openFromClient(offered.getJob().getRequest(), Request.getDefaultInstance())
@@ -123,32 +137,30 @@ final class Proposals {
             List<String> datasets = JobInputs.names(job.getSpecification());
             Optional<String> removal = describeRemoval(job.getSpecification());
             if (removal.isPresent()) {
-                return new SiteCore.Refused(removal.get());
+                return removal.map(SiteCore.Refused::new);
             }
-            Proposal.Builder ordered = offered.toBuilder();
             order.fill(
-                    ordered.getJobBuilder(),
+                    offered.getJobBuilder(),
                     job,
                     site -> datasets.stream().allMatch(dataset -> custody.holds(site, dataset)));
-            proposal = ordered.build();
         }
-        return admit(proposal, nowMillis);
+        Validity verdict = evidence.check(offered.build(), register::value);
+        if (verdict instanceof Validity.Invalid invalid) {
+            return Optional.of(new SiteCore.Refused(invalid.reason()));
+        }
+        if (verdict instanceof Validity.Needs needs) {
+            return Optional.of(new SiteCore.NotYet("site " + context.self() + " has not heard of " + needs.name()));
+        }
+        return Optional.empty();
     }
 
     private SiteCore.Answer admit(Proposal proposal, long nowMillis) {
-        Validity verdict = evidence.check(proposal, register::value);
-        if (verdict instanceof Validity.Invalid invalid) {
-            return new SiteCore.Refused(invalid.reason());
-        }
-        if (verdict instanceof Validity.Needs needs) {
-            return new SiteCore.NotYet("site " + context.self() + " has not heard of " + needs.name());
-        }
         // Before the code is looked for, since that takes memory too.
         Optional<SiteCore.Answer> noPlace = admissionControl.hold(proposal, nowMillis);
         if (noPlace.isPresent()) {
             return noPlace.get();
         }
-        if (awaitCode(verdict, proposal, nowMillis) instanceof Validity.Waiting delay) {
+        if (awaitCode(new Validity.Valid(), proposal, nowMillis) instanceof Validity.Waiting delay) {
             waiting.removeIf(offer -> offer.proposal().getName().equals(proposal.getName()));
             if (waiting.size() == MAX_WAITING_OFFERS) {
                 return new SiteCore.NotYet(delay.reason());

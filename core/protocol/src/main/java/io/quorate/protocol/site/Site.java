@@ -293,6 +293,11 @@ public final class Site implements SiteCore {
                 : new NotYet("site " + context.self() + " is catching up");
     }
 
+    /** About the heap that all datasets and ended jobs take. */
+    public long permanentBytes() {
+        return custody.permanentBytes();
+    }
+
     @Override
     public Optional<Decision> decision(String name) {
         return register.decision(name);

@@ -77,6 +77,15 @@ public interface SiteCore {
     /** The shell has synced a blob that a client uploaded. */
     void blobStored(ByteString digest);
 
+    /** From {@link #offer}: a bug struck before anything was changed. After any other exception the core must not be used. */
+    final class NothingChangedException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        public NothingChangedException(Throwable bug) {
+            super(bug);
+        }
+    }
+
     sealed interface Answer {}
 
     /** The register is working on the name, or has already bound it, perhaps to something else. */

@@ -11,6 +11,7 @@ import io.quorate.protocol.evidence.Evidence;
 import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.evidence.SiteStatements;
 import io.quorate.protocol.job.BoundStripe;
+import io.quorate.protocol.job.FailureTexts;
 import io.quorate.protocol.job.TaskId;
 import io.quorate.protocol.job.Texts;
 import io.quorate.protocol.model.Digests;
@@ -42,7 +43,7 @@ import java.util.stream.Stream;
 /** Each site's best statement on one stripe, and the certificate or the failure that they add up to. */
 public final class CertificateBuilder {
     /** A stack trace's top says what matters, and a small job's whole traffic floor is 256 KB. */
-    private static final int MAX_DETAIL_CHARACTERS = 4_000;
+    private static final int MAX_DETAIL_CHARACTERS = FailureTexts.MAX_DETAIL_CHARACTERS;
 
     private static final int MAX_INPUT_CHARACTERS = 300;
 

@@ -28,7 +28,7 @@ import java.util.function.IntFunction;
  * They learn whether the results are equal, and nothing else.
  */
 public final class Pledger {
-    /** Of one job, no more open tasks than these are voted on singly at a time. It is all that the default heap holds. */
+    /** Of one job, no more open tasks than these are voted on singly at a time. It is all that the standard budget holds. */
     public static final int MAX_SINGLE_TASKS = 700_000;
 
     /** The key exchanges of one job in one turn of the core, which also has to send heartbeats. */

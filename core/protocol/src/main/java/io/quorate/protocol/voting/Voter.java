@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Backoff;
 import io.quorate.protocol.core.Invariant;
 import io.quorate.protocol.job.BoundStripe;
+import io.quorate.protocol.job.FailureTexts;
 import io.quorate.protocol.job.JobClock;
 import io.quorate.protocol.job.TaskRanges;
 import io.quorate.protocol.job.Trust;
@@ -42,6 +43,7 @@ public final class Voter {
     private final PartCheck parts;
     private final Pledger pledger;
     private final Trust trust;
+    private final FailureTexts failureTexts;
     private final int witnesses;
 
     /** The tasks with a pledge that is compared with no other, and those with a pledge and no vote. */
@@ -67,6 +69,7 @@ public final class Voter {
             Pledger pledger) {
         this.self = site.context().self();
         this.trust = site.trust();
+        this.failureTexts = site.failureTexts();
         this.witnesses = site.context().federation().witnesses();
         this.pledger = pledger;
         this.job = job;
@@ -318,6 +321,7 @@ public final class Voter {
                                 .filter(attempt -> attempt.getResult().equals(failure.getValue()))
                                 .stream())
                 .findFirst()
+                .map(attempt -> failureTexts.restore(job, attempt))
                 .flatMap(statements::signFailure);
         signed.ifPresent(statement -> announcer.stateFailure(job.stripe(), statement));
         return signed.isPresent();

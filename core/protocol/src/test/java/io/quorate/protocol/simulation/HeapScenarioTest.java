@@ -4,14 +4,18 @@ import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.admission.HeapBudget;
 import io.quorate.protocol.admission.QueueLimits;
 import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.site.Event;
 import io.quorate.protocol.site.SiteCore;
 import io.quorate.protocol.tally.Confirmation;
 import io.quorate.protocol.tally.Pledge;
 import io.quorate.protocol.wire.Announcements;
+import io.quorate.protocol.wire.EngineEvent;
+import io.quorate.protocol.wire.FailureKind;
 import io.quorate.protocol.wire.Heartbeat;
 import io.quorate.protocol.wire.JobBinding;
 import io.quorate.protocol.wire.JobProgress;
@@ -21,11 +25,17 @@ import io.quorate.protocol.wire.Request;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.VoteBatch;
 import io.quorate.protocol.wire.VotingMessage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -118,19 +128,74 @@ class HeapScenarioTest {
         scenario.awaitAttempts("a", maps);
 
         assertThat((victim().bytesInMemory() - before) / maps * QueueLimits.DEFAULT.tasksOfOneJob())
-                .isLessThan(QueueLimits.DEFAULT.heapBytes());
+                .isLessThan(HeapBudget.STANDARD.taskBytes() + HeapBudget.STANDARD.liarsBallotBytes());
     }
 
-    /** Arithmetic only, by the figures of docs/operating/security.md. It leaves out the quarter that clients' calls may take. */
-    @Test
-    @ExpectedToFail(value = "each limit is a share of the whole heap", withExceptions = AssertionError.class)
-    void allLimitsTogetherLeaveRoomForALiar() {
-        QueueLimits limits = QueueLimits.DEFAULT;
-        long liarBytes = 500L << 20;
-        long taskBytes = limits.tasksOfOneJob() << 10;
+    /** Arithmetic only, by the figures of docs/operating/security.md. */
+    @ParameterizedTest
+    @CsvSource({"2, 4, 1", "4, 4, 1", "8, 1, 0", "8, 4, 1", "8, 7, 2", "8, 10, 3", "8, 19, 6", "16, 4, 1", "64, 31, 10"
+    })
+    void allLimitsTogetherLeaveRoomForALiar(long gibibytes, int sites, int faults) {
+        long heapBytes = reportedFor(gibibytes);
+        HeapBudget heap = HeapBudget.of(heapBytes, sites, faults);
+        long peerBytes = faults * (500L << 20) + (sites - 1 - faults) * (132L << 20);
+        long taskBytes = new QueueLimits(32, 256, heap).tasksOfOneJob() * (1_024 + 500L * faults);
+        long listBytes = 5 * heap.manifestBytes() + heapBytes / 16 + heapBytes / 20;
+        long clientBytes = 2 * heap.specificationBytes() + 2 * heap.callBytes();
 
-        assertThat(taskBytes + limits.specificationBytes() + limits.permanentBytes() + liarBytes)
-                .isLessThan(limits.heapBytes());
+        assertThat(taskBytes + clientBytes + listBytes + heap.permanentBytes() + peerBytes)
+                .isBetween(heapBytes / 2, heapBytes * 9 / 10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"quorate", "dist/release/bin/quorate"})
+    void theDefaultHeapGivesUpToTwelveSitesTheStandardLimits(String launcher) throws IOException {
+        Matcher option = Pattern.compile("-Xmx(\\d+)g").matcher(Files.readString(Path.of("../..", launcher)));
+        assertThat(option.find()).isTrue();
+        long heapBytes = reportedFor(Long.parseLong(option.group(1)));
+
+        for (int sites = 1; sites <= 12; sites++) {
+            HeapBudget heap = HeapBudget.of(heapBytes, sites, (sites - 1) / 3);
+            assertThat(new QueueLimits(32, 256, heap).tasksOfOneJob()).isGreaterThanOrEqualTo(699_048);
+            assertThat(heap.permanentBytes()).isGreaterThanOrEqualTo(262_144L << 10);
+            assertThat(heap.manifestBytes()).isGreaterThanOrEqualTo(64 << 20);
+        }
+    }
+
+    /** The serial collector keeps a thirtieth back. */
+    private static long reportedFor(long gibibytes) {
+        return (gibibytes << 30) / 30 * 29;
+    }
+
+    /** No peer confirms a failure, so the site goes on through all the maps. */
+    @Test
+    void tasksThatFailWithLongTextsTakeNoMoreThanTheyAreCountedFor() {
+        int maps = 9_000;
+        int measured = 1_000;
+        scenario = scenarioOf(maps);
+        FakeJob job = bind(scenario.job("night").taking(HOUR_MILLIS));
+        IntStream.range(0, maps - measured).forEach(task -> failThrice(job, task));
+        long before = victim().bytesInMemory();
+
+        IntStream.range(maps - measured, maps).forEach(task -> failThrice(job, task));
+
+        assertThat((victim().bytesInMemory() - before) / measured).isBetween(1L, 1L << 10);
+    }
+
+    private void failThrice(FakeJob job, int task) {
+        for (int attempt = 0; attempt < 3; attempt++) {
+            EngineEvent.Builder event = EngineEvent.newBuilder();
+            event.getAttemptBuilder()
+                    .setJobId(job.id())
+                    .setTask(task)
+                    .setMachine("a-" + attempt)
+                    .setInput("file-" + task)
+                    .setDetail("bad record " + task + "\n\tat a frame".repeat(1_000))
+                    .getResultBuilder()
+                    .setFailure(FailureKind.FAILURE_KIND_EXCEPTION);
+            victim().core().handle(new Event.FromEngine(event.build()), victim().nowMillis());
+            victim().core().advance(victim().nowMillis());
+        }
     }
 
     /** Only a few hundred open tasks keep a peer's older results, so on the others the newest must do. */
@@ -199,7 +264,7 @@ class HeapScenarioTest {
 
     @Test
     void namesAreNotBoundWithoutEnd() {
-        scenario.world.queueLimits = new QueueLimits(32, 256, 256 << 10);
+        scenario.world.queueLimits = new QueueLimits(32, 256, new HeapBudget(256 << 10));
         scenario.world.nodes().forEach(this::restart);
         for (int number = 0; number < 20; number++) {
             scenario.world
@@ -216,7 +281,7 @@ class HeapScenarioTest {
 
     @Test
     void datasetsThatWereRemovedLeaveRoomForNewOnes() {
-        scenario.world.queueLimits = new QueueLimits(32, 256, 256 << 10);
+        scenario.world.queueLimits = new QueueLimits(32, 256, new HeapBudget(256 << 10));
         scenario.world.nodes().forEach(this::restart);
 
         bindAndRemove(0, 20);
@@ -242,7 +307,7 @@ class HeapScenarioTest {
             value = "every name stays in memory for good, so in the end a site refuses all new ones",
             withExceptions = AssertionError.class)
     void namesCanBeBoundAndRemovedWithoutEnd() {
-        scenario.world.queueLimits = new QueueLimits(32, 256, 256 << 10);
+        scenario.world.queueLimits = new QueueLimits(32, 256, new HeapBudget(256 << 10));
         scenario.world.nodes().forEach(this::restart);
 
         bindAndRemove(0, 70);

@@ -2,6 +2,7 @@ package io.quorate.protocol.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.protocol.admission.HeapBudget;
 import io.quorate.protocol.admission.QueueLimits;
 import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.model.Names;
@@ -16,7 +17,7 @@ import org.junit.jupiter.api.Test;
 
 /** The sites have memory for one of these jobs, and not for two. */
 class MemoryOrderScenarioTest {
-    private static final QueueLimits LIMITS = new QueueLimits(32, 256, 3 << 20);
+    private static final QueueLimits LIMITS = new QueueLimits(32, 256, new HeapBudget(3 << 20));
 
     private final Scenario scenario = new Scenario(new World.Shape(4, 1, 2, Timing.DEFAULT, 250), 4, LIMITS);
 

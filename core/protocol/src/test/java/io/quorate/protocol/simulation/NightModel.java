@@ -1,5 +1,7 @@
 package io.quorate.protocol.simulation;
 
+import io.quorate.protocol.admission.HeapBudget;
+
 /**
  * How long the tasks of a night take. Reading overlaps computing, so a task takes the longer of its core's time and its
  * disk's. A scan reads the input once, and the shuffle and the set-aside records are each written once and read once.
@@ -7,15 +9,15 @@ package io.quorate.protocol.simulation;
  * <p>Every figure is in the table below.
  *
  * @param machines at each site
- * @param heapBytes of a coordinator
+ * @param heap of a coordinator
  */
-record NightModel(int machines, int maps, int partitions, long heapBytes) {
-    /** What Java reports for -Xmx4g. The serial collector keeps a thirtieth back. */
-    private static final long FOUR_GIGABYTES = (4L << 30) / 30 * 29;
+record NightModel(int machines, int maps, int partitions, HeapBudget heap) {
+    /** What Java reports for -Xmx16g. The serial collector keeps a thirtieth back. */
+    private static final long SIXTEEN_GIGABYTES = (16L << 30) / 30 * 29;
 
     // From the target.
-    static final NightModel TARGET = new NightModel(250, 90_000, 4_000, 1L << 30);
-    static final NightModel TENFOLD = new NightModel(1_000, 900_000, 16_000, FOUR_GIGABYTES);
+    static final NightModel TARGET = new NightModel(250, 90_000, 4_000, HeapBudget.STANDARD);
+    static final NightModel TENFOLD = new NightModel(1_000, 900_000, 16_000, HeapBudget.of(SIXTEEN_GIGABYTES, 4, 1));
     static final int CORES = 16;
     static final long SPLIT_BYTES = 667_000_000;
     static final long MAP_OUTPUT_BYTES = 222_000_000;

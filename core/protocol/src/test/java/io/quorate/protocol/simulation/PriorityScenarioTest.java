@@ -4,6 +4,7 @@ import static io.quorate.protocol.model.Priority.HIGH;
 import static io.quorate.protocol.model.Priority.LOW;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.protocol.admission.HeapBudget;
 import io.quorate.protocol.admission.QueueLimits;
 import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.model.Names;
@@ -281,7 +282,8 @@ class PriorityScenarioTest {
     }
 
     private static Scenario withMemoryForOneJob() {
-        return new Scenario(new World.Shape(4, 1, 2, Timing.DEFAULT, 250), 4, new QueueLimits(32, 256, 3 << 20));
+        return new Scenario(
+                new World.Shape(4, 1, 2, Timing.DEFAULT, 250), 4, new QueueLimits(32, 256, new HeapBudget(3 << 20)));
     }
 
     private void limitScratchTo(int outputs) {

@@ -2,6 +2,7 @@ package io.quorate.protocol.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.protocol.admission.HeapBudget;
 import io.quorate.protocol.admission.QueueLimits;
 import io.quorate.protocol.core.Timing;
 import java.util.List;
@@ -13,8 +14,8 @@ class ResumedClaimsScenarioTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aStandbyThatResumesAJobStillReplacesALiar(boolean isSuspended) {
-        Scenario scenario =
-                new Scenario(new World.Shape(4, 1, 2, Timing.DEFAULT, 250), 4, new QueueLimits(32, 256, 3 << 20));
+        Scenario scenario = new Scenario(
+                new World.Shape(4, 1, 2, Timing.DEFAULT, 250), 4, new QueueLimits(32, 256, new HeapBudget(3 << 20)));
         scenario.world.queueLimits = QueueLimits.DEFAULT;
         for (String site : List.of("a", "b")) {
             scenario.site(site).crash();

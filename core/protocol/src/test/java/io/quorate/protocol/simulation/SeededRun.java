@@ -3,6 +3,7 @@ package io.quorate.protocol.simulation;
 import static io.quorate.protocol.simulation.Violation.Promise.COMPLETION;
 import static io.quorate.protocol.simulation.Violation.Promise.OUTPUT_IS_STORED;
 
+import io.quorate.protocol.admission.HeapBudget;
 import io.quorate.protocol.admission.QueueLimits;
 import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.custody.Custody;
@@ -73,7 +74,7 @@ final class SeededRun {
     /** Sites have memory for one job, and a job that is bound later usually takes it from the one that runs. */
     SeededRun withLittleMemory() {
         world.hasLittleMemory = true;
-        world.queueLimits = new QueueLimits(32, 256, 3 << 20);
+        world.queueLimits = new QueueLimits(32, 256, new HeapBudget(3 << 20));
         return this;
     }
 

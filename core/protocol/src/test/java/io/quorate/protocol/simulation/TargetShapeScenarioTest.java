@@ -64,7 +64,7 @@ class TargetShapeScenarioTest {
         long tenTimes = weightOf(10 * SPLITS);
         long bytesAllowedPerTask = (tenTimes - weightOf(9 * SPLITS)) * 1_024 / (SPLITS * STRIPES);
         assertThat(bytesPerTask).isBetween(1L, bytesAllowedPerTask);
-        assertThat(tenTimes).isLessThan(new QueueLimits(1, 0, NightModel.TENFOLD.heapBytes()).tasksOfOneJob());
+        assertThat(tenTimes).isLessThan(new QueueLimits(1, 0, NightModel.TENFOLD.heap()).tasksOfOneJob());
     }
 
     private static long weightOf(int splits) {

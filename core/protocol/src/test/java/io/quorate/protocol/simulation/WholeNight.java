@@ -176,7 +176,7 @@ final class WholeNight {
     private static String run(Run run) {
         NightModel model = run.model();
         QueueLimits limits =
-                new QueueLimits(QueueLimits.DEFAULT.running(), QueueLimits.DEFAULT.waiting(), model.heapBytes());
+                new QueueLimits(QueueLimits.DEFAULT.running(), QueueLimits.DEFAULT.waiting(), model.heap());
         Scenario scenario = new Scenario(World.Shape.of(1, model.machines()), model.maps(), limits);
         Node measured = scenario.site("b");
         // The collector's pauses are those of the whole simulation.

@@ -11,7 +11,6 @@ import io.quorate.protocol.core.Effects;
 import io.quorate.protocol.site.Event;
 import io.quorate.protocol.site.MessageLimits;
 import io.quorate.protocol.site.SiteCore;
-import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.Proposal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,7 +19,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -45,15 +43,17 @@ public final class CoreLoop {
 
     private final Inbox inbox = new Inbox(System::nanoTime);
     private final List<Runnable> unsentAnswers = new ArrayList<>();
-    private final Map<String, List<CompletableFuture<Optional<Decision>>>> waiters = new LinkedHashMap<>();
+    private final Map<String, List<CompletableFuture<Boolean>>> waiters = new LinkedHashMap<>();
     private final SiteCore core;
+    private final FatalOffers fatalOffers;
     private final Executor answering;
     private final Timer turns;
     private final Timer syncs;
     private volatile boolean stopping;
 
     /** @param answering completes the futures, so that no caller's code runs on the core thread */
-    public CoreLoop(SiteCore core, Executor answering, MeterRegistry metrics) {
+    public CoreLoop(SiteCore core, FatalOffers fatalOffers, Executor answering, MeterRegistry metrics) {
+        this.fatalOffers = fatalOffers;
         this.core = core;
         this.answering = answering;
         turns = Timer.builder("quorate.core.turn")
@@ -162,20 +162,29 @@ public final class CoreLoop {
                 source,
                 answer,
                 proposal.getSerializedSize(),
-                () -> answerAfterSync(answer, core.offer(proposal, nowMillis())));
+                () -> answerAfterSync(answer, fatalOffers.guard(source, proposal.getName(), () -> take(proposal))));
         return answer;
     }
 
-    /** Completes once the name's decision is in the site's store, or empty when the wait is over. Holds no thread meanwhile, and nothing once the caller has completed it. */
-    public CompletableFuture<Optional<Decision>> awaitDecision(String source, String name, long waitMillis) {
-        CompletableFuture<Optional<Decision>> answer = new CompletableFuture<>();
+    private SiteCore.Answer take(Proposal proposal) {
+        try {
+            return core.offer(proposal, nowMillis());
+        } catch (SiteCore.NothingChangedException bug) {
+            LOG.error("a bug has failed one offer", bug);
+            return new SiteCore.NotYet("a bug kept the site from judging the request; its log has it");
+        }
+    }
+
+    /** True once the name's decision is in the site's store, or false when the wait is over. Holds no thread meanwhile, and nothing once the caller has completed it. */
+    public CompletableFuture<Boolean> awaitDecision(String source, String name, long waitMillis) {
+        CompletableFuture<Boolean> answer = new CompletableFuture<>();
         enqueueIfCaughtUp(source, answer, name.length(), () -> {
-            Optional<Decision> known = core.decision(name);
-            if (waitMillis == 0 || (known.isPresent() && isStored(name))) {
-                answerAfterSync(answer, known);
+            boolean stored = isStored(name);
+            if (waitMillis == 0 || stored) {
+                answerAfterSync(answer, stored);
             } else {
                 waiters.computeIfAbsent(name, unused -> new ArrayList<>()).add(answer);
-                var unused = answer.completeOnTimeout(Optional.empty(), waitMillis, MILLISECONDS);
+                var unused = answer.completeOnTimeout(false, waitMillis, MILLISECONDS);
             }
         });
         return answer;
@@ -234,16 +243,17 @@ public final class CoreLoop {
     }
 
     private boolean isStored(String name) {
-        return core.storageOf(name) != SiteCore.Storage.UNSAVED;
+        return core.storageOf(name) != SiteCore.Storage.UNSAVED
+                && core.decision(name).isPresent();
     }
 
     /** True if nobody waits for the name any more. */
-    private boolean answerWaiters(String name, List<CompletableFuture<Optional<Decision>>> waiting) {
+    private boolean answerWaiters(String name, List<CompletableFuture<Boolean>> waiting) {
         waiting.removeIf(CompletableFuture::isDone);
-        Optional<Decision> decision = isStored(name) ? core.decision(name) : Optional.empty();
-        if (decision.isPresent()) {
-            waiting.forEach(answer -> answerAfterSync(answer, decision));
+        boolean stored = isStored(name);
+        if (stored) {
+            waiting.forEach(answer -> answerAfterSync(answer, true));
         }
-        return decision.isPresent() || waiting.isEmpty();
+        return stored || waiting.isEmpty();
     }
 }

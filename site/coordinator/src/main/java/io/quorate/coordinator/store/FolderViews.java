@@ -41,14 +41,17 @@ final class FolderViews {
         if (removal.isPresent()) {
             return FolderView.newBuilder().setRemoval(removal.get()).build();
         }
-        Optional<Decision> outcome = host.decision(Names.OUTCOME + id).join();
+        var asked = host.decision(Names.OUTCOME + id);
+        // Asked at once, so that no large outcome is held, uncharged, while this waits for the core thread.
+        var askedStanding = host.standingOf(id);
+        Optional<Decision> outcome = asked.join();
         if (outcome.isEmpty()) {
             return FolderView.getDefaultInstance();
         }
         if (!Proposal.parseFrom(outcome.get().getProposal()).hasCommitted()) {
             return FolderView.newBuilder().setHasNoResult(true).build();
         }
-        Corrections.Standing standing = host.standingOf(id).join();
+        Corrections.Standing standing = askedStanding.join();
         return FolderView.newBuilder()
                 .setOutcome(outcome.get())
                 .setOutline(Outlines.of(job))

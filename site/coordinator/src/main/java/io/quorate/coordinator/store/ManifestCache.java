@@ -18,10 +18,6 @@ import java.util.concurrent.locks.ReentrantLock;
  * heap that manifests and listings take while they are worked on. Thread-safe.
  */
 final class ManifestCache {
-    // For what does not grow with the heap, such as connections and calls.
-    private static final long RESERVED_BYTES = 384 << 20;
-    // Of one manifest or listing, and of the cache. A check of the input holds four such lists.
-    private static final long LARGE_BYTES = largeBytesIn(Runtime.getRuntime().maxMemory());
     // About 750 files. It is half of what the transport charges a client's call for.
     private static final long SMALL_BYTES = 256 << 10;
     // About what a file's objects take beyond its line in the manifest.
@@ -33,10 +29,7 @@ final class ManifestCache {
     private final long largeBytes;
     private final Cache<ByteString, Manifest> cache;
 
-    ManifestCache(Blobs blobs) {
-        this(blobs, LARGE_BYTES);
-    }
-
+    /** @param largeBytes the most for one manifest or listing, and for the cache */
     ManifestCache(Blobs blobs, long largeBytes) {
         this.blobs = blobs;
         this.largeBytes = largeBytes;
@@ -47,11 +40,6 @@ final class ManifestCache {
                         (digest, manifest) -> manifest.getSerializedSize() + FILE_BYTES * manifest.getFilesCount())
                 .expireAfterWrite(Duration.ofMinutes(1))
                 .build();
-    }
-
-    /** Room for 200,000 files in a heap of 1 GiB, and for a million in 4 GiB. */
-    static long largeBytesIn(long heapBytes) {
-        return (Math.max(1L << 30, heapBytes) - RESERVED_BYTES) / 10;
     }
 
     /** Reads manifests and lists folders, with this limit for each. It may be run twice, and must return neither. */

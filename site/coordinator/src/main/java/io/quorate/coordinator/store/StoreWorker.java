@@ -1,6 +1,7 @@
 package io.quorate.coordinator.store;
 
 import io.quorate.coordinator.core.Threads;
+import io.quorate.protocol.admission.HeapBudget;
 import io.quorate.protocol.wire.StoreCommand;
 import io.quorate.protocol.wire.StoreEvent;
 import io.quorate.protocol.wire.WritePiece;
@@ -68,10 +69,10 @@ public final class StoreWorker implements AutoCloseable {
     private final Map<String, ExecutorService> reading = new ConcurrentHashMap<>();
 
     /** The consumer is called from several threads. The store stays the caller's to close. */
-    public StoreWorker(Store store, Consumer<StoreEvent> events) throws IOException {
+    public StoreWorker(Store store, HeapBudget heap, Consumer<StoreEvent> events) throws IOException {
         this.store = store;
         this.events = events;
-        this.manifests = new ManifestCache(store.blobs());
+        this.manifests = new ManifestCache(store.blobs(), heap.manifestBytes());
         this.commands = new StoreCommands(store, manifests, uploads, verifying, this::reportBadCopy);
         this.replicas = new ReplicaWatch(store, events);
         Threads.repeat(watching, ReplicaWatch.TICK_MILLIS, ReplicaWatch.TICK_MILLIS, replicas::tick);

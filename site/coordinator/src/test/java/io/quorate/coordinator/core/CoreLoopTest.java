@@ -19,20 +19,57 @@ import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.SiteView;
 import io.quorate.protocol.wire.Specification;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class CoreLoopTest {
     private static final Event DECIDING = new Event.FromPeer("b", PeerMessage.getDefaultInstance());
 
     private final DecidingCore core = new DecidingCore();
-    private final CoreLoop loop = new CoreLoop(core, Runnable::run, new SimpleMeterRegistry());
     private final List<String> happened = new ArrayList<>();
+    private CoreLoop loop;
+
+    @TempDir
+    Path state;
+
+    @BeforeEach
+    void start() throws IOException {
+        loop = new CoreLoop(core, new FatalOffers(state.resolve("fatal")), Runnable::run, new SimpleMeterRegistry());
+    }
+
+    @Test
+    void aBugInJudgingAnOfferFailsOnlyThatOffer() throws Exception {
+        assertThat(offer("teller", "job/unjudged")).isInstanceOf(SiteCore.NotYet.class);
+        assertThat(offer("teller", "job/sound")).isInstanceOf(SiteCore.Taken.class);
+    }
+
+    @Test
+    void anOfferHaltsASiteOnlyOnceAndAClientThrice() throws Exception {
+        for (String name : List.of("job/fatal-1", "job/fatal-2", "job/fatal-3")) {
+            assertThat(offer("teller", "job/sound")).isInstanceOf(SiteCore.Taken.class);
+            assertThatThrownBy(() -> offer("teller", name)).hasMessage("half done");
+            assertThat(offer("teller", name)).isInstanceOf(SiteCore.NotYet.class);
+        }
+        assertThat(offer("teller", "job/fatal-4")).isInstanceOf(SiteCore.NotYet.class);
+        assertThat(offer("tell", "job/sound")).isInstanceOf(SiteCore.Taken.class);
+    }
+
+    /** To a site that has just started. */
+    private SiteCore.Answer offer(String client, String name) throws Exception {
+        start();
+        var answer = loop.offer(client, Proposal.newBuilder().setName(name).build())
+                .whenComplete((any, failure) -> loop.stop());
+        loop.run(shell(false));
+        return answer.join();
+    }
 
     @Test
     void aBugInAQuestionFailsOnlyItsAnswer() throws Exception {
@@ -90,7 +127,7 @@ class CoreLoopTest {
 
     @Test
     void aFailedSyncEndsTheLoopAndLetsNothingOut() {
-        CompletableFuture<Optional<Decision>> waiter = loop.awaitDecision("teller", "job/x", 60_000);
+        CompletableFuture<Boolean> waiter = loop.awaitDecision("teller", "job/x", 60_000);
         CompletableFuture<SiteCore.Answer> offer = loop.offer("teller", Proposal.getDefaultInstance());
 
         assertThatThrownBy(() -> loop.run(shell(true))).hasMessage("no space left");
@@ -136,7 +173,7 @@ class CoreLoopTest {
         var answer = loop.awaitDecision("teller", "job/x", 1).whenComplete((decision, failure) -> loop.stop());
         loop.run(shell(false));
 
-        assertThat(answer.join()).isEmpty();
+        assertThat(answer.join()).isFalse();
     }
 
     private CoreShell shell(boolean diskFull) {
@@ -187,6 +224,12 @@ class CoreLoopTest {
 
         @Override
         public Answer offer(Proposal proposal, long nowMillis) {
+            if (proposal.getName().equals("job/unjudged")) {
+                throw new NothingChangedException(new StackOverflowError());
+            }
+            if (proposal.getName().startsWith("job/fatal")) {
+                throw new IllegalStateException("half done");
+            }
             handle(DECIDING, nowMillis);
             return new Taken();
         }

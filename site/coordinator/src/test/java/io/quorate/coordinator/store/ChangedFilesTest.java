@@ -4,6 +4,7 @@ import static io.quorate.protocol.model.Manifests.CHUNK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.admission.HeapBudget;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.CheckInput;
 import io.quorate.protocol.wire.Manifest;
@@ -82,7 +83,7 @@ class ChangedFilesTest {
     }
 
     private String changedPath() throws IOException {
-        return new InputChecker(store, new ManifestCache(store.blobs()))
+        return new InputChecker(store, new ManifestCache(store.blobs(), HeapBudget.STANDARD.manifestBytes()))
                 .check(CheckInput.newBuilder()
                         .setRoot("night")
                         .setManifestDigest(manifest)

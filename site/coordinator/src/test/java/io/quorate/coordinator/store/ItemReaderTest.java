@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
+import io.quorate.protocol.admission.HeapBudget;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.CheckInput;
@@ -43,7 +44,8 @@ class ItemReaderTest {
     @BeforeEach
     void open() throws IOException {
         store = Store.open(folder.toString(), Map.of(), StoreKey.of(new byte[32]));
-        reader = new ItemReader(store, new ManifestCache(store.blobs()), Runnable::run, job -> {});
+        reader = new ItemReader(
+                store, new ManifestCache(store.blobs(), HeapBudget.STANDARD.manifestBytes()), Runnable::run, job -> {});
     }
 
     @Test
@@ -78,7 +80,8 @@ class ItemReaderTest {
             sparse.seek(file.getLengthBytes() - 1);
             sparse.write(1);
         }
-        InputChecker checker = new InputChecker(store, new ManifestCache(store.blobs()));
+        InputChecker checker =
+                new InputChecker(store, new ManifestCache(store.blobs(), HeapBudget.STANDARD.manifestBytes()));
         CheckInput check = CheckInput.newBuilder()
                 .setRoot("night")
                 .setManifestDigest(firstChunkOf(file).getManifestDigest())

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.admission.HeapBudget;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.store.Store;
@@ -47,13 +48,13 @@ class ManifestCacheTest {
                 .hasMessageContaining("larger heap");
     }
 
-    /** Both the room and the files are a hundredth. The serial collector keeps a thirtieth of -Xmx4g back. */
+    /** Both the room and the files are a hundredth. The serial collector keeps a thirtieth of -Xmx16g back. */
     @Test
-    void aHeapOfFourGigabytesHasRoomForTheFilesOfTenNights() throws IOException {
-        manifests = new ManifestCache(store.blobs(), ManifestCache.largeBytesIn((4L << 30) / 30 * 29) / 100);
+    void aHeapOfSixteenGigabytesHasRoomForTheFilesOfTenNights() throws IOException {
+        manifests = new ManifestCache(
+                store.blobs(), HeapBudget.of((16L << 30) / 30 * 29, 4, 1).manifestBytes() / 100);
 
         assertThat(manifests.file(manifestOf(9_000), 8_999)).isPresent();
-        assertThat(ManifestCache.largeBytesIn(1L << 30)).isEqualTo(64 << 20);
     }
 
     @Test

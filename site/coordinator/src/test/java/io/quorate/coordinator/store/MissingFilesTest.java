@@ -3,6 +3,7 @@ package io.quorate.coordinator.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.admission.HeapBudget;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.Manifest;
@@ -32,7 +33,8 @@ class MissingFilesTest {
                 .mapToObj(MissingFilesTest::fileOf)
                 .toList());
         ByteString digest = store.blobs().put(manifest.toByteString());
-        MissingFiles missing = new MissingFiles(store, digest, new ManifestCache(store.blobs()));
+        MissingFiles missing =
+                new MissingFiles(store, digest, new ManifestCache(store.blobs(), HeapBudget.STANDARD.manifestBytes()));
 
         assertThat(missing.find().stream()).containsExactly(0, 1, 2, 3);
         assertThat(missing.findAfterCopying("job", new Reserve(store, 0)).stream())

@@ -3,6 +3,7 @@ package io.quorate.coordinator.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.admission.HeapBudget;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.wire.Part;
 import io.quorate.protocol.wire.Scrub;
@@ -90,7 +91,7 @@ class ReplicaWatchTest {
         OnePart.hosts = hosts;
         store = Store.open(
                 "hdfs://127.0.0.1:1/store", Map.of("fs.hdfs.impl", OnePart.class.getName()), StoreKey.of(new byte[32]));
-        worker = new StoreWorker(store, events::add);
+        worker = new StoreWorker(store, HeapBudget.STANDARD, events::add);
     }
 
     private void check(boolean trusted) {

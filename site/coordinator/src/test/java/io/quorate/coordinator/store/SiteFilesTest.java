@@ -13,6 +13,7 @@ import io.grpc.Status;
 import io.grpc.StatusException;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
+import io.quorate.protocol.admission.HeapBudget;
 import io.quorate.protocol.model.ClientRole;
 import io.quorate.protocol.model.Corrections;
 import io.quorate.protocol.model.Digests;
@@ -114,7 +115,7 @@ class SiteFilesTest implements SiteFiles.Host {
 
     private void serve(Store served, long reserveBytes) throws IOException {
         store = served;
-        worker = new StoreWorker(store, events::add);
+        worker = new StoreWorker(store, HeapBudget.STANDARD, events::add);
         InetAddress loopback = InetAddress.getLoopbackAddress();
         server = NettyServerBuilder.forAddress(new InetSocketAddress(loopback, 0))
                 .addService(new SiteFiles(worker, NOTARY.signer("a", KEY), this, reserveBytes))

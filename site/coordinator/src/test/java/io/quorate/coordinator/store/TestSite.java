@@ -1,6 +1,7 @@
 package io.quorate.coordinator.store;
 
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.admission.HeapBudget;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Effects;
 import io.quorate.protocol.core.Outbox;
@@ -94,7 +95,12 @@ final class TestSite implements CustodyHost {
         outbox = new Outbox();
         waitingPurges.clear();
         guard = new UploadGuard(() -> federation.nowMillis * 1_000_000);
-        commands = new StoreCommands(store, new ManifestCache(store.blobs()), guard, Runnable::run, job -> {});
+        commands = new StoreCommands(
+                store,
+                new ManifestCache(store.blobs(), HeapBudget.STANDARD.manifestBytes()),
+                guard,
+                Runnable::run,
+                job -> {});
         SignatureVerifier verifier = TestFederation.NOTARY;
         Context context = new Context(
                 name,

@@ -6,6 +6,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.grpc.stub.StreamObserver;
 import io.quorate.powercut.PowerCuts;
+import io.quorate.protocol.admission.HeapBudget;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.ManifestFile;
@@ -56,7 +57,11 @@ class UploadPowerCutTest {
                     })
                     .start();
             UploadCall call = new UploadCall(
-                    new StoreWorker(store, event -> {}), null, new Reserve(store, 0), late, new Uploader());
+                    new StoreWorker(store, HeapBudget.STANDARD, event -> {}),
+                    null,
+                    new Reserve(store, 0),
+                    late,
+                    new Uploader());
             call.onNext(UploadPiece.newBuilder()
                     .setDatasetFile(DatasetFile.newBuilder().setManifestDigest(manifestDigest))
                     .setData(BYTES)

@@ -60,7 +60,7 @@ public record Checkout(Path root) {
 
     /** The command for a coordinator's JVM, which compiles as the launchers have it do. */
     public static List<String> coordinatorJava(List<String> classpath) {
-        List<String> command = java("1g", classpath);
+        List<String> command = java("8g", classpath);
         command.addAll(List.of(
                 "-XX:Tier4InvocationThreshold=50000",
                 "-XX:Tier4MinInvocationThreshold=6000",
