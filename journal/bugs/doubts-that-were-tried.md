@@ -17,6 +17,8 @@ The review of commit 4742309 listed what this journal and the documents admitted
 | A class of the JDK whose initialiser failed stays broken | Its jobs move to child JVMs, and are right. `IsolationTest.aClassOfTheKernelThatFailedToInitialiseStopsNoJob` |
 | A liar spends the budget for repairs, so a site with one rotten chunk steps aside | It does. These are two faults, and the job still commits after one takeover. `CorruptionScenarioTest.aLiarThatSpendsTheBudgetForRepairsCostsASiteWithAChangedChunkOnlyATakeover` |
 | A liar keeps engines recomputing, and threads hashing | A claim of lost output must be believed, or a true one would not be mended. `HeapScenarioTest.aPeerThatSaysItHasLostAllOutputKeepsFewJobsInMemoryAlsoAfterARestart` bounds its memory. By reading, the four threads are that peer's own |
+| A client can say "no such job" of a bound job | Not of an acknowledged one, by reading. That is in q stores, and the answer takes n-f sites that have caught up, so f+1 of them hold it and one of those is correct. `BeliefTest.anOutcomeIsAcknowledgedOnlyOnceAQuorumOfStoresHoldIt` has the first half. A submission without an acknowledgement may take effect later in any case |
+| One rotten entry of the journal stops a site, and a start reads every decision without a heartbeat | Both stay, and were not tried again. Each makes one site absent, which is a fault within f. To go on without the entry could free a name |
 
 One doubt could not be tried. The run on separate machines in which [HDFS refused writes](../hdfs-and-power-cuts.md#a-failed-write-that-looked-like-a-bad-request) needs such machines, and there were none.
 
@@ -29,7 +31,7 @@ Each has a test that is expected to fail. The cures below were judged by reading
 Tasks may take two thirds of the heap, names a quarter, specifications a sixteenth and clients' calls a quarter. A liar adds 500 MiB. Each limit fits, and their sum is 1.7 times the default heap.
 This is arithmetic; no coordinator was seen to end so. A larger heap does not help, since all but the liar's share grow with it. Smaller shares would refuse the target's job of six stripes in the default heap,
 and deriving them from half of a doubled heap would halve the limits of every site that has set its own.
-Test: `HeapScenarioTest.allLimitsTogetherLeaveRoomForALiar`.
+[Since mended](limits-exceeded-the-heap.md). Test: `HeapScenarioTest.allLimitsTogetherLeaveRoomForALiar`.
 
 Names cannot simply move to disk either. They are in memory so that [a failed read cannot free one](../ended-jobs-on-disk.md).
 
@@ -55,3 +57,9 @@ Test: `CodeScanTest.soDoesCodeThatLocksAnObjectWhichAllJobsShare`, which shows o
 
 A site that is away may hold a polka for the request, so the others keep its value, and with it the code or upload. To let go, all sites would have to agree that none has one. That is a new kind of decision, and so another protocol.
 Test: `RevocationTest.aRequestThatNoSiteCanDecideIsLetGo`.
+
+### A signed request never expires
+
+After exit 4 a liar can keep a request, even a removal, and have it decided at any later time. An end in the request would make a value's validity depend on each site's clock, where all must judge alike,
+and a request that ran out half decided would stay open as a revoked client's does.
+Test: `OldRequestScenarioTest.aRemovalThatWasSignedHoursAgoTakesNoEffect`.
