@@ -13,7 +13,7 @@ It is arithmetic, but for the tasks, which the simulation weighs. No coordinator
 | What | Takes |
 |---|---|
 | The collector's room; tidying; the console's listings | A tenth, a twentieth and a sixteenth of the heap. The last two size themselves |
-| Undecided names 32, ended jobs that are awake 32, failures' texts 32, archives 64; an estimated 256 for connections, small caches and the program | 416 MiB |
+| Undecided names 32, ended jobs that are awake 32, failures' texts 32, archives 64, the console's refusals and digests 16; an estimated 256 for connections, small caches and the program | 432 MiB |
 | Each of f [liars](bounds-on-a-peer.md#the-sum) | 512 MiB, and a third of a unit in ballots |
 | Each other peer | 144 MiB |
 | Tasks 2/3, specifications 9/64, names 1/4, calls 1/2 with their copies, five manifests 5/11 | 2.01 units |

@@ -18,12 +18,12 @@ public record HeapBudget(long unitBytes) {
     private static final long CORRECT_PEER_BYTES = 144L << 20;
 
     /** Connections, undecided names, caches, failures' texts and the program itself: journal/one-budget-for-the-heap.md. */
-    private static final long OWN_BYTES = 416L << 20;
+    private static final long OWN_BYTES = 432L << 20;
 
     /** The collector needs a tenth of the heap to work in. Tidying takes a twentieth, and the console's listings a sixteenth. */
     private static final double USABLE_SHARE = 1 - 1.0 / 10 - 1.0 / 20 - 1.0 / 16;
 
-    /** @param heapBytes as {@link Runtime#maxMemory} gives it */
+    /** For a heap as {@link Runtime#maxMemory} gives it. */
     public static HeapBudget of(long heapBytes, int sites, int faults) {
         double units = (heapBytes * USABLE_SHARE - fixedBytes(sites, faults)) / STANDARD.sharedBytes(faults);
         return new HeapBudget(Math.max(LEAST.unitBytes, (long) (units * STANDARD.unitBytes)));
