@@ -33,6 +33,7 @@ A heap too small for a unit of 128 MiB gets that unit and a line in the log, so 
 
 - We took 1.7 heaps for the sum. That left out manifests, copies of requests and correct peers. With them it was about 3.5.
 - We first chose 6 GiB, counting 1 KiB for a task. Held to that, the test with a liar that fills every ballot failed: it takes 1,490 bytes. It had been compared with the whole heap.
+- Clients' calls first grew with the unit, to 535 MiB by default, and `SecurityIT` failed. They now stop at the former default of 256 MiB. The rest of their share covers the longer lists of names.
 
 ## What is still outside
 

@@ -18,4 +18,4 @@ Each limit was chosen by itself, as a share of the whole heap, so a larger heap 
 
 ## What it costs
 
-The default heap may grow to 8 GiB, from 1. A heap that an operator has set gives a fifth of the limits at 4 GiB.
+The default heap may grow to 8 GiB, from 1. A heap that an operator has set gives a fifth of the limits at 4 GiB. A larger heap no longer gives clients' calls more than 256 MiB.

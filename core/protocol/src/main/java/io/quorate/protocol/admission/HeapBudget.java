@@ -54,9 +54,9 @@ public record HeapBudget(long unitBytes) {
         return unitBytes / 4;
     }
 
-    /** For the requests and answers of all clients. */
+    /** For the requests and answers of all clients. They can wait, so a large heap gives a flood no more. */
     public long callBytes() {
-        return unitBytes / 4;
+        return Math.min(unitBytes, STANDARD.unitBytes) / 4;
     }
 
     /** For one manifest, or one listing of a dataset's files. */
