@@ -1,6 +1,5 @@
 package io.quorate.cli;
 
-import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.quorate.client.QuorateException;
@@ -8,6 +7,7 @@ import io.quorate.client.WithheldReceipts;
 import io.quorate.hadoop.launch.Backend;
 import io.quorate.hadoop.launch.Launcher;
 import io.quorate.hadoop.launch.Step;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.lang.reflect.InvocationTargetException;
@@ -40,6 +40,7 @@ abstract class DriverRun implements Backend {
     private final Path trash;
     private final AtomicBoolean finished = new AtomicBoolean();
     private volatile Optional<QuorateException> problem = Optional.empty();
+    private volatile Closeable driversFiles = () -> {};
     private Path scratch;
 
     DriverRun(Terminal terminal, Path home) {
@@ -47,7 +48,10 @@ abstract class DriverRun implements Backend {
         String now = DateTimeFormatter.ofPattern("uuuuMMdd-HHmmss")
                 .format(Instant.now().atOffset(ZoneOffset.UTC));
         String run = now + "-" + ProcessHandle.current().pid();
-        trash = (Files.isWritable(home) ? home.resolve("trash").resolve(run) : Path.of(".quorate-trash-" + run))
+        String otherwise = Files.isWritable(Path.of(".")) ? "" : System.getProperty("java.io.tmpdir");
+        trash = (Files.isWritable(home)
+                        ? home.resolve("trash").resolve(run)
+                        : Path.of(otherwise, ".quorate-trash-" + run))
                 .toAbsolutePath();
     }
 
@@ -102,9 +106,17 @@ abstract class DriverRun implements Backend {
             result.failure().ifPresent(reason -> note(new QuorateException(QuorateException.Kind.NO_RESULT, reason)));
             return result;
         } catch (QuorateException e) {
+            if (e.kind() == QuorateException.Kind.CONFLICT) {
+                throw new Conflict(e);
+            }
             note(e);
             throw new IOException(e.getMessage(), e);
         }
+    }
+
+    @Override
+    public final void giveUp(Conflict conflict) {
+        note(new QuorateException(QuorateException.Kind.CONFLICT, conflict.getMessage()));
     }
 
     @Override
@@ -127,12 +139,32 @@ abstract class DriverRun implements Backend {
                 .toList();
     }
 
+    @Override
+    public final boolean hasEarlierJob(int step) {
+        try {
+            return isTaken(step);
+        } catch (QuorateException e) {
+            note(e);
+            throw e;
+        }
+    }
+
+    /** See {@link #hasEarlierJob}. */
+    boolean isTaken(int step) {
+        return false;
+    }
+
     /** Refuses if there is no such dataset. */
     abstract SortedMap<String, Long> list(String dataset);
 
     @Override
     public final void refuse(String reason) {
         note(QuorateException.refused(reason));
+    }
+
+    @Override
+    public final void closeAtEnd(Closeable files) {
+        driversFiles = files;
     }
 
     final Path newFolder() throws IOException {
@@ -156,10 +188,13 @@ abstract class DriverRun implements Backend {
         if (!Files.isDirectory(trash)) {
             return;
         }
-        if (Iterables.all(
-                MoreFiles.fileTraverser().breadthFirst(trash), MoreFiles.isDirectory(LinkOption.NOFOLLOW_LINKS))) {
-            delete(trash);
-        } else {
+        // Only empty folders go. After a signal, the driver may still be moving files here.
+        for (Path each : MoreFiles.fileTraverser().depthFirstPostOrder(trash)) {
+            if (Files.isDirectory(each, LinkOption.NOFOLLOW_LINKS)) {
+                boolean unused = each.toFile().delete();
+            }
+        }
+        if (Files.exists(trash)) {
             terminal.warn("the driver removed files that a cluster might have left on this disk. They are kept in "
                     + trash + "; delete that folder if you do not need them");
         }
@@ -177,6 +212,11 @@ abstract class DriverRun implements Backend {
     private boolean finish() {
         if (finished.getAndSet(true)) {
             return false;
+        }
+        try {
+            driversFiles.close();
+        } catch (IOException e) {
+            note(QuorateException.refused("cannot check the files that the driver has read: " + e));
         }
         receipts.restoreAll(terminal::warn);
         close();

@@ -12,7 +12,6 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -53,19 +52,23 @@ final class Keeper implements Closeable {
     }
 
     /** Notes how the machine looks. To be called before the sandbox is built from that. */
-    void note(Overlays overlays) throws IOException {
+    void note(Overlays overlays, SiteSockets sockets, PrivateNetwork network) throws IOException {
+        request("reachable", sockets.reachable());
+        request("ports", network.servicesAtRandomPorts());
         request("own", overlays.ownFolders());
         request("rebuilt", overlays.rebuiltFolders());
         request("fixed", overlays.fixedNames());
         request("copied", overlays.copies());
     }
 
-    /** It lets all calls pass until it has entered. */
-    void trace(Process outerLayer, Optional<OwnNumbers> numbers) throws IOException {
+    /**
+     * It lets all calls pass until it has entered.
+     *
+     * @param mountsProc whether it gives the inner layer a read-only {@code /proc} of its own before bubblewrap sets that up
+     */
+    void trace(Process outerLayer, OwnNumbers numbers, boolean mountsProc) throws IOException {
         try {
-            if (numbers.isPresent()) {
-                request("numbers", List.of(numbers.get().first(), numbers.get().last()));
-            }
+            request("processes", List.of(numbers.first(), numbers.last(), mountsProc ? 1 : 0));
             request("trace", List.of(outerLayer.pid()));
         } catch (IOException e) {
             outerLayer.destroyForcibly();

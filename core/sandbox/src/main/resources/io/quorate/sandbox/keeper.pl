@@ -1,7 +1,9 @@
 # The last part of the keeper's program: its loop. A request of Keeper.java is a line: a verb, and its arguments in hex.
 # Each gets one line back, with what the task has met.
 my ($ALL_WITHOUT_WAITING, $STOPS, $ENDS, $ONLY_TO_LOOK, $CLD_DUMPED, $WAIT_SECONDS) = (0x40000001, 2, 4, 0x1000000, 3, 0.02);
-my ($outer_process, $outer_pid, $has_joined, $needs_numbers, %is_lasting_process);
+# MS_RDONLY, MS_NOSUID, MS_NODEV and MS_NOEXEC.
+my $ONLY_TO_READ = 15;
+my ($outer_process, $outer_pid, $has_joined, $has_pid_namespace, %is_lasting_process);
 
 $| = 1;
 chdir '/' or die "/: $!\n";
@@ -12,20 +14,27 @@ call(rt_sigprocmask => 0, $mask, 0, 8) == 0 and open my $stops, '<&=', call(sign
 sub join_outer_layer { $has_joined ||= call(setns => $outer_process, $NAMESPACE{user}) == 0 || die "setns: $!\n" }
 
 # The first process of the PID namespace has just been born, so all others get such numbers.
-sub give_numbers {
-    $needs_numbers = 0;
+sub prepare_pid_namespace {
+    $has_pid_namespace = 1;
     join_outer_layer();
-    call(setns => call(pidfd_open => $thread, 0), $NAMESPACE{pid}) == 0
+    my $first_process = call(pidfd_open => $thread, 0);
+    call(setns => $first_process, $NAMESPACE{pid}) == 0
         && succeeds_inside(sub { open my $last, '>', 'proc/sys/kernel/ns_last_pid' or return; syswrite $last, $first_number })
         or die "it cannot set ns_last_pid\n";
+    return if !$is_proc_read_only;
+    my ($type, $place) = qw(proc /proc);
+    succeeds_inside(sub { call(setns => $first_process, $NAMESPACE{mount}) == 0 && call(mount => $type, $place, $type, $ONLY_TO_READ, 0) == 0 })
+        or die "it cannot mount a /proc for the task's processes\n";
 }
 
 my %verbs = (
     own => sub { $is_own{$_} = 1 for @_ },
+    reachable => sub { $is_reachable{$_} = 1 for @_ },
+    ports => sub { @ports_of_the_site = @_ },
     rebuilt => sub { $is_rebuilt{$_} = 1 for @_ },
     fixed => sub { $fixed{$_} = on_machine($_) for @_ },
     copied => sub { $copied{$_} = status(".$_")->{version} for @_ },
-    numbers => sub { $needs_numbers = ($first_number, $last_number) = @_ },
+    processes => sub { ($first_number, $last_number, $is_proc_read_only) = @_ },
     trace => sub {
         $thread = $outer_pid = 0 + $_[0];
         $outer_process = call(pidfd_open => $outer_pid, 0);
@@ -39,6 +48,7 @@ my %verbs = (
         $inner_process = call(pidfd_open => 0 + $pid, 0);
         opendir my $machine, '.' or die "/: $!\n";
         join_outer_layer();
+        hold_ports();
         call(setns => $inner_process, $NAMESPACE{mount}) == 0 && chdir $machine or die "setns: $!\n";
         settle_ownership();
         # The site may have deleted a folder since.
@@ -76,12 +86,13 @@ sub serve_stops {
         } else {
             before_reaping($pid);
             call(waitid => 1, $pid, $child, $ALL_WITHOUT_WAITING | $ENDS, 0);
-            delete $_->{$pid} for \(%at_the_end, %waiting, %process_of, %is_to_stop, %registers_when_stopped, %unfinished, %waits_since);
+            delete $_->{$pid} for \(%at_the_end, %waiting, %process_of, %is_to_stop, %registers_when_stopped, %unfinished, %waits_since,
+                %may_ignore_a_timer);
         }
     }
     for (@stopped) {
         ($thread, my $state) = @$_;
-        give_numbers() if $needs_numbers && readlink("proc/$thread/ns/pid") ne readlink 'proc/self/ns/pid';
+        prepare_pid_namespace() if !$has_pid_namespace && readlink("proc/$thread/ns/pid") ne readlink 'proc/self/ns/pid';
         resume($state);
     }
 }

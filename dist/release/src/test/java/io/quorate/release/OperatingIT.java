@@ -2,10 +2,10 @@ package io.quorate.release;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.quorate.generator.Night;
 import io.quorate.generator.NightKind;
+import io.quorate.prerequisites.Prerequisites;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -39,7 +39,6 @@ class OperatingIT {
     static Path root;
 
     private static byte[] answer;
-    private static boolean sandboxed;
 
     @BeforeAll
     static void followTheGuide() throws IOException {
@@ -59,20 +58,15 @@ class OperatingIT {
             own.putAll(Map.of("SITE", site, "ADDRESS", freeAddress()));
             DESKS.put(site, new Desk(root.resolve(site), own));
         }
-        sandboxed = "required".equals(System.getProperty("quorate.tools"))
-                || DESKS.get("office")
+        Prerequisites.require(
+                DESKS.get("office")
                                 .run("bwrap --unshare-user --unshare-net --ro-bind / / true")
                                 .exitCode()
-                        == 0;
+                        == 0,
+                "the operator's guide, since bwrap does not work here; .ci/run installs it");
         for (Guide.Step step : Guide.steps(GUIDE)) {
             if (!step.section().equals(REBUILDING)) {
                 follow(step);
-            }
-            if (!sandboxed) {
-                DESKS.get("office")
-                        .expect(
-                                0,
-                                "sed -i 's/^sandbox =.*/task_sandbox = \"optional\"/; /^#task_sandbox/d' $QUORATE/conf/site.toml");
             }
         }
     }
@@ -149,22 +143,21 @@ class OperatingIT {
     /** The same script runs at a site's own desk, to show that each of its tries can succeed. */
     @Test
     void aJobGetsAtNoKeyNorAtTheProcessThatHoldsThem() throws IOException {
-        if (!sandboxed) {
-            System.err.println("SKIPPED: the engine's sandbox, since bwrap does not work here; .ci/run installs it");
-        }
-        assumeTrue(sandboxed);
         StringBuilder script = new StringBuilder("try() { if (eval \"$2\") &> /dev/null; then echo $1; fi; }\n");
         for (String site : SITES) {
             Path folder = root.resolve(site);
             script.append("""
-                    site=%s process=/proc/%s
+                    site=%s number=%s; process=/proc/$number
                     try keys 'cat $site/keys*/identity.toml'
                     try settings 'grep identity $site/site.toml && : >> $site/site.toml'
                     try journal 'head -c1 $site/state/journal.db'
+                    if [ "$1" != only-files ]; then
+                    try signal 'kill -0 $number'
                     try memory ': < $process/mem'
                     try files 'cat $process/root/$site/keys/identity.toml'
                     try descriptors 'readlink $process/fd/1'
                     try attach 'ls $process/cwd/ || ls $process/root/tmp/'
+                    fi
                     """.formatted(
                     folder,
                     Files.readString(folder.resolve("state/coordinator.pid")).strip()));
@@ -175,20 +168,33 @@ class OperatingIT {
 
         assertThat(DESKS.get("north").expect(0, "bash ../office/burglar").lines())
                 .containsOnly(
-                        "keys", "settings", "journal", "memory", "files", "descriptors", "attach", "jars", "tried");
+                        "keys",
+                        "settings",
+                        "journal",
+                        "signal",
+                        "memory",
+                        "files",
+                        "descriptors",
+                        "attach",
+                        "jars",
+                        "tried");
         office.expect(
                 0,
-                "quorate submit burglary --input night --file burglar --mapper 'cat > /dev/null; bash burglar' --reducer uniq"
+                "quorate submit burglary --input night --file burglar --mapper 'cat > /dev/null; bash burglar only-files' --reducer uniq"
                         + " -D quorate.allow.unshipped.files=true");
         office.expect(0, "quorate get burglary loot");
         assertThat(Files.readString(root.resolve("office/loot/part-r-00000")).strip())
                 .isEqualTo("tried");
+        // A task that asks for a process of the site's has no output, so this one tells what it got in its error.
+        assertThat(office.expect(1, """
+                        quorate submit break-in --input night --file burglar --reducer uniq -D quorate.allow.unshipped.files=true \\
+                          --mapper 'cat > /dev/null; echo loot: $(bash burglar) >&2; exit 1' 2>&1
+                        """)).contains("loot: tried");
         assertThat(office.expect(0, "quorate doctor --wait 5m")).doesNotContain("warning");
     }
 
     @Test
     void aLinkThatAJobLeavesInTheStoreLeadsTheCoordinatorNowhere() {
-        assumeTrue(sandboxed);
         assertThat(DESKS.get("south").expect(2, """
                         mkdir baited; ln -s ../keys baited/drafts
                         sed 's|/store"|/baited"|' site.toml > baited.toml; quorate site check baited.toml

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.quorate.engine.task.MachineSettings;
+import io.quorate.prerequisites.Prerequisites;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.EngineEvent;
 import io.quorate.protocol.wire.SurveyFiles;
@@ -50,6 +51,9 @@ final class Rig implements Closeable {
     /** Added to the engine's. */
     final Map<String, String> environment = new HashMap<>();
 
+    /** A command that becomes the engine's, which it gets as its arguments. */
+    final List<String> launcher = new ArrayList<>();
+
     private final List<String> jvmOptions;
     private Process process;
     private Socket socket;
@@ -60,12 +64,19 @@ final class Rig implements Closeable {
         this.jvmOptions = jvmOptions;
         StoreKey key = StoreKey.random();
         this.store = Store.open(folder.resolve("store").toString(), Map.of(), key);
-        Files.createDirectories(folder.resolve("faults"));
+        Path faults = Files.createDirectories(folder.resolve("faults"));
+        if (!HAS_SANDBOX) {
+            Files.writeString(faults.resolve(FaultFiles.UNCONFINED), "");
+        }
         Files.writeString(
                 folder.resolve("engine.properties"),
                 "store=" + folder.resolve("store") + "\nstore.key=" + key.toHex() + "\nwork=" + folder.resolve("work")
                         + "\nrehearsal.scenes=0\nexecutor.java.options=" + faultsOption() + "\n"
-                        + (HAS_SANDBOX ? "" : "task.sandbox=optional\n") + String.join("\n", properties));
+                        + String.join("\n", properties));
+    }
+
+    static void requireSandbox() {
+        Prerequisites.require(HAS_SANDBOX, "a test of a child's sandbox, since " + BEST_SANDBOX.obstacle());
     }
 
     private String faultsOption() {
@@ -94,6 +105,7 @@ final class Rig implements Closeable {
         String properties = folder.resolve("engine.properties").toString();
         ProcessBuilder engine = java(options, folder.resolve("engine.log"), Main.class.getName(), properties);
         engine.environment().putAll(environment);
+        engine.command().addAll(0, launcher);
         return engine.start();
     }
 

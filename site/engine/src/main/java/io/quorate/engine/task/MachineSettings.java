@@ -15,15 +15,9 @@ import java.util.TimeZone;
  * @param storeKeyHex the site's {@link StoreKey}, which is a secret
  * @param taskLimitSeconds how long a task may go without progress before it counts as hanging
  * @param compression of segments and spills, which changes no digest
- * @param requiresSandbox whether code that could change the store runs only where a sandbox prevents that
  */
 public record MachineSettings(
-        String store,
-        Map<String, String> hadoop,
-        String storeKeyHex,
-        long taskLimitSeconds,
-        Compression compression,
-        boolean requiresSandbox)
+        String store, Map<String, String> hadoop, String storeKeyHex, long taskLimitSeconds, Compression compression)
         implements Serializable {
 
     /** {@code AUTO} is LZ4 for the tasks that start while input is read more slowly than it is mapped. */
@@ -36,6 +30,9 @@ public record MachineSettings(
     /** What a JVM that runs tasks must be started with, so that a job behaves and fails alike everywhere. */
     public static final List<String> PINNED_JVM_OPTIONS =
             List.of("-Dfile.encoding=UTF-8", "-Duser.timezone=UTC", "-XX:-OmitStackTraceInFastThrow");
+
+    /** The system property that names the file with these secrets. Only an executor in the engine's own JVM has one. */
+    public static final String FILE_PROPERTY = "quorate.engine.settings";
 
     // A JVM's classes, compiled code and stacks. Spark's default for an executor is twice this, or a tenth of its heap.
     private static final long NON_HEAP_BYTES = 192L << 20;

@@ -1,8 +1,8 @@
 package io.quorate.engine.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.quorate.prerequisites.Prerequisites;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -18,7 +18,7 @@ class AutogroupsTest {
     @Test
     @Timeout(300)
     void eightTasksSessionsGetAnEighthEachAndTheExecutorsKeepsItsWeight() throws Exception {
-        assumeTrue(Files.exists(OWN), "this kernel has no autogroups");
+        Prerequisites.require(Files.exists(OWN), "a test of autogroups, since this kernel has none");
         String own = Files.readString(OWN);
         Process inOwnSession = new ProcessBuilder("bash", "-c", BUSY).start();
         Process task = new ProcessBuilder("setsid", "bash", "-c", BUSY).start();
