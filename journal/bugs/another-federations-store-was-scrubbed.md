@@ -23,4 +23,4 @@ A store that only release 0.1.0 has used has no head, and nothing else in it nam
 
 ## What it costs
 
-One look at a file's status for each command but a piece's.
+One listing of a small folder for each command but a piece's.

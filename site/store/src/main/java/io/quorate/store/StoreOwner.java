@@ -2,53 +2,65 @@ package io.quorate.store;
 
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
-import io.quorate.protocol.wire.RegisterHead;
-import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 
 /**
  * Tells whose store this is. A wrong mount can put another federation's at a site's path at any moment, and its jobs may have
- * the IDs of this one's. The register's head names the federation. So does the name of an empty file, which is quicker to
- * look up, and needs no DataNode.
+ * the IDs of this one's. And two sites with one store would count one disk as two copies.
+ *
+ * <p>The name of an empty file has the federation and the site, so no DataNode is needed. Of two sites that mark a store at
+ * once, the first by name keeps it. An earlier release left no mark, but its head names the federation.
  */
 public final class StoreOwner {
+    private static final String FOLDER = StorePaths.REGISTER + "/owner";
+    private static final String REMEDY = "; mount the site's own, or correct store.uri";
+
     private final Volume volume;
 
     StoreOwner(Volume volume) {
         this.volume = volume;
     }
 
-    /** Throws if the store is another federation's. One without a head is nobody's yet. */
-    public void require(ByteString federationId) throws IOException {
-        if (isMarked(federationId)) {
-            return;
-        }
-        Optional<ByteString> owner = new DecisionFiles(volume).readHead(false).map(RegisterHead::getFederationId);
-        if (owner.isPresent() && !owner.get().equals(federationId)) {
-            throw new IOException("this store belongs to another federation, and is left as it is;"
-                    + " mount the site's own, or correct store.uri");
+    /** Throws if the store is another federation's, or another site's. */
+    public void require(ByteString federationId, String site) throws IOException {
+        var unused = isMarkedBy(federationId, site);
+    }
+
+    /** Takes a store that is no site's yet. */
+    public void mark(ByteString federationId, String site) throws IOException {
+        if (!isMarkedBy(federationId, site)) {
+            Draft.write(volume, FOLDER + "/" + prefixOf(federationId) + site, new byte[0]);
+            require(federationId, site);
         }
     }
 
-    /** Spares later calls of {@link #require} the reading of the head. */
-    public void mark(ByteString federationId) throws IOException {
-        if (!isMarked(federationId)) {
-            require(federationId);
-            Draft.write(volume, markOf(federationId), new byte[0]);
+    private boolean isMarkedBy(ByteString federationId, String site) throws IOException {
+        String prefix = prefixOf(federationId);
+        List<String> marks = volume.namesIn(FOLDER);
+        if (marks.isEmpty()
+                ? hasAnothersHead(federationId)
+                : marks.stream().anyMatch(mark -> !mark.startsWith(prefix))) {
+            throw new IOException("this store belongs to another federation, and is left as it is" + REMEDY);
         }
+        Optional<String> first = marks.stream().min(Comparator.naturalOrder());
+        if (first.isPresent() && !first.get().equals(prefix + site)) {
+            throw new IOException("this store belongs to site " + first.get().substring(prefix.length()) + REMEDY
+                    + "; if it is a copy, delete " + FOLDER + " in it");
+        }
+        return first.isPresent();
     }
 
-    private boolean isMarked(ByteString federationId) throws IOException {
-        try {
-            return volume.lengthBytes(markOf(federationId)) == 0;
-        } catch (FileNotFoundException | NoSuchFileException unmarked) {
-            return false;
-        }
+    private boolean hasAnothersHead(ByteString federationId) throws IOException {
+        return new DecisionFiles(volume)
+                .readHead(false)
+                .filter(head -> !head.getFederationId().equals(federationId))
+                .isPresent();
     }
 
-    private static String markOf(ByteString federationId) {
-        return StorePaths.REGISTER + "/federation-" + Digests.hex(federationId);
+    private static String prefixOf(ByteString federationId) {
+        return Digests.hex(federationId) + "-";
     }
 }

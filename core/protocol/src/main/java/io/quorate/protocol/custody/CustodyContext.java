@@ -131,6 +131,7 @@ final class CustodyContext {
         awaited.put(++lastCommand, then);
         outbox().command(command.setId(lastCommand)
                 .setFederationId(federation().id())
+                .setSite(self())
                 .build());
     }
 

@@ -125,6 +125,7 @@ final class DecisionWriter {
                     .outbox()
                     .command(StoreCommand.newBuilder()
                             .setId(COMMAND)
+                            .setSite(site.self())
                             .setFederationId(site.federation().id())
                             .setSaveDecisions(batch.get())
                             .build());

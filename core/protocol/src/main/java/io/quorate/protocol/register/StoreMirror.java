@@ -109,6 +109,7 @@ public final class StoreMirror {
             asked = nextCommand()
                     .map(command -> command.setId(COMMAND)
                             .setFederationId(site.federation().id())
+                            .setSite(site.self())
                             .build());
             asked.ifPresent(site.context().outbox()::command);
         }

@@ -63,7 +63,7 @@ final class StoreCommands {
         StoreEvent.Builder event = StoreEvent.newBuilder();
         try {
             if (needsOwnStore(command)) {
-                store.owner().require(command.getFederationId());
+                store.owner().require(command.getFederationId(), command.getSite());
             }
             if (command.getScrub().getAfterGain() || command.getWrite().getLast()) {
                 store.canary().renew();
@@ -103,7 +103,7 @@ final class StoreCommands {
                 case SAVE_DECISIONS -> {
                     register.save(command.getSaveDecisions());
                     if (command.getSaveDecisions().hasHead()) {
-                        store.owner().mark(command.getFederationId());
+                        store.owner().mark(command.getFederationId(), command.getSite());
                     }
                     yield event.setIntact(true);
                 }

@@ -100,7 +100,7 @@ class ChangedFilesTest {
                 "closed://" + folder,
                 Map.of("fs.closed.impl", ClosedFile.class.getName()),
                 StoreKey.of(new byte[32]))) {
-            InputChecker checker = new InputChecker(closed, new ManifestCache(closed.blobs()));
+            InputChecker checker = new InputChecker(closed, new ManifestCache(closed.blobs(), 64L << 20));
             assertThatThrownBy(() -> checker.check(check)).isInstanceOf(AccessDeniedException.class);
         }
     }

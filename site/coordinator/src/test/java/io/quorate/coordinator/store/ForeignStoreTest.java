@@ -2,6 +2,7 @@ package io.quorate.coordinator.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.wire.Decision;
@@ -40,7 +41,11 @@ class ForeignStoreTest {
     void open() throws IOException {
         store = Store.open(site.resolve("store").toString(), Map.of(), StoreKey.of(new byte[32]));
         commands = new StoreCommands(
-                store, new ManifestCache(store.blobs()), new UploadGuard(System::nanoTime), Runnable::run, job -> {});
+                store,
+                new ManifestCache(store.blobs(), 64L << 20),
+                new UploadGuard(System::nanoTime),
+                Runnable::run,
+                job -> {});
     }
 
     /** An earlier release left only the head. */
@@ -68,12 +73,27 @@ class ForeignStoreTest {
         assertThat(errorsOfCommandsBy(NEW)).containsOnly("");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"east", "west"})
+    void aSecondSiteMayUseACopyOfAStoreButNotTheStore(String second) throws IOException {
+        assertThat(errorsOfCommandsBy(NEW)).containsOnly("");
+        assertThat(errorsOfCommandsBy(NEW, second)).allMatch(error -> error.contains("belongs to site north"));
+        assertThat(errorsOfCommandsBy(NEW)).containsOnly("");
+
+        MoreFiles.deleteRecursively(site.resolve("store/quorate-register/owner"));
+        assertThat(errorsOfCommandsBy(NEW, second)).containsOnly("");
+    }
+
     private void swap(String away, String back) throws IOException {
         Files.move(site.resolve("store"), site.resolve(away));
         Files.move(site.resolve(back), site.resolve("store"));
     }
 
     private List<String> errorsOfCommandsBy(ByteString federation) {
+        return errorsOfCommandsBy(federation, "north");
+    }
+
+    private List<String> errorsOfCommandsBy(ByteString federation, String siteName) {
         SaveDecisions.Builder save = SaveDecisions.newBuilder()
                 .setHead(headOf(federation))
                 .putByName(
@@ -85,8 +105,9 @@ class ForeignStoreTest {
                         StoreCommand.newBuilder().setPurge(Purge.newBuilder().setManifestDigest(Digests.sha256(OLD))),
                         StoreCommand.newBuilder().setSaveDecisions(save),
                         StoreCommand.newBuilder().setReadRegisterHead(ReadRegisterHead.getDefaultInstance()))
-                .map(command -> commands.perform(
-                                command.setFederationId(federation).build())
+                .map(command -> commands.perform(command.setFederationId(federation)
+                                .setSite(siteName)
+                                .build())
                         .getError())
                 .toList();
     }
