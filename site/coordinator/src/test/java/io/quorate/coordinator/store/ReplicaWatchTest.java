@@ -96,6 +96,8 @@ class ReplicaWatchTest {
 
     private void check(boolean trusted) {
         worker.perform(StoreCommand.newBuilder()
+                .setFederationId(ByteString.fromHex("01"))
+                .setSite("a")
                 .setCheckParts(Scrub.newBuilder()
                         .setJobId("job")
                         .addParts(PART)
@@ -124,6 +126,12 @@ class ReplicaWatchTest {
                 default -> List.of();
             };
             return RemoteIterators.remoteIteratorFromIterable(entries);
+        }
+
+        /** Only the store's owner is looked up in this way. */
+        @Override
+        public RemoteIterator<FileStatus> listStatusIterator(Path folder) {
+            return RemoteIterators.remoteIteratorFromSingleton(getFileStatus(new Path(folder, "01-a")));
         }
 
         @Override
