@@ -16,6 +16,7 @@ import java.util.Deque;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedSet;
@@ -208,6 +209,11 @@ class HadoopVolume implements Volume {
                 fileSystem.getDefaultBlockSize(file),
                 /* progress= */ null,
                 /* checksumOpt= */ null);
+    }
+
+    @Override
+    public boolean hasDataNodes() {
+        return hasBlocks;
     }
 
     @Override
@@ -416,7 +422,11 @@ class HadoopVolume implements Volume {
         String modified = Long.toString(status.getModificationTime());
         if (status instanceof HdfsLocatedFileStatus file && file.getLocatedBlocks() != null) {
             LocatedBlock last = file.getLocatedBlocks().getLastLocatedBlock();
-            return new Stamp(identityOf(status), modified + (last == null ? "" : " " + last.getBlock()));
+            // As on a local disk, the stamp changes with who may read the file.
+            String access = " "
+                    + Integer.toHexString(
+                            Objects.hash(file.getOwner(), file.getGroup(), String.valueOf(file.getPermission())));
+            return new Stamp(identityOf(status), modified + (last == null ? "" : " " + last.getBlock()) + access);
         }
         return new Stamp(status instanceof EtagSource ? identityOf(status) : "", modified);
     }

@@ -18,11 +18,13 @@ public final class Store implements Closeable {
     private final Volume volume;
     private final StoreKey key;
     private final ReadAheads readAheads;
+    private final Canary canary;
 
     Store(Volume volume, StoreKey key) {
         this.volume = volume;
         this.key = key;
         this.readAheads = new ReadAheads(volume);
+        this.canary = new Canary(volume);
     }
 
     /**
@@ -74,6 +76,15 @@ public final class Store implements Closeable {
         return new DecisionFiles(volume);
     }
 
+    /** Only a coordinator uses it. */
+    public Canary canary() {
+        return canary;
+    }
+
+    public StoreOwner owner() {
+        return new StoreOwner(volume);
+    }
+
     /** Whether a site has kept decisions, output, code or uploads here. */
     public boolean isUsed() throws IOException {
         for (String folder : List.of(StorePaths.REGISTER, StorePaths.BLOBS, StorePaths.UPLOADS)) {
@@ -109,6 +120,10 @@ public final class Store implements Closeable {
      */
     public Optional<DataNodeWatch> watchDataNodes() throws IOException {
         return volume.watchDataNodes();
+    }
+
+    public boolean hasDataNodes() {
+        return volume.hasDataNodes();
     }
 
     /** The web pages of a few DataNodes: those that take a trial file. None unless the store is an HDFS. */

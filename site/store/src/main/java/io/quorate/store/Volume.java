@@ -135,6 +135,11 @@ interface Volume extends Closeable {
         return new TreeSet<>();
     }
 
+    /** Whether it is an HDFS, or leads to one. */
+    default boolean hasDataNodes() {
+        return false;
+    }
+
     /** See {@link Store#watchDataNodes}. */
     default Optional<DataNodeWatch> watchDataNodes() throws IOException {
         return Optional.empty();

@@ -4,6 +4,7 @@ import static io.quorate.store.Fixtures.filesUnder;
 import static io.quorate.store.Fixtures.randomBytes;
 import static io.quorate.store.Fixtures.sha256;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Manifests;
@@ -134,6 +135,14 @@ class HdfsFoldersTest {
         assertThat(store.outputs().findIntact("late", 1, second)).isPresent();
         store.outputs().deleteAll("late");
         assertThat(filesUnder(folder)).hasSize(MAX_ENTRIES - 1);
+    }
+
+    @Test
+    void theTrialFileIsFoundWhenTheOutputsFolderIsFull() throws IOException {
+        for (int job = 0; job < MAX_ENTRIES; job++) {
+            var unused = writePart("job-" + job, 0);
+        }
+        assertThatCode(store::someDataNodePages).doesNotThrowAnyException();
     }
 
     @Test

@@ -193,6 +193,8 @@ public final class Custody {
         } else if (event.hasDiskLost()) {
             // The store's worker counts the replicas of output by itself.
             inputs.diskLost();
+        } else if (event.hasRereadRoot()) {
+            inputs.reread(event.getRereadRoot());
         } else if (event.hasJobOnOneDisk()) {
             jobOnOneDisk = event.getJobOnOneDisk();
         } else {
@@ -368,7 +370,7 @@ public final class Custody {
 
     private void removeDataset(String name) {
         inputs.removed(name, !started);
-        outputs.inputRemoved(name);
+        outputs.inputRemoved(name, !started);
     }
 
     private void open(String id, JobBinding binding) {

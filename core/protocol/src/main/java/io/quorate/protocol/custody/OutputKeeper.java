@@ -26,6 +26,7 @@ final class OutputKeeper {
     private final Recomputer recomputer;
     private final Readiness readiness;
     private final EndedJobs jobs;
+    private final RepeatedAudits audits;
     private final Map<String, List<EndedJobs.Entry>> byDataset = new HashMap<>();
     private final SortedMap<String, OutputCustody> shortOutputs = new TreeMap<>();
     private final Map<String, Long> silentSinceMillis = new HashMap<>();
@@ -36,6 +37,7 @@ final class OutputKeeper {
         this.services = services;
         this.site = services.site();
         this.jobs = new EndedJobs(site, inputs, this::build, recentJobs);
+        this.audits = new RepeatedAudits(site, id -> find(id).ifPresent(StoredOutput::auditAgain));
         this.recomputer = recomputer;
         this.readiness = readiness;
     }
@@ -92,6 +94,7 @@ final class OutputKeeper {
                 new Copies(site, job, output, gone::contains),
                 readiness,
                 scrubs,
+                audits,
                 shortage -> shortOutputs.compute(job.id(), (id, last) -> shortage.orElse(null)));
     }
 
@@ -119,8 +122,14 @@ final class OutputKeeper {
     }
 
     /** The dataset's files stay until each output that came from them is seen to have its copies. */
-    void inputRemoved(String dataset) {
-        byDataset.getOrDefault(dataset, List.of()).forEach(EndedJobs.Entry::keepInput);
+    void inputRemoved(String dataset, boolean atStart) {
+        for (EndedJobs.Entry job : byDataset.getOrDefault(dataset, List.of())) {
+            job.keepInput();
+            if (!atStart) {
+                // The last scrub may be an hour old.
+                job.scrubAnew();
+            }
+        }
     }
 
     /** Who could recompute has changed. */

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator takes "ready" as leave to take down the next site. Sites a and b have signed for output too large to copy. */
 class ReadinessScenarioTest {
@@ -50,6 +51,18 @@ class ReadinessScenarioTest {
         scenario.await(d::isReady);
         assertThat(d.store().partsOf("night"))
                 .isEqualTo(scenario.site("b").store().partsOf("night"));
+    }
+
+    @Test
+    void withoutInputItDoesSoOnceItIsRefilled() {
+        scenario.site("a").turnByzantine().withheld.add(Liar.Withheld.CUSTODY);
+        Node d = wipe("d");
+        scenario.pass(600_000);
+        assertThat(d.core().view().getCustody().getNeedsInput()).contains("night");
+
+        d.refill(scenario.dataset);
+
+        scenario.await(d::isReady);
     }
 
     @Test
@@ -125,6 +138,21 @@ class ReadinessScenarioTest {
         scenario.site("d").crash();
         scenario.site("d").start();
         scenario.pass(4 * scenario.world.timing().scrubMillis());
+
+        assertThat(scenario.site("d").core().view().getCustody().getRestoring()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the site waits three scrub periods, in case it once held the part",
+            withExceptions = AssertionError.class)
+    void notEvenForTenMinutes() {
+        scenario.world.client().remove(scenario.dataset);
+        scenario.pass(60_000);
+        denyCopiesTo("a", "d");
+        scenario.site("d").crash();
+        scenario.site("d").start();
+        scenario.pass(600_000);
 
         assertThat(scenario.site("d").core().view().getCustody().getRestoring()).isEmpty();
     }

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Site a loses output that is too large to copy. Every site has the input, but not all can recompute from it. */
 class RestorationScenarioTest {
@@ -120,6 +121,43 @@ class RestorationScenarioTest {
         }
 
         assertThat(scenario.world.nodes()).allMatch(node -> node.copyOfJournal().containsKey(FORMER_PROTOCOL));
+    }
+
+    @Test
+    void aSignerThatDeletesItsPartsAfterItsAuditIsFoundOutByALaterOne() {
+        scenario.pass(3 * scenario.world.timing().scrubMillis());
+        assertThat(scenario.fewestCopies())
+                .as("audits that are passed cause no copy")
+                .isEqualTo(2);
+
+        deleteOutputAtAInSecret();
+        scenario.pass(scenario.world.timing().scrubMillis() + TEN_MINUTES);
+
+        assertThat(scenario.fewestCopies()).isEqualTo(2);
+        assertThat(rescueBytesSent()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "until the next audit, no message differs from those of an honest site",
+            withExceptions = AssertionError.class)
+    void untilThenSomeSiteIsNotReady() {
+        deleteOutputAtAInSecret();
+        scenario.pass(TEN_MINUTES);
+
+        assertThat(scenario.fewestCopies() > 1
+                        || !scenario.world.correctNodes().stream().allMatch(Node::isReady))
+                .isTrue();
+    }
+
+    private void deleteOutputAtAInSecret() {
+        Node a = scenario.site("a");
+        a.turnByzantine().lastWord = message ->
+                message.getCustody().hasAnnouncements() || message.getCustody().hasFetch()
+                        ? PeerMessage.getDefaultInstance()
+                        : message;
+        a.detachEngine();
+        a.store().loseParts();
     }
 
     private void upgrade(String sites) {

@@ -62,6 +62,12 @@ final class StoreCommands {
     private StoreEvent.Builder answer(StoreCommand command, UploadGuard.Order order) {
         StoreEvent.Builder event = StoreEvent.newBuilder();
         try {
+            if (needsOwnStore(command)) {
+                store.owner().require(command.getFederationId(), command.getSite());
+            }
+            if (command.getScrub().getAfterGain() || command.getWrite().getLast()) {
+                store.canary().renew();
+            }
             return switch (command.getKindCase()) {
                 case CHECK_BLOB -> {
                     uploads.touch(StorePaths.blob(command.getCheckBlob()));
@@ -96,6 +102,9 @@ final class StoreCommands {
                 case READ_DECISIONS -> event.setDecisions(register.read(command.getReadDecisions()));
                 case SAVE_DECISIONS -> {
                     register.save(command.getSaveDecisions());
+                    if (command.getSaveDecisions().hasHead()) {
+                        store.owner().mark(command.getFederationId(), command.getSite());
+                    }
                     yield event.setIntact(true);
                 }
                 case KIND_NOT_SET -> throw new IllegalArgumentException("a store command has no kind");
@@ -106,6 +115,11 @@ final class StoreCommands {
             LOG.warn("the store failed at {}: {}", command.getKindCase(), failure.toString());
             return event.setError(failure.toString());
         }
+    }
+
+    /** Pieces are many, and harmless: they only read or add files that are named by their digests. */
+    private static boolean needsOwnStore(StoreCommand command) {
+        return !(command.hasRead() || command.hasWrite() || command.hasAbandon() || command.hasWithdrawDeletions());
     }
 
     /** False if the files may be needed again, so that the core must decide anew. */

@@ -4,6 +4,7 @@ import static io.quorate.coordinator.store.TestFederation.FILE_BYTES;
 import static io.quorate.coordinator.store.TestFederation.MAPS;
 import static io.quorate.protocol.model.Manifests.CHUNK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
@@ -14,6 +15,8 @@ import io.quorate.protocol.wire.DamagedInput;
 import io.quorate.protocol.wire.Fetch;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
+import io.quorate.protocol.wire.StoreEvent;
+import io.quorate.protocol.wire.Surveyed;
 import io.quorate.store.HashMemory;
 import io.quorate.store.InputFile;
 import io.quorate.store.StoredFile;
@@ -127,6 +130,38 @@ class InputCustodyTest {
         Files.write(file, new byte[FILE_BYTES]);
 
         federation.run(TestFederation.TIMING.scrubMillis());
+
+        assertThat(a.custody().view().getDatasets(0).getHoldersList()).doesNotContain("a");
+    }
+
+    @Test
+    void aRefillThatCouldNotHashTheFilesHasTheCopyCheckedAtOnce() throws IOException {
+        federation.run(2_000);
+        Files.delete(file);
+
+        a.custody()
+                .surveyed(
+                        Surveyed.newBuilder()
+                                .setRoot("in")
+                                .setError("cannot read f1")
+                                .build(),
+                        federation.nowMillis);
+        federation.run(1_000);
+
+        assertThat(a.custody().view().getDatasets(0).getHoldersList()).doesNotContain("a");
+    }
+
+    @Test
+    void soHasOneThatWentByChecksums() throws IOException {
+        federation.run(2_000);
+        ManifestFile bound = a.store
+                .inputs()
+                .index("f1", FILE_BYTES, List.of(a.store.inputs().hash("in", "f1", 0, FILE_BYTES)));
+        damage(2);
+        assertThatThrownBy(() -> a.store.inputs().sha256("in", bound)).hasMessageContaining("was changed");
+
+        a.custody().onStoreEvent(StoreEvent.newBuilder().setRereadRoot("in").build(), federation.nowMillis);
+        federation.run(1_000);
 
         assertThat(a.custody().view().getDatasets(0).getHoldersList()).doesNotContain("a");
     }

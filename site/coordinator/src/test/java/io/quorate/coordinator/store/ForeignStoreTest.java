@@ -1,0 +1,121 @@
+package io.quorate.coordinator.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.wire.Purge;
+import io.quorate.protocol.wire.ReadRegisterHead;
+import io.quorate.protocol.wire.RegisterHead;
+import io.quorate.protocol.wire.SaveDecisions;
+import io.quorate.protocol.wire.Scrub;
+import io.quorate.protocol.wire.StoreCommand;
+import io.quorate.protocol.wire.Tidy;
+import io.quorate.store.Outputs;
+import io.quorate.store.Store;
+import io.quorate.store.StoreKey;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ForeignStoreTest {
+    private static final ByteString OLD = ByteString.copyFromUtf8("old");
+    private static final ByteString NEW = ByteString.copyFromUtf8("new");
+
+    @TempDir
+    Path site;
+
+    private Store store;
+    private StoreCommands commands;
+
+    @BeforeEach
+    void open() throws IOException {
+        store = Store.open(site.resolve("store").toString(), Map.of(), StoreKey.of(new byte[32]));
+        commands = new StoreCommands(
+                store,
+                new ManifestCache(store.blobs(), 64L << 20),
+                new UploadGuard(System::nanoTime),
+                Runnable::run,
+                job -> {});
+    }
+
+    /** An earlier release left only the head. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anotherFederationsStoreIsLeftAloneEvenIfItIsMountedUnderARunningSite(boolean hasOnlyAHead) throws IOException {
+        store.decisions().saveHead(headOf(OLD));
+        if (!hasOnlyAHead) {
+            assertThat(errorsOfCommandsBy(OLD)).containsOnly("");
+        }
+        try (Outputs.PartWriter part = store.outputs().create("night", 0)) {
+            OLD.writeTo(part);
+            var unused = part.finish(Digests.sha256(OLD));
+        }
+        Files.move(site.resolve("store"), site.resolve("old"));
+        assertThat(errorsOfCommandsBy(NEW)).containsOnly("");
+
+        swap("new", "old");
+        assertThat(errorsOfCommandsBy(NEW)).allMatch(error -> error.contains("another federation"));
+        assertThat(store.outputs().list("night")).hasSize(1);
+        assertThat(store.decisions().readHead(false).map(RegisterHead::getFederationId))
+                .contains(OLD);
+
+        swap("old", "new");
+        assertThat(errorsOfCommandsBy(NEW)).containsOnly("");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"east", "west"})
+    void aSecondSiteMayUseACopyOfAStoreButNotTheStore(String second) throws IOException {
+        assertThat(errorsOfCommandsBy(NEW)).containsOnly("");
+        assertThat(errorsOfCommandsBy(NEW, second)).allMatch(error -> error.contains("belongs to site north"));
+        assertThat(errorsOfCommandsBy(NEW)).containsOnly("");
+
+        MoreFiles.deleteRecursively(site.resolve("store/quorate-register/owner"));
+        assertThat(errorsOfCommandsBy(NEW, second)).containsOnly("");
+    }
+
+    private void swap(String away, String back) throws IOException {
+        Files.move(site.resolve("store"), site.resolve(away));
+        Files.move(site.resolve(back), site.resolve("store"));
+    }
+
+    private List<String> errorsOfCommandsBy(ByteString federation) {
+        return errorsOfCommandsBy(federation, "north");
+    }
+
+    private List<String> errorsOfCommandsBy(ByteString federation, String siteName) {
+        SaveDecisions.Builder save = SaveDecisions.newBuilder()
+                .setHead(headOf(federation))
+                .putByName(
+                        "job/night",
+                        Decision.newBuilder().setProposal(federation).build());
+        return Stream.of(
+                        StoreCommand.newBuilder().setScrub(Scrub.newBuilder().setJobId("night")),
+                        StoreCommand.newBuilder().setTidy(Tidy.getDefaultInstance()),
+                        StoreCommand.newBuilder().setPurge(Purge.newBuilder().setManifestDigest(Digests.sha256(OLD))),
+                        StoreCommand.newBuilder().setSaveDecisions(save),
+                        StoreCommand.newBuilder().setReadRegisterHead(ReadRegisterHead.getDefaultInstance()))
+                .map(command -> commands.perform(command.setFederationId(federation)
+                                .setSite(siteName)
+                                .build())
+                        .getError())
+                .toList();
+    }
+
+    private static RegisterHead headOf(ByteString federation) {
+        return RegisterHead.newBuilder()
+                .setFederationId(federation)
+                .setGeneration(1)
+                .build();
+    }
+}
