@@ -119,6 +119,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [one-stripe-at-a-time](one-stripe-at-a-time.md) | What does a striped job do when it fills the scratch disks alone? |
 | [nights-on-a-busy-disk](nights-on-a-busy-disk.md) | Why did a word count delay the night after it had been stopped? |
 | [sessions-and-the-scheduler](sessions-and-the-scheduler.md) | Why did greedy scripts delay the night's client? |
+| [one-budget-for-the-heap](one-budget-for-the-heap.md) | How do a coordinator's limits fit its heap together? |
 
 ## Other people's jobs
 
@@ -139,6 +140,10 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [what-a-task-has-met](what-a-task-has-met.md) | How does the kernel record that a task has met a difference between its sandbox and its machine? |
 | [following-every-path](following-every-path.md) | Can one rule tell the sandbox of every path that a task uses? |
 | [asking-the-machine](asking-the-machine.md) | How does a task meet the site's locks, folders, processes and pipes? |
+| [adding-doubles](adding-doubles.md) | How does a sum of doubles come out alike for any splits? |
+| [limits-of-the-sandbox](limits-of-the-sandbox.md) | Which gaps in a task's sandbox stay, and why? |
+| [leads-in-hadoop-jobs](leads-in-hadoop-jobs.md) | Which suspected differences from Hadoop were real? |
+| [doubts-about-input](doubts-about-input.md) | Which suspected misreadings of input were real? |
 
 ## Knowing that it works
 

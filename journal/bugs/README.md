@@ -2,6 +2,7 @@
 
 One file for each bug that was fixed: how it showed, who found it, the cause, the fix, the test, and what the fix costs. The open ones are in [the known issues](../../docs/known-issues.md).
 
+- [A job's word could blame a machine, or make its disk count as full](a-childs-word-blamed-its-machine.md)
 - [A file that expanded without end](a-file-that-expanded-without-end.md)
 - [A full scratch disk was voted on](a-full-disk-was-voted-on.md)
 - [A grouped block forgot its slices](a-grouped-block-forgot-its-slices.md)
@@ -9,6 +10,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A job that hangs took long to fail](a-hang-took-long-to-fail.md)
 - [A host without a sandbox](a-host-without-a-sandbox.md)
 - [A job could delete the store](a-job-could-delete-the-store.md)
+- [A job could signal the coordinator of a site that runs as root](a-job-could-signal-a-root-site.md)
 - [A job could fill a disk through an executor's log](a-job-filled-an-executors-log.md)
 - [Fetching a statement halted the coordinators](a-long-name-halted-the-sites.md)
 - [A liar found a machine's error in one task, and seconded it in the next](a-machines-next-error.md)
@@ -18,12 +20,14 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [With seven sites, lost disks could bind a name twice](a-peer-that-missed-an-era.md)
 - [A pledge told a liar which of its guesses was right](a-pledge-confirmed-a-guess.md)
 - [After a power cut at all sites, no NameNode started](a-power-cut-tore-the-namenodes-image.md)
+- [A task was answered about its own process when it meant the site's](a-process-with-a-tasks-number.md)
 - [A write that a quota refused was voted on](a-quota-was-voted-on.md)
 - [A quoted error dropped another job's prepared maps](a-quoted-error-dropped-prepared-maps.md)
 - [A site's settings for Java's log failed a task](a-sites-log-failed-a-task.md)
 - [A slow mapper failed as hung](a-slow-mapper-failed-as-hung.md)
 - [A task went on without a folder of the site](a-task-went-on-without-a-folder.md)
 - [A task went on without the network](a-task-went-on-without-the-network.md)
+- [A task's own server could draw a port of the site's](a-tasks-server-drew-a-sites-port.md)
 - [A task went on without a folder that its sandbox hides](a-write-to-a-hidden-folder.md)
 - [`adopt` was answered by an earlier survey](adopt-answered-by-an-earlier-survey.md)
 - [`dataset adopt` confirmed a folder to which the name was not bound](adopt-confirmed-another-folder.md)
@@ -31,7 +35,10 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A cached file with an alias was listed twice](aliased-cached-file-is-listed-twice.md)
 - [An endless job starved its equals](an-endless-job-starved-its-equals.md)
 - [An executor that was killed at its start stopped all tidying](an-executor-killed-at-its-start.md)
+- [A task with threads that ignored its timer never counted](an-ignored-timer-stalled-a-job.md)
+- [An offer that met a bug could halt the sites again and again](an-offer-could-halt-sites-again-and-again.md)
 - [An accepted job lost its jar at every site](an-open-job-lost-its-code.md)
+- [Large answers escaped the clients' limit](answers-were-charged-too-late.md)
 - [An archive that began inside a line was read as text](archive-appended-inside-a-line.md)
 - [A prepared night and its audit had different result digests](audit-had-another-result-digest.md)
 - [An audit takes the layout of a job with other options](audit-takes-another-commands-layout.md)
@@ -62,6 +69,10 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A compressed file without a suffix left map numbers unused](compressed-file-without-a-suffix.md)
 - [A compressed part loses rows between quotes](compressed-or-named-part-loses-rows.md)
 - [Each window of confirmations waited for credit](confirmations-waited-for-credit.md)
+- [The console believed a file's time](console-believed-a-files-time.md)
+- [The console called a failed night settled](console-called-a-failed-night-settled.md)
+- [The console showed a bank as in that the newest correction lacked](console-forgot-a-dropped-bank.md)
+- [One bank's bad files hid another's](console-hid-a-refused-bank.md)
 - [A copy of removed output could not be refilled](copy-of-removed-output-not-refilled.md)
 - [Counter lines of a streaming command were lost](counter-lines-were-lost.md)
 - [A driver's counters and settings were not Hadoop's](counters-and-settings-of-a-driver.md)
@@ -81,7 +92,9 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A distinct sum of doubles over a window never ended](distinct-sum-over-window-hangs.md)
 - [A dotted name was taken for an upload](dotted-name-was-taken-for-an-upload.md)
 - [Two stars in a table's path left files out](double-star-leaves-files-out.md)
+- [Doubts about the night](doubts-about-the-night.md)
 - [Doubts that were tried](doubts-that-were-tried.md)
+- [A driver's download emptied its source](download-emptied-its-source.md)
 - [A driver could not read its job's counters](driver-could-not-read-its-counters.md)
 - [A Hadoop driver left out a part of a dataset that it looked for by a bare name](driver-missed-a-part-of-a-dataset.md)
 - [A driver's rename overwrote a part](drivers-rename-overwrote-a-part.md)
@@ -100,9 +113,11 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [An extra field shifted a row of CSV](extra-field-shifts-a-row.md)
 - [Failed runs outlived a rescue](failed-runs-outlived-a-rescue.md)
 - [A failed stage of an earlier pipeline passed](failed-stage-of-an-earlier-pipeline.md)
+- [Failed attempts kept their stack traces](failures-kept-their-stack-traces.md)
 - [A client with a file from before `replace-key` blamed correct sites](file-from-before-a-new-key.md)
 - [A Hadoop task went on without a file that only a document named](file-named-by-a-document.md)
 - [A Hadoop task went on without a file that it named by a URI](file-named-by-a-uri.md)
+- [A stripe key of varying length failed a sound job](first-field-failed-a-striped-job.md)
 - [A part's first row was taken for a header](first-row-of-a-part-is-taken-for-a-header.md)
 - [A flipped counter was certified, or stalled its job](flipped-counter.md)
 - [`from-job` needed more room than the whole result](from-job-needed-more-room-than-the-result.md)
@@ -124,16 +139,21 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A hard-link backup stopped a restart](hard-link-backup-stopped-a-restart.md)
 - [A file that was hashed with other bytes counted as a copy](hashed-damage-counted-as-a-copy.md)
 - [A full folder of HDFS stopped all input](hdfs-folder-of-indexes-filled.md)
+- [Headers in many files failed the statements](headers-failed-the-statements.md)
+- [A Hadoop command uploaded at the normal priority](high-driver-uploaded-at-normal.md)
 - [A high query waited for a low query's schema job](high-query-waits-for-a-low-schema-job.md)
 - [A holder that sends slowly](holder-that-sends-slowly.md)
 - [Six holes in the rule for a driver's files](holes-in-a-drivers-shared-disk.md)
 - [One huge file halted every engine](huge-file-halted-engines.md)
 - [A hung DataNode held up a site's decisions](hung-datanode-held-up-decisions.md)
 - [A hung `prepare` held every core](hung-prepare-held-every-core.md)
+- [Signals that a task ignores still changed some calls](ignored-signals-showed-in-rare-calls.md)
 - [A mapper's input file was no URI](input-file-was-no-uri.md)
 - [On HDFS a dataset was lost at every site, while each said `ready`](input-lost-with-its-datanodes.md)
+- [An INT96 timestamp overflowed into another year](int96-overflowed-into-another-year.md)
 - [A default in the job's jar beat the file that was shipped to override it](jar-default-beats-shipped-file.md)
 - [The `classes/` of a job's jar is not unpacked](jars-classes-folder-is-not-unpacked.md)
+- [The jars in a job's `lib/` lost their names](jars-in-lib-lost-their-names.md)
 - [The Java client could not fetch a folder with an accent in the C locale](java-client-crashed-in-the-c-locale.md)
 - [Java code hid a refused write](java-code-hid-a-refused-write.md)
 - [Only a JVM's first Hadoop task found the job's JDBC driver](jdbc-driver-is-lost-after-the-first-task.md)
@@ -144,8 +164,10 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [Jobs filled the scratch disks together](jobs-filled-the-scratch-disks-together.md)
 - [`jobs` lists nothing in a pipeline](jobs-in-a-pipeline-lists-nothing.md)
 - [`--json` dropped the client's warnings](json-dropped-warnings.md)
+- [A JSON key in another case was read as NULL](json-key-in-another-case-read-as-null.md)
 - [The test of the limit on kept outputs failed now and then](kept-outputs-test-raced.md)
 - [Sites took a new federation file that voided a receipt](key-change-voided-a-receipt.md)
+- [A killed driver left its input in the trash](killed-driver-left-its-input-in-the-trash.md)
 - [A large part could not be fetched](large-part-could-not-be-fetched.md)
 - [Large parts were never restored](large-parts-were-never-restored.md)
 - [A file's last CR was dropped](last-lone-cr-was-dropped.md)
@@ -158,10 +180,12 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A liar could have the stripes cut from a few lines](liar-shrank-the-sample.md)
 - [A liar stopped every submit by trickling a manifest](liar-that-trickles-a-manifest.md)
 - [A liar hung the client with colliding hash codes](liar-with-colliding-hash-codes.md)
+- [A coordinator's limits exceeded its heap](limits-exceeded-the-heap.md)
 - [Very long lines ran out of memory](lines-longer-than-the-heap.md)
 - [Lines vanished in a skippable frame](lines-that-vanished-in-a-format.md)
 - [A link swapped into a deletion destroyed a file outside the store](link-swapped-into-a-deletion.md)
 - [A power cut could take the target of a delivered link](link-whose-target-was-not-synced.md)
+- [Forms of SQL that the guide lists were refused](listed-sql-forms-were-refused.md)
 - [A listing could be raced with a link, and show files outside the store](listing-raced-with-a-link.md)
 - [A command listed its folder, and went on without a file](listing-that-missed-a-file.md)
 - [A long condition crashed the client](long-condition-crashes-the-client.md)
@@ -170,10 +194,12 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A site whose HDFS had lost its blocks could not be refilled](lost-blocks-could-not-be-refilled.md)
 - [Small jobs passed their traffic floor after many faults](lost-messages-passed-the-floor.md)
 - [A repair that was lost still filled its gap](lost-repair-filled-a-gap.md)
+- [`mapreduce.map.input.file` was set where Hadoop leaves it out](map-input-file-was-set.md)
 - [A mapper took every file for the other side of a join](mapper-did-not-know-its-file.md)
 - [A correct mapper that ended in a loop failed](mapper-that-ended-in-a-loop.md)
 - [After its input came back, a site ran one map every two seconds](maps-crawled-after-input-came-back.md)
 - [A maze of links hung every listing](maze-of-links.md)
+- [A streaming key that lacked a field was sorted as zero](missing-key-field-sorted-as-zero.md)
 - [Moving unexplained output away hides journals that came from a backup](moved-output-hid-old-journals.md)
 - [A command went on without a file whose name it had computed](name-computed-by-a-command.md)
 - [A store refused the names of uploaded files](names-that-a-store-refused.md)
@@ -215,8 +241,10 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A purge took the repairs of a dataset that stayed](purge-took-another-datasets-repairs.md)
 - [A sound machine stayed in quarantine beside machines that could not work](quarantine-outlasted-bad-machines.md)
 - [A quarantine outlasted the site's other machines](quarantine-outlasted-full-disks.md)
+- [A query's error differed between heaps](query-error-differed-between-heaps.md)
 - [After `prune`, the repeat of a query was refused](query-repeat-refused-after-prune.md)
 - [Quotes in a job's parts swallowed rows](quotes-in-job-parts-swallow-rows.md)
+- [The sample for the ranges showed splits that did not exist](range-sample-showed-false-splits.md)
 - [A site that was rolled back was ready without its input](ready-after-a-rollback.md)
 - [An engine whose scheduler started nothing stayed ready](ready-but-starting-nothing.md)
 - [A site called itself ready because time had passed](ready-by-the-clock.md)
@@ -247,7 +275,9 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A job that resumed had forgotten its peers' claims](resumed-job-forgot-claims.md)
 - [Every retry left a shuffle on the disk](retries-left-their-shuffles.md)
 - [Retries that the coordinator never saw](retries-that-the-coordinator-never-saw.md)
+- [Two changes of the federation's file at once lost one](revocation-could-be-lost.md)
 - [A revoked client's cancellation left a finished job without an outcome](revoked-cancellation-stranded-a-job.md)
+- [A revoked client's open calls went on](revoked-clients-calls-went-on.md)
 - [A site with a lost disk passed over a revoked client's open name](revoked-value-was-no-proof.md)
 - [A class that was rewritten behaved otherwise than on Hadoop](rewritten-class-differed.md)
 - [A rollback that no answering peer exposed](rollback-that-no-answering-peer-exposed.md)
@@ -259,8 +289,10 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [Reading from S3 exhausted the engine's heap](s3-reads-exhausted-the-heap.md)
 - [A sample had too many counters](sample-had-too-many-counters.md)
 - [The second of two corrections could not be refilled](second-correction-not-refilled.md)
+- [Two ways to a site's secrets were left open](secrets-that-a-job-could-read.md)
 - [A mapper or reducer that drives itself got another context](self-driving-tasks-got-another-context.md)
 - [A Hadoop job's own setting was dropped](setting-dropped-by-its-prefix.md)
+- [A short archive passed for the last field](short-archive-passed-for-a-last-field.md)
 - [A short hidden file no longer stopped a settlement](short-hidden-file-passed.md)
 - [Input that was away for seconds stayed lost for an hour](short-outage-lasted-an-hour.md)
 - [A signer can delete its parts after its audit](signer-deletes-after-its-audit.md)
@@ -297,12 +329,17 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A stripe key that narrowed the line lost lines](stripe-key-narrowed-the-line.md)
 - [Stripes bypassed an overridden `map`](stripes-bypassed-map.md)
 - [Stripes changed a user's result](stripes-changed-a-users-result.md)
+- [The number of stripes decides whether counters fit](stripes-decide-whether-counters-fit.md)
+- [A sum of doubles depended on the splits](sum-of-doubles-depended-on-the-splits.md)
 - [A superseded result was called current](superseded-result-called-current.md)
 - [The system class loader lacked a Hadoop job's jar](system-class-loader-lacks-the-jobs-jar.md)
 - [Takeovers made a striped job too large for its turn](takeovers-outgrew-a-turn.md)
 - [tar failed at a site that runs as root](tar-failed-for-root.md)
+- [A task learnt its folder unnoticed, and a repeat kept the old one](task-learnt-its-path-unnoticed.md)
+- [A task could call any service of the site's on a Unix socket](tasks-reached-the-sites-sockets.md)
 - [The next executor deleted the prepared maps](the-next-executor-deleted-prepared-maps.md)
 - [The slices' sample failed a correct map](the-sample-failed-a-map.md)
+- [A driver that submits from threads could not be repeated](threads-of-a-driver-could-not-repeat.md)
 - [Three loops beside a stalled job](three-loops-beside-a-stall.md)
 - [The hourly tidying exhausted the coordinator's heap](tidying-exhausted-the-heap.md)
 - [One map's time zone stayed for the next](time-zone-leaks-between-maps.md)
@@ -322,6 +359,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A whole file was taken for a temporary one](whole-file-was-taken-for-a-temporary-one.md)
 - [A wide decimal of Parquet was garbage](wide-parquet-decimal-is-garbage.md)
 - [Wide rows made a query run out of memory](wide-rows-exhaust-a-query.md)
+- [Windows and choices over wide rows ran out of memory](windows-over-wide-rows-ran-out-of-memory.md)
 - [A wiped site was never ready beside a stalled job](wiped-site-beside-a-stalled-job.md)
 - [A wiped site sought deleted manifests for ever](wiped-site-sought-deleted-manifests.md)
 - [A WITH that held a correlated subquery was refused](with-and-exists-is-refused.md)
