@@ -7,12 +7,15 @@ import io.quorate.client.QuorateException;
 import io.quorate.client.Untrusted;
 import io.quorate.transport.ConfigurationException;
 import io.quorate.transport.FederationFile;
+import java.io.IOException;
 import java.io.PrintStream;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -97,6 +100,7 @@ public final class Main {
     private final List<String> warnings = new CopyOnWriteArrayList<>();
 
     private final WarmUp warmUp = new WarmUp();
+    private BooleanSupplier readerMayLeave = () -> false;
 
     Main(PrintStream out, PrintStream err) {
         this.out = out;
@@ -105,6 +109,7 @@ public final class Main {
 
     public static void main(String[] arguments) {
         Main main = new Main(System.out, System.err);
+        main.readerMayLeave = Main::writesToPipe;
         // A job's own code runs here when it is submitted, and must not print into the results.
         System.setOut(System.err);
         if (!List.of(arguments).contains("verify")) {
@@ -136,12 +141,26 @@ public final class Main {
                         + "' is not text in this locale; set LC_ALL, or put such bytes in a file that the job ships"));
             }
         }
-        return commandLine(arguments)
+        int exitCode = commandLine(arguments)
                 .setOut(new PrintWriter(out, true, UTF_8))
                 .setErr(new PrintWriter(err, true, UTF_8))
                 .setParameterExceptionHandler((problem, unused) -> badUsage(problem, arguments))
                 .setExecutionExceptionHandler((problem, unusedCommand, unusedResult) -> failed(problem))
                 .execute(arguments);
+        if (exitCode == 0 && out.checkError() && !readerMayLeave.getAsBoolean()) {
+            terminal().complain("the command is done, but its output could not be written; is that disk full?");
+            return QuorateException.Kind.REFUSED.exitCode();
+        }
+        return exitCode;
+    }
+
+    /** Writing to a pipe fails only once its reader has what it wants, as with {@code head}. */
+    private static boolean writesToPipe() {
+        try {
+            return Files.readSymbolicLink(Path.of("/proc/self/fd/1")).toString().startsWith("pipe:");
+        } catch (IOException unknown) {
+            return false;
+        }
     }
 
     static Main of(CommandSpec command) {

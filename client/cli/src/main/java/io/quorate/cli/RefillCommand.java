@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -32,13 +33,17 @@ final class RefillCommand extends Subcommand {
             description = "For each dataset. Default: none.")
     Duration timeout = Client.FOREVER;
 
+    @Mixin
+    PriorityOption priority = new PriorityOption();
+
     @Override
     int run(Client client, Terminal terminal) {
         List<String> refilled = new ArrayList<>();
         SortedMap<String, String> lacking = new TreeMap<>();
         List<String> intact = new ArrayList<>();
         requireMember(client);
-        List<Dataset> datasets = client.datasets();
+        client.hashAt(priority.level);
+        List<Dataset> datasets = client.neededDatasets();
         SitesReport before = reportOfSite(client);
         // A site learns of damage only when it reads its files, so its word spares no dataset the reading.
         for (Dataset dataset : datasets) {

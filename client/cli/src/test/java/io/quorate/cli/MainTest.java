@@ -63,6 +63,15 @@ class MainTest {
     }
 
     @Test
+    void outputThatCannotBeWrittenIsAFailure() throws IOException {
+        try (PrintStream full = new PrintStream("/dev/full", UTF_8)) {
+            assertThat(new Main(full, new PrintStream(err, true, UTF_8)).run("--help"))
+                    .isEqualTo(2);
+        }
+        assertThat(err.toString(UTF_8)).contains("could not be written");
+    }
+
+    @Test
     void aRepeatedReplacementOfKeysChangesNothing(@TempDir Path home) throws IOException {
         HostAndPort address = HostAndPort.fromParts("localhost", 1);
         Member former = Identity.create(home.resolve("former"), "north").member();

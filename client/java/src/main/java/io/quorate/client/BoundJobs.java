@@ -279,7 +279,8 @@ final class BoundJobs {
             if (outcome.hasFolders()) {
                 return fill(destination, new FolderReceipts(sites, timeout).ofWhole(receipt.get(), outcome), timeout);
             }
-            destination.fill(sites.verifier(), outcome, new PartFetcher(sites, outcome, timeout)::fetchAll, receipt);
+            destination.fill(
+                    sites.verifier(), outcome, new PartFetcher(sites, outcome, timeout)::fetchAll, receipt, timeout);
             return outcome;
         } catch (QuorateException e) {
             requireNotRemoved(id);
@@ -301,7 +302,8 @@ final class BoundJobs {
                 sites.verifier(),
                 listed.outcome(),
                 new PartFetcher(sites, listed.outcome(), timeout)::fetchAll,
-                listed::receipt);
+                listed::receipt,
+                timeout);
         return listed.outcome();
     }
 

@@ -244,6 +244,11 @@ public final class Client implements AutoCloseable {
         return datasets.list(soon());
     }
 
+    /** Those that a site should hold: {@link #datasets}, and before them the removed ones that an open job reads. */
+    public List<Dataset> neededDatasets() {
+        return datasets.listNeeded(Patience.after(sites.patience().restart()));
+    }
+
     /** The lengths of the dataset's files, by their paths. */
     public SortedMap<String, Long> filesOf(String name) {
         return datasets.filesOf(datasetName(name), soon());

@@ -12,6 +12,7 @@ import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Expiries;
 import io.quorate.protocol.model.FileNames;
+import io.quorate.protocol.model.JobInputs;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Priority;
@@ -38,6 +39,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /** Binds, finds and removes datasets. */
 final class Datasets {
@@ -195,11 +197,14 @@ final class Datasets {
 
     private Holding deliverAndBind(
             BindDataset.Builder request, LocalDataset local, Optional<String> jobId, boolean bound, Deadline deadline) {
+        // It need not wait for its whole base to be read again. The sites read its own files in any case.
+        boolean isNewCorrection =
+                !bound && !Manifests.baseRoots(local.manifest()).isEmpty();
         DatasetWitnesses surveys = new DatasetWitnesses(
                 sites,
                 local.root(),
                 Manifests.baseRoots(local.manifest()),
-                DatasetWitnesses.Reading.EVERY_FILE,
+                isNewCorrection ? DatasetWitnesses.Reading.NEW_FILES : DatasetWitnesses.Reading.EVERY_FILE,
                 priority);
         Delivery delivery = new Delivery(local, jobId, surveys, sites.threads());
         // The only point of putting a bound dataset is to refill the others, so that is waited for.
@@ -275,7 +280,7 @@ final class Datasets {
 
     Refilled refill(String name, String site, Deadline deadline) {
         BindDataset dataset = Requests.datasetOf(find(name, deadline).getDataset());
-        return new Refill(sites, dataset, manifestOf(dataset, deadline)).at(site, deadline);
+        return new Refill(sites, dataset, manifestOf(dataset, deadline), priority).at(site, deadline);
     }
 
     Hashing hash(String path, Deadline deadline) {
@@ -302,6 +307,22 @@ final class Datasets {
         return bound.stream()
                 .filter(dataset -> !removed.contains(Names.REMOVAL + dataset.name()))
                 .toList();
+    }
+
+    List<Dataset> listNeeded(Deadline deadline) {
+        CompletableFuture<SortedMap<String, Proposal>> jobs = sites.meanwhile(() -> register.list(Names.JOB, deadline));
+        CompletableFuture<SortedMap<String, Proposal>> outcomes =
+                sites.meanwhile(() -> register.list(Names.OUTCOME, deadline));
+        List<Dataset> listed = list(deadline);
+        Stream<Dataset> removed = Sites.join(jobs).values().stream()
+                .map(binding -> Requests.submitOf(binding.getJob()))
+                .filter(job -> !Sites.join(outcomes).containsKey(Names.OUTCOME + job.getId()))
+                .flatMap(job -> JobInputs.names(job.getSpecification()).stream())
+                .distinct()
+                .filter(name ->
+                        listed.stream().noneMatch(dataset -> dataset.name().equals(name)))
+                .map(name -> Dataset.of(find(name, deadline)));
+        return Stream.concat(removed, listed.stream()).toList();
     }
 
     Dataset show(String name, Deadline deadline) {
@@ -413,8 +434,14 @@ final class Datasets {
                 : sites.federation().witnesses();
         try {
             Path file = Files.createTempFile("quorate-manifest", "");
-            try (Download download =
-                    new Download(sites, new SiteSpeeds(), wanted, file, passedOver -> {}, Download.lastTurn(sites))) {
+            try (Download download = new Download(
+                    sites,
+                    new SiteSpeeds(),
+                    wanted,
+                    file,
+                    PlacedFiles.unshared(),
+                    passedOver -> {},
+                    Download.lastTurn(sites))) {
                 download.run(order, atOnce, "the manifest of dataset " + dataset.getName(), deadline);
                 return Manifest.parseFrom(Files.readAllBytes(file));
             } finally {

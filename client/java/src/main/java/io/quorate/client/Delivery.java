@@ -1,10 +1,7 @@
 package io.quorate.client;
 
 import com.google.common.primitives.Longs;
-import com.google.common.util.concurrent.Futures;
-import com.google.common.util.concurrent.ListenableFuture;
 import io.grpc.Channel;
-import io.grpc.Context;
 import io.grpc.Deadline;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
@@ -13,6 +10,7 @@ import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.transport.wire.DatasetFile;
 import io.quorate.transport.wire.MissingFilesRequest;
 import io.quorate.transport.wire.UploadPiece;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -21,7 +19,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
-import java.util.stream.LongStream;
 
 /**
  * Brings a local dataset to the sites. Each is sent only the files that it lacks, so a {@code put} that was
@@ -174,10 +171,8 @@ final class Delivery {
             return files;
         }
         Queue<Integer> unsent = queueOf(files);
-        List<ListenableFuture<Boolean>> streams = LongStream.range(0, connections)
-                .mapToObj(each -> Futures.submit(Context.current().wrap(() -> trySendingApart(site, unsent)), threads))
-                .toList();
-        BitSet left = Sites.join(Futures.allAsList(streams)).contains(false) ? missingAt(site) : new BitSet();
+        List<Boolean> sent = AwaitedWorkers.run(threads, connections, () -> trySendingApart(site, unsent));
+        BitSet left = sent.contains(false) ? missingAt(site) : new BitSet();
         left.and(files);
         return left;
     }
@@ -210,7 +205,10 @@ final class Delivery {
             sentBytes.addAndGet(bytes);
             surveys.noteReceiving(site);
         };
-        try (UploadStream upload = new UploadStream(channel, onSent)) {
+        // A site that stops must give up a lent file, since the others may be waiting for its room.
+        Duration patience =
+                local.source().lendsMany() ? Client.FOREVER : site.patience().decision();
+        try (UploadStream upload = new UploadStream(channel, onSent, patience)) {
             for (Integer index = unsent.poll(); index != null; index = unsent.poll()) {
                 DatasetFile.Builder target = DatasetFile.newBuilder()
                         .setManifestDigest(local.manifestDigest())

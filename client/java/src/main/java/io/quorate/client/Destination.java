@@ -7,6 +7,7 @@ import static io.quorate.transport.DurableFiles.sync;
 import static io.quorate.transport.DurableFiles.syncWithParents;
 
 import com.google.common.collect.Maps;
+import io.grpc.Deadline;
 import io.quorate.protocol.evidence.Receipts;
 import io.quorate.protocol.model.SignatureVerifier;
 import io.quorate.protocol.wire.Receipt;
@@ -14,7 +15,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +31,8 @@ import java.util.regex.Pattern;
  */
 record Destination(Path folder, Naming naming, Optional<WithheldReceipts> withheld) {
     /** What a download that was broken off leaves behind. */
-    private static final Pattern LEFTOVER = Pattern.compile(TEMPORARY + "(.+-part-[rm]-\\d+|" + RECEIPT + ")");
+    private static final Pattern LEFTOVER =
+            Pattern.compile(TEMPORARY + "(.+-part-[rm]-\\d+|(\\p{XDigit}{16}-)?(" + RECEIPT + "|" + SUCCESS + "))");
 
     /** Whether parts are called {@code part-r-} or {@code part-m-}. */
     enum Naming {
@@ -42,7 +43,7 @@ record Destination(Path folder, Naming naming, Optional<WithheldReceipts> withhe
 
     /** Puts the files, verified and synced, at these paths. */
     interface Fetch {
-        void accept(Map<ResultFile, Path> targets) throws IOException;
+        void accept(Map<ResultFile, Path> targets, PlacedFiles placed) throws IOException;
     }
 
     Destination(Path folder, Naming naming) {
@@ -50,10 +51,16 @@ record Destination(Path folder, Naming naming, Optional<WithheldReceipts> withhe
     }
 
     /** Replaces a file only beside this job's proven receipt. Without a receipt, each part that is there must be this job's. */
-    void fill(SignatureVerifier verifier, Outcome outcome, Fetch fetch, Supplier<Receipt> receipt) {
+    void fill(
+            SignatureVerifier verifier,
+            Outcome outcome,
+            Fetch fetch,
+            Supplier<Receipt> receipt,
+            Optional<Deadline> deadline) {
         // Also before the lock, whose file the driver would see.
         requireNoOtherDriver();
-        try (FolderLock unused = FolderLock.take(folder)) {
+        try (FolderLock lock = FolderLock.take(folder, deadline)) {
+            PlacedFiles placed = new PlacedFiles(lock::requireHeld);
             requireNoOtherDriver();
             Set<String> names = ResultFolder.names(folder);
             // Without either mark, parts of maps may be Hadoop's own.
@@ -77,16 +84,17 @@ record Destination(Path folder, Naming naming, Optional<WithheldReceipts> withhe
             if (names.contains(RECEIPT)) {
                 requireOwnReceipt(verifier, outcome);
             } else if (!names.contains(SUCCESS)
-                    && !holdsAll(Maps.filterValues(files, part -> Files.exists(part, LinkOption.NOFOLLOW_LINKS)))) {
+                    && !holdsAll(
+                            placed, Maps.filterValues(files, part -> Files.exists(part, LinkOption.NOFOLLOW_LINKS)))) {
                 throw occupied("parts that are not this job's");
             }
-            boolean complete = names.contains(SUCCESS) && holdsAll(files);
+            boolean complete = names.contains(SUCCESS) && holdsAll(placed, files);
             if (names.contains(SUCCESS) && !names.contains(RECEIPT) && !complete) {
                 throw occupied(SUCCESS);
             }
             for (Path stranger : strangers) {
                 if (LEFTOVER.matcher(stranger.getFileName().toString()).matches()) {
-                    Files.deleteIfExists(stranger);
+                    placed.delete(stranger);
                 }
             }
             if (complete) {
@@ -96,17 +104,24 @@ record Destination(Path folder, Naming naming, Optional<WithheldReceipts> withhe
                 }
             } else {
                 // From here until the end, the folder must not look complete, even after a crash.
-                Files.deleteIfExists(folder.resolve(SUCCESS));
+                placed.delete(folder.resolve(SUCCESS));
                 sync(folder);
                 for (Path inner : tree.innerFolders()) {
+                    lock.requireHeld();
                     Files.createDirectories(inner);
                 }
-                fetch.accept(files);
+                fetch.accept(files, placed);
             }
             for (Path inner : tree.innerFolders()) {
                 sync(inner);
             }
-            finish(receipt.get());
+            Receipt proof = receipt.get();
+            lock.requireHeld();
+            if (!holdsAll(placed, files)) {
+                throw new IOException("parts in it were removed or changed meanwhile; repeat this");
+            }
+            requireNoOtherFiles(tree.strangers());
+            finish(lock, placed, proof);
         } catch (IOException e) {
             throw QuorateException.refused("write to " + folder, e);
         }
@@ -152,28 +167,27 @@ record Destination(Path folder, Naming naming, Optional<WithheldReceipts> withhe
                 folder + " holds other files, such as " + Untrusted.line(example) + "; name a new or empty folder");
     }
 
-    private static boolean holdsAll(Map<ResultFile, Path> files) {
+    private static boolean holdsAll(PlacedFiles placed, Map<ResultFile, Path> files) {
         return files.keySet().parallelStream().allMatch(file -> {
             Path part = files.get(file);
             try {
-                return Files.isRegularFile(part) && Content.of(part).equals(file.content());
+                return placed.holds(part, file.content());
             } catch (IOException e) {
                 throw QuorateException.refused("read " + part, e);
             }
         });
     }
 
-    private void finish(Receipt receipt) throws IOException {
+    private void finish(FolderLock lock, PlacedFiles placed, Receipt receipt) throws IOException {
         if (withheld.isEmpty()) {
-            Path temporary = Files.write(folder.resolve(TEMPORARY + RECEIPT), receipt.toByteArray());
-            sync(temporary);
-            Files.move(temporary, folder.resolve(RECEIPT), StandardCopyOption.ATOMIC_MOVE);
+            placed.write(folder.resolve(RECEIPT), receipt.toByteArray());
         }
         sync(folder);
         if (!Files.exists(folder.resolve(SUCCESS))) {
-            Files.createFile(folder.resolve(SUCCESS));
+            placed.write(folder.resolve(SUCCESS), new byte[0]);
         }
         syncWithParents(folder);
+        lock.requireHeld();
         if (withheld.isPresent()) {
             withheld.get().withhold(folder, receipt);
         }

@@ -2,11 +2,11 @@ package io.quorate.client;
 
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
+import com.google.common.io.Closer;
 import io.grpc.Deadline;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -49,6 +49,7 @@ final class Download implements AutoCloseable {
     private final SiteSpeeds speeds;
     private final DownloadAttempt.Wanted wanted;
     private final Path target;
+    private final PlacedFiles placed;
     private final Consumer<String> passedOver;
     private final SortedMap<String, DownloadAttempt> running = new TreeMap<>();
     /** Running, but only to see how fast they are. That uses up no try, and a failure is not held against them. */
@@ -72,12 +73,14 @@ final class Download implements AutoCloseable {
             SiteSpeeds speeds,
             DownloadAttempt.Wanted wanted,
             Path target,
+            PlacedFiles placed,
             Consumer<String> passedOver,
             Deadline lastTurn) {
         this.sites = sites;
         this.speeds = speeds;
         this.wanted = wanted;
         this.target = target;
+        this.placed = placed;
         this.passedOver = passedOver;
         lastStart = Patience.after(sites.patience().answer());
         this.lastTurn = lastTurn;
@@ -107,6 +110,7 @@ final class Download implements AutoCloseable {
         Duration answer = sites.patience().answer();
         Deadline nextSignOfLife = Patience.after(answer);
         while (!collect()) {
+            SiteConnection.requireStillWanted();
             if (nextSignOfLife.isExpired()) {
                 running.keySet().forEach(site -> sites.get(site).showLife(answer));
                 nextSignOfLife = Patience.after(answer);
@@ -186,8 +190,8 @@ final class Download implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        for (DownloadAttempt transfer : running.values()) {
-            transfer.close();
+        try (Closer all = Closer.create()) {
+            running.values().forEach(all::register);
         }
     }
 
@@ -205,7 +209,7 @@ final class Download implements AutoCloseable {
     }
 
     private void open(String site) throws IOException {
-        Path temporary = target.resolveSibling(ResultFolder.TEMPORARY + site + "-" + target.getFileName());
+        Path temporary = PlacedFiles.temporaryFor(target);
         // After a long outage, gRPC would wait minutes before it dials again.
         sites.get(site).channel().resetConnectBackoff();
         DownloadAttempt transfer = new DownloadAttempt(temporary, speeds);
@@ -237,10 +241,10 @@ final class Download implements AutoCloseable {
                     complaints.put(site, SiteFailure.other(busy.words()));
                     lastStart = Patience.after(sites.patience().answer()).minimum(lastTurn);
                 } else {
-                    if (Files.size(over.file()) >= MEASURABLE_BYTES) {
+                    placed.place(over.file(), target);
+                    if (Files.size(target) >= MEASURABLE_BYTES) {
                         speeds.record(site, over.bytesPerSecond());
                     }
-                    Files.move(over.file(), target, StandardCopyOption.ATOMIC_MOVE);
                     return true;
                 }
             }

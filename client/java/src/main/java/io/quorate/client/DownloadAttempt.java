@@ -8,6 +8,7 @@ import io.quorate.protocol.model.Hasher;
 import io.quorate.transport.Busy;
 import io.quorate.transport.wire.DownloadPiece;
 import io.quorate.transport.wire.DownloadRequest;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
@@ -25,7 +26,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /** One attempt to download one file from one site, into a temporary file of its own. */
-final class DownloadAttempt implements AutoCloseable {
+final class DownloadAttempt implements Closeable {
     /** A tenth of what each of eight parallel downloads gets from one link of 200 Mbit/s. */
     private static final long BRISK_BYTES_PER_SECOND = 256 << 10;
 

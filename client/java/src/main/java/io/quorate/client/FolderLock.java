@@ -1,71 +1,156 @@
 package io.quorate.client;
 
+import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Striped;
+import io.grpc.Deadline;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.channels.FileLockInterruptionException;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 
 /** Lets one thread of one process write to a folder at a time. It ends with its process, and leaves no file behind. */
 public final class FolderLock implements Closeable {
     private static final String NAME = ".quorate-lock";
+    private static final Duration LOOK = Duration.ofMillis(50);
 
     // The system's lock belongs to the whole process, so threads take turns here first.
     private static final Striped<Lock> THREADS = Striped.lazyWeakLock(1 << 16);
 
     private final Path file;
-    private final FileChannel channel;
+    private final Held held;
     private final Lock turn;
 
-    private FolderLock(Path file, FileChannel channel, Lock turn) {
+    /** Both channels are of one file. Closing either ends the process's lock on it. */
+    private record Held(FileChannel locked, FileChannel probe, Object inode) {}
+
+    private FolderLock(Path file, Held held, Lock turn) {
         this.file = file;
-        this.channel = channel;
+        this.held = held;
         this.turn = turn;
     }
 
     /** Makes the folder, and waits for whoever has it. */
     public static FolderLock take(Path folder) throws IOException {
+        return take(folder, Optional.empty());
+    }
+
+    static FolderLock take(Path folder, Optional<Deadline> deadline) throws IOException {
         Path file = Files.createDirectories(folder).toRealPath().resolve(NAME);
         Lock turn = THREADS.get(file);
         try {
-            turn.lockInterruptibly();
+            while (!turn.tryLock(LOOK.toMillis(), TimeUnit.MILLISECONDS)) {
+                deadline.ifPresent(end -> requireTimeLeft(file, end));
+            }
         } catch (InterruptedException e) {
             throw QuorateException.interrupted();
         }
         try {
-            return new FolderLock(file, lock(file), turn);
+            return new FolderLock(file, lock(file, deadline), turn);
         } catch (IOException | RuntimeException e) {
             turn.unlock();
             throw e;
         }
     }
 
-    private static FileChannel lock(Path file) throws IOException {
+    /** Whoever had the lock deletes its file, so a waiter must see that it has locked the file that has the name now. */
+    private static Held lock(Path file, Optional<Deadline> deadline) throws IOException {
         while (true) {
-            FileChannel channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+            Closer unlessHeld = Closer.create();
+            Held held = null;
             try {
-                channel.lock();
-                if (channel.size() == 0) {
-                    return channel;
+                FileChannel locked = unlessHeld.register(open(file));
+                await(locked, file, deadline);
+                Optional<Object> inode = inodeOf(file);
+                FileChannel probe = unlessHeld.register(open(file));
+                if (inode.isPresent() && isLockedByThisProcess(probe)) {
+                    held = new Held(locked, probe, inode.get());
+                    return held;
                 }
-            } catch (IOException e) {
-                channel.close();
-                throw e;
+            } catch (OverlappingFileLockException e) {
+                throw new IOException("this program is writing to it under another name", e);
+            } finally {
+                if (held == null) {
+                    unlessHeld.close();
+                }
             }
-            channel.close();
         }
+    }
+
+    private static void await(FileChannel channel, Path file, Optional<Deadline> deadline) throws IOException {
+        try {
+            if (deadline.isEmpty()) {
+                channel.lock();
+                return;
+            }
+            while (channel.tryLock() == null) {
+                requireTimeLeft(file, deadline.get());
+                Thread.sleep(LOOK.toMillis());
+            }
+        } catch (InterruptedException | FileLockInterruptionException e) {
+            throw QuorateException.interrupted();
+        }
+    }
+
+    private static void requireTimeLeft(Path file, Deadline deadline) {
+        if (deadline.isExpired()) {
+            throw QuorateException.noAnswer(
+                    "another command was still writing to " + file.getParent() + " at the timeout; repeat this");
+        }
+    }
+
+    private static FileChannel open(Path file) throws IOException {
+        return FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    }
+
+    /** Java has no other way to tell that two channels are of the same file. */
+    private static boolean isLockedByThisProcess(FileChannel channel) throws IOException {
+        try {
+            channel.tryLock();
+            return false;
+        } catch (OverlappingFileLockException sameFile) {
+            return true;
+        }
+    }
+
+    private static Optional<Object> inodeOf(Path file) throws IOException {
+        try {
+            BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+            return Optional.of(Objects.requireNonNullElse(attributes.fileKey(), attributes.creationTime()));
+        } catch (NoSuchFileException gone) {
+            return Optional.empty();
+        }
+    }
+
+    /** No lock keeps others from removing or renaming the folder. Its path may then be another writer's. */
+    void requireHeld() throws IOException {
+        if (!isHeld()) {
+            throw new IOException("it was removed, emptied or renamed meanwhile; repeat this");
+        }
+    }
+
+    private boolean isHeld() throws IOException {
+        return inodeOf(file).equals(Optional.of(held.inode()));
     }
 
     @Override
     public void close() throws IOException {
-        try (channel) {
-            Files.deleteIfExists(file);
-            // Tells those who wait on this file that it no longer has the name, so that they open the name again.
-            channel.write(ByteBuffer.allocate(1));
+        try (Closer channels = Closer.create()) {
+            channels.register(held.locked());
+            channels.register(held.probe());
+            if (isHeld()) {
+                Files.deleteIfExists(file);
+            }
         } finally {
             turn.unlock();
         }

@@ -152,9 +152,18 @@ final class FolderReceipts {
             return new QuorateException(
                     QuorateException.Kind.NO_RESULT, "job " + id + " has no result: it failed or was cancelled");
         }
-        return replies.answers().size() >= witnesses
-                ? QuorateException.noAnswer("job " + id + " has no result yet; repeat this later")
-                : replies.shortfall("the folder of job " + id, sites.allButFaulty(), sites.federation());
+        if (replies.answers().size() >= witnesses) {
+            return QuorateException.noAnswer("job " + id + " has no result yet; repeat this later");
+        }
+        String subject = "the folder of job " + id;
+        // A site that is behind does not know the job, and a liar may say the same.
+        return replies.refusals().size() < sites.allButFaulty()
+                        && replies.refusals().values().stream()
+                                        .filter(refusal -> refusal.kind() != SiteFailure.Kind.OTHER)
+                                        .count()
+                                < witnesses
+                ? replies.unproven(subject, sites.allButFaulty(), sites.federation(), replies.missing())
+                : replies.shortfall(subject, sites.allButFaulty(), sites.federation());
     }
 
     private Listed withProofs(Receipt.Builder unlisted, Outcome outcome) {
@@ -189,7 +198,8 @@ final class FolderReceipts {
                             FolderTree.MAX_PROOF_BYTES,
                             () -> new ProvenRoot(folder));
                     Path file = scratch.resolve(ResultFolder.partName(part));
-                    fetcher.download(part, wanted, file, "the list of the files of part " + part);
+                    fetcher.download(
+                            part, wanted, file, PlacedFiles.unshared(), "the list of the files of part " + part);
                     proofs[part] = FolderProof.parseFrom(Files.readAllBytes(file));
                 });
             } finally {

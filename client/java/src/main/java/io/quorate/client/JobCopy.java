@@ -33,7 +33,8 @@ record JobCopy(BindDataset dataset, Manifest manifest, Outcome outcome, Receipt 
                     outcome,
                     new PartFetcher(sites, outcome, Optional.of(deadline), file -> request(positions.get(file.path())))
                             ::fetchAll,
-                    () -> receipt);
+                    () -> receipt,
+                    Optional.of(deadline));
         } catch (QuorateException failure) {
             // A correct site is among those that served other bytes, and it serves only the manifest's.
             throw failure.kind() == QuorateException.Kind.UNVERIFIED ? conflict() : failure;

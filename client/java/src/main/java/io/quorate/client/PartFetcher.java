@@ -6,7 +6,6 @@ import io.quorate.transport.DurableFiles;
 import io.quorate.transport.wire.DownloadRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -17,11 +16,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
-import java.util.stream.IntStream;
+import java.util.function.Supplier;
 
 /** Fetches files of one committed job, several at a time, and spread over the holders of their parts. */
 final class PartFetcher {
@@ -70,18 +68,19 @@ final class PartFetcher {
     }
 
     /** Puts each file, verified and synced, at its path. */
-    void fetchAll(Map<ResultFile, Path> targets) throws IOException {
+    void fetchAll(Map<ResultFile, Path> targets, PlacedFiles placed) throws IOException {
         List<ResultFile> files = List.copyOf(targets.keySet());
-        inParallel(files.size(), index -> fetchOne(files.get(index), targets.get(files.get(index))));
+        inParallel(files.size(), index -> fetchOne(files.get(index), targets.get(files.get(index)), placed));
     }
 
     void inParallel(int count, Errand errand) throws IOException {
         AtomicInteger next = new AtomicInteger();
-        Runnable worker = () -> {
+        Supplier<Boolean> worker = () -> {
             try {
                 for (int index = next.getAndIncrement(); index < count; index = next.getAndIncrement()) {
                     errand.run(index);
                 }
+                return true;
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             } finally {
@@ -90,35 +89,36 @@ final class PartFetcher {
             }
         };
         try {
-            Sites.join(CompletableFuture.allOf(IntStream.range(0, workers)
-                    .mapToObj(unused -> CompletableFuture.runAsync(worker, sites.threads()))
-                    .toArray(CompletableFuture<?>[]::new)));
+            var unused = AwaitedWorkers.run(sites.threads(), workers, worker);
         } catch (UncheckedIOException e) {
             throw e.getCause();
         }
     }
 
-    void fetchOne(ResultFile file, Path target) throws IOException {
-        if (file.lengthBytes() == 0) {
-            Files.write(target, new byte[0]);
-        }
-        if (Files.isRegularFile(target) && Content.of(target).equals(file.content())) {
+    void fetchOne(ResultFile file, Path target, PlacedFiles placed) throws IOException {
+        if (placed.holds(target, file.content())) {
             // Whoever put it there may not have synced it.
             DurableFiles.sync(target);
             return;
         }
-        Files.deleteIfExists(target);
+        if (file.lengthBytes() == 0) {
+            placed.write(target, new byte[0]);
+            return;
+        }
+        placed.delete(target);
         download(
                 file.part(),
                 new DownloadAttempt.Wanted(source.apply(file), file.sha256(), file.lengthBytes()),
                 target,
+                placed,
                 Folders.prefix(file.folder()) + target.getFileName());
     }
 
     /** Fetches something that the holders of this part can serve. */
-    void download(int part, DownloadAttempt.Wanted wanted, Path target, String subject) throws IOException {
+    void download(int part, DownloadAttempt.Wanted wanted, Path target, PlacedFiles placed, String subject)
+            throws IOException {
         try (Download download =
-                new Download(sites, speeds, wanted, target, passedOver::add, Download.lastTurn(sites))) {
+                new Download(sites, speeds, wanted, target, placed, passedOver::add, Download.lastTurn(sites))) {
             download.run(order(part), 1, subject, deadline);
         }
     }

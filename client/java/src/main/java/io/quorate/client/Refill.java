@@ -18,15 +18,16 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /** Gives one site a bound dataset again, with no local copy: uploaded files come from the other sites. */
-record Refill(Sites sites, BindDataset dataset, Manifest manifest) {
+record Refill(Sites sites, BindDataset dataset, Manifest manifest, Priority priority) {
     Refilled at(String site, Deadline deadline) {
         AtomicBoolean wereFilesSent = new AtomicBoolean();
+        LastingTrouble trouble = new LastingTrouble(sites.patience().report());
         try (QuorumCall<Optional<String>> quorumCall = sites.quorumCall(
                 List.of(site),
-                each -> isDelivered()
+                each -> trouble.watch(() -> isDelivered()
                         ? lackInDelivered(each, deadline)
-                        : lackIn(each, deliver(each, wereFilesSent), copy -> manifest))) {
-            Replies<Optional<String>> replies = quorumCall.await(Replies::allHeard, deadline);
+                        : lackIn(each, deliver(each, wereFilesSent), copy -> manifest)))) {
+            Replies<Optional<String>> replies = quorumCall.await(so -> so.allHeard() && trouble.isShown(), deadline);
             Optional<String> lack = replies.answers().containsKey(site)
                     ? replies.answers().get(site)
                     : Optional.of(replies.missing().get(site));
@@ -42,7 +43,7 @@ record Refill(Sites sites, BindDataset dataset, Manifest manifest) {
      * something in it that could not be adopted, such as a broken link. The site then reads the bound bytes by name.
      */
     private Optional<String> lackInDelivered(SiteConnection site, Deadline deadline) {
-        SiteChecksums checksums = new SiteChecksums(sites, dataset.getRoot(), Priority.NORMAL, deadline);
+        SiteChecksums checksums = new SiteChecksums(sites, dataset.getRoot(), priority, deadline);
         List<ManifestFile> needed = Datasets.visibleIn(manifest);
         DatasetWitnesses.Survey survey;
         try {
@@ -84,11 +85,7 @@ record Refill(Sites sites, BindDataset dataset, Manifest manifest) {
 
     private DatasetWitnesses surveys() {
         return new DatasetWitnesses(
-                sites,
-                dataset.getRoot(),
-                dataset.getBaseRootsList(),
-                DatasetWitnesses.Reading.EVERY_FILE,
-                Priority.NORMAL);
+                sites, dataset.getRoot(), dataset.getBaseRootsList(), DatasetWitnesses.Reading.EVERY_FILE, priority);
     }
 
     private DatasetWitnesses.Survey deliver(SiteConnection site, AtomicBoolean wereFilesSent) {
@@ -102,8 +99,10 @@ record Refill(Sites sites, BindDataset dataset, Manifest manifest) {
                 dataset.getManifestDigest(),
                 (path, use) -> relay.lend(positions.get(path), use));
         Delivery delivery = new Delivery(borrowed, Optional.empty(), surveys(), sites.threads());
-        DatasetWitnesses.Survey survey = delivery.refill(sites, site, dataset.getName());
-        wereFilesSent.set(delivery.hasSentFiles());
-        return survey;
+        try {
+            return delivery.refill(sites, site, dataset.getName());
+        } finally {
+            wereFilesSent.compareAndSet(false, delivery.hasSentFiles());
+        }
     }
 }

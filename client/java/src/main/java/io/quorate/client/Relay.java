@@ -88,7 +88,8 @@ final class Relay {
         List<String> order = sites.federation().sites().stream()
                 .sorted(Comparator.comparing(passedOver::contains))
                 .toList();
-        try (Download download = new Download(sites, speeds, wanted, copy, passedOver::add, Download.lastTurn(sites))) {
+        try (Download download = new Download(
+                sites, speeds, wanted, copy, PlacedFiles.unshared(), passedOver::add, Download.lastTurn(sites))) {
             download.run(order, 1, "file " + Untrusted.line(file.getPath()) + " of dataset " + dataset);
         }
     }

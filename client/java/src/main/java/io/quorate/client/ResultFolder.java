@@ -64,8 +64,9 @@ public final class ResultFolder {
 
     /** Gives a trial's parts the names that Hadoop gives those of a job without reducers. */
     public static void nameAsPartsOfMaps(Path folder) {
-        try (FolderLock unused = FolderLock.take(folder)) {
+        try (FolderLock lock = FolderLock.take(folder)) {
             for (int index = 0; Files.exists(folder.resolve(partName(index))); index++) {
+                lock.requireHeld();
                 Files.move(
                         folder.resolve(partName(index)),
                         folder.resolve(nameOfMapsPart(index)),

@@ -51,13 +51,14 @@ final class ResultRelay implements LocalDataset.FileSource {
     public void lend(String path, Consumer<Path> use) {
         ResultFile part = partsByName.get(path);
         try {
-            copies.lend(path, part.lengthBytes(), file -> fetcher.fetchOne(part, file), file -> {
-                use.accept(file);
-                // Checked afterwards, so that the receipt vouches for the bytes that were used.
-                if (!Content.of(file).equals(part.content())) {
-                    throw new IOException("it has changed on this machine's disk");
-                }
-            });
+            copies.lend(
+                    path, part.lengthBytes(), file -> fetcher.fetchOne(part, file, PlacedFiles.unshared()), file -> {
+                        use.accept(file);
+                        // Checked afterwards, so that the receipt vouches for the bytes that were used.
+                        if (!Content.of(file).equals(part.content())) {
+                            throw new IOException("it has changed on this machine's disk");
+                        }
+                    });
         } catch (IOException e) {
             throw QuorateException.refused("keep " + path + " in " + folder, e);
         }

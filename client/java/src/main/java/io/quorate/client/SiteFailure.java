@@ -61,10 +61,11 @@ public record SiteFailure(Kind kind, String words) {
             case UNIMPLEMENTED -> Kind.OTHER_VERSION;
             default -> Kind.OTHER;
         };
-        return new SiteFailure(
-                kind,
-                Untrusted.line(Objects.toString(
-                        status.getDescription(), status.getCode().name())));
+        String words =
+                Objects.toString(status.getDescription(), status.getCode().name());
+        // HDFS puts its server's stack trace into an exception's message.
+        int trace = words.indexOf("\n\tat ");
+        return new SiteFailure(kind, Untrusted.line(trace < 0 ? words : words.substring(0, trace)));
     }
 
     private static SiteFailure ofCauses(List<Throwable> causes) {

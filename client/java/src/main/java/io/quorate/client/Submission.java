@@ -11,6 +11,7 @@ import io.quorate.protocol.model.ClientRole;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.model.JobInputs;
+import io.quorate.protocol.model.Layouts;
 import io.quorate.protocol.model.MapPacking;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Priority;
@@ -198,8 +199,23 @@ final class Submission {
         }
         Specification unprepared = describe(program, program.layoutFor(input.totalBytes(), input.files()), input)
                 .getSpecification();
-        return AuditedJobs.findAmong(register.list(Names.JOB, deadline).values(), program, unprepared)
-                .map(audited -> request.options.clone().setId(request.id).setSpecification(audited));
+        Future<SortedMap<String, Proposal>> outcomes = sites.meanwhile(() -> register.list(Names.OUTCOME, deadline));
+        String client = signer.sign(SaltSeed.getDefaultInstance()).getSigner();
+        List<SubmitJob> earlier = AuditedJobs.findAmong(
+                register.list(Names.JOB, deadline).values(), Sites.join(outcomes), client, program, unprepared);
+        if (earlier.isEmpty()) {
+            return Optional.empty();
+        }
+        SubmitJob audited = earlier.get(0);
+        earlier.stream()
+                .filter(other -> !other.getSpecification().equals(audited.getSpecification()))
+                .findFirst()
+                .ifPresent(other -> warnings.add("compare the result digest with that of job " + audited.getId()
+                        + "; job " + other.getId() + " ran the same command in another layout"));
+        return Optional.of(request.options
+                .clone()
+                .setId(request.id)
+                .setSpecification(program.with(Layouts.brief(audited.getSpecification()))));
     }
 
     /**

@@ -13,6 +13,9 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.LongConsumer;
 
 /** One stream of files to one site. It sends no faster than the site reads, so memory stays bounded. */
@@ -23,17 +26,22 @@ final class UploadStream implements AutoCloseable {
     private final BlockingClientCall<UploadPiece, Nothing> call;
 
     private final LongConsumer onSent;
+    private final Duration patience;
 
     UploadStream(SiteConnection site) {
         this(site, bytes -> {});
     }
 
     UploadStream(SiteConnection site, LongConsumer onSent) {
-        this(site.channel(), onSent);
+        this(site.channel(), onSent, Client.FOREVER);
     }
 
-    /** @param onSent is told the size of each piece that has left */
-    UploadStream(Channel channel, LongConsumer onSent) {
+    /**
+     * @param onSent is told the size of each piece that has left
+     * @param patience for the site to take one piece
+     */
+    UploadStream(Channel channel, LongConsumer onSent, Duration patience) {
+        this.patience = patience;
         this.onSent = onSent;
         call = FileServiceGrpc.newBlockingV2Stub(channel).upload();
     }
@@ -79,10 +87,12 @@ final class UploadStream implements AutoCloseable {
 
     private void write(UploadPiece piece) {
         try {
-            if (!call.write(piece)) {
+            if (!call.write(piece, patience.toMillis(), TimeUnit.MILLISECONDS)) {
                 awaitReply();
                 throw SiteConnection.trouble("ended an upload early");
             }
+        } catch (TimeoutException e) {
+            throw SiteConnection.trouble("stopped in the middle of an upload");
         } catch (StatusException e) {
             throw e.getStatus().asRuntimeException();
         } catch (InterruptedException e) {

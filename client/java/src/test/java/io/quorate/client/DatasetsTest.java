@@ -5,6 +5,11 @@ import static io.quorate.client.QuorateException.Kind.NO_ANSWER;
 import static io.quorate.client.QuorateException.Kind.REFUSED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
+import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.model.Unpadded;
@@ -14,12 +19,42 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class DatasetsTest extends WithFakeSites {
+
+    @Test
+    void refillOutlastsAPassingTroubleAndReportsALastingOne() {
+        AtomicInteger failures = new AtomicInteger(2);
+        ClientInterceptor busy = new ClientInterceptor() {
+            @Override
+            public <Q, R> ClientCall<Q, R> interceptCall(
+                    MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+                if ("Survey".equals(method.getBareMethodName()) && failures.getAndDecrement() > 0) {
+                    throw SiteConnection.trouble("is busy");
+                }
+                return next.newCall(method, options);
+            }
+        };
+        assertThat(federation
+                        .client(FakeFederation.PATIENT, () -> List.of(busy))
+                        .refill("night", "a", AMPLE)
+                        .lack())
+                .isEmpty();
+        assertThat(failures).hasNegativeValue();
+
+        liar.surveyFailure = Optional.of(Status.UNAVAILABLE.withDescription("in safe mode"));
+        assertThat(federation
+                        .client(FakeFederation.HASTY)
+                        .refill("night", "a", Duration.ofHours(1))
+                        .lack())
+                .hasValue("in safe mode");
+    }
 
     @Test
     void putSucceedsWithFSitesDarkAndNotWithMore() {

@@ -4,14 +4,22 @@ import static io.quorate.client.QuorateException.Kind.CONFLICT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
+import io.grpc.ForwardingClientCall;
+import io.grpc.MethodDescriptor;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Request;
+import io.quorate.transport.wire.UploadPiece;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +30,40 @@ class FromJobTest extends WithFakeSites {
     @BeforeEach
     void commit() {
         federation.commit("job", "first\n", "second\n");
+    }
+
+    @Test
+    void aSiteThatStopsInMidUploadGivesUpThePartWhoseRoomOthersMayNeed() throws IOException {
+        Path through = Files.createDirectory(folder.resolve("small-disk"));
+        AtomicInteger stops = new AtomicInteger(2);
+        ClientInterceptor stopping = new ClientInterceptor() {
+            @Override
+            public <Q, R> ClientCall<Q, R> interceptCall(
+                    MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+                return new ForwardingClientCall.SimpleForwardingClientCall<>(next.newCall(method, options)) {
+                    private volatile boolean stopped;
+
+                    @Override
+                    public void sendMessage(Q message) {
+                        super.sendMessage(message);
+                        stopped = message instanceof UploadPiece piece
+                                && piece.hasDatasetFile()
+                                && piece.getDatasetFile().getFile() == 0
+                                && stops.getAndDecrement() > 0;
+                    }
+
+                    @Override
+                    public boolean isReady() {
+                        return !stopped && super.isReady();
+                    }
+                };
+            }
+        };
+        Client client = federation.client(FakeFederation.HASTY, () -> List.of(stopping));
+
+        assertThat(client.datasetFromJob("relayed", "job", through, 7, AMPLE).holders())
+                .hasSizeGreaterThan(2);
+        assertThat(stops).hasNegativeValue();
     }
 
     @Test

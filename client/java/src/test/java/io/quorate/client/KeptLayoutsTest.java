@@ -8,6 +8,8 @@ import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.wire.Kept;
 import io.quorate.protocol.wire.KeptOutputs;
 import io.quorate.protocol.wire.ManifestFile;
+import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.Request;
 import io.quorate.protocol.wire.SiteAssignment;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.SubmitJob;
@@ -25,6 +27,40 @@ class KeptLayoutsTest extends WithFakeSites {
             .setOwners(2)
             .setKeepers(3)
             .build();
+
+    @Test
+    void anAuditPassesOverACancelledJobAndALaterRerun() {
+        var unused = submit(striped("early"));
+        federation.client().cancel("early");
+        keep("m", 5, "a", "b", "c", "d");
+        SubmitJob night = submit(striped("settled"));
+        federation.sites.values().forEach(site -> site.kept = Kept.getDefaultInstance());
+        assertThat(submit(striped("audit").noReuse()).getSpecification()).isEqualTo(night.getSpecification());
+
+        unused = submit(striped("rerun"));
+        Accepted audit = federation.client().submit(striped("again").noReuse(), AMPLE);
+        assertThat(audit.job().getSpecification()).isEqualTo(night.getSpecification());
+        assertThat(audit.warnings()).singleElement().asString().contains("that of job settled", "job rerun");
+    }
+
+    @Test
+    void anAuditPrefersItsOwnClientsJobToAnEarlierOneWithAnotherSalt() {
+        SubmitJob night = submit(striped("settled"));
+        SubmitJob.Builder theirs = night.toBuilder().setId("analysts").setSubmittedAtMillis(1);
+        theirs.getSpecificationBuilder().setFolderSalt(FakeFederation.digest("another salt"));
+        Proposal own = federation.register.get("job/settled");
+        Proposal.Builder other = own.toBuilder().setName("job/analysts");
+        other.getJobBuilder()
+                .getRequestBuilder()
+                .setSigner("analyst")
+                .setPayload(Request.newBuilder().setSubmitJob(theirs).build().toByteString());
+        JobProgram program = new JobProgram(striped("audit").noReuse(), federation.verifier.federation());
+        program.check();
+
+        assertThat(AuditedJobs.findAmong(
+                        List.of(other.build(), own), Map.of(), "client", program, night.getSpecification()))
+                .containsExactly(night, theirs.build());
+    }
 
     @Test
     void aLayoutThatOneSiteClaimsIsNotBelieved() {

@@ -15,6 +15,13 @@ class SiteFailureTest {
     }
 
     @Test
+    void aStoresStackTraceIsLeftOut() {
+        Status status =
+                Status.UNAVAILABLE.withDescription("Name node is\nin safe mode.\n\tat org.Some.method(Some.java:1)");
+        assertThat(SiteFailure.of(status).words()).isEqualTo("Name node is in safe mode.");
+    }
+
+    @Test
     void aConnectionIsJudgedByHowItFailed() {
         assertThat(kindOf(new ConnectException())).isEqualTo(Kind.UNREACHABLE);
         assertThat(kindOf(new SSLHandshakeException("handshake timed out after 10000ms")))

@@ -86,8 +86,8 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
         this.worker = worker;
         this.host = host;
         this.surveys = new DatasetHashing(worker, signer, host, syncing);
-        this.derivedSurveys = new DerivedSurveys(worker, signer, surveys);
         this.checksums = new FileChecksums(host);
+        this.derivedSurveys = new DerivedSurveys(worker, signer, surveys, checksums);
         this.preparations = new Preparations(worker, host, surveys, syncing);
         this.downloads = new Downloads(worker, host);
         this.boundDatasets = new BoundDatasets(worker, host);

@@ -81,6 +81,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SiteFilesTest implements SiteFiles.Host {
     private static final ByteString KEY = ByteString.copyFrom(new byte[32]);
@@ -194,6 +196,62 @@ class SiteFilesTest implements SiteFiles.Host {
         upload(List.of(boundPiece(0, "f0")));
         assertThat(folder.resolve(ancestor).resolve("f0")).hasContent("f0");
         assertThat(blocking().missingFiles(request).getFiles()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "f0,false,''",
+        "f0,false,f0 has rotted",
+        "f0 and a late line,true,''",
+        "xx and a late line,true,f0 has changed"
+    })
+    void aCorrectionIsSignedForOnceTheBoundBytesOfItsBaseAreRead(String content, boolean onlyNewFiles, String error)
+            throws Exception {
+        Future<SurveyReply> reply = surveyCorrection(content, onlyNewFiles);
+        CompletableFuture<EngineEvent> reading = preparations.poll(10, TimeUnit.SECONDS);
+        assertThat(reading).isNotNull();
+        assertThat(reply).isNotDone();
+        EngineEvent.Builder read = EngineEvent.newBuilder();
+        read.getChecksummedBuilder().setError(error);
+        reading.complete(read.build());
+
+        if (error.isEmpty()) {
+            assertThat(reply.get().hasStatement()).isTrue();
+        } else {
+            assertThatThrownBy(reply::get).hasMessageContaining("NOT_FOUND: " + error);
+        }
+    }
+
+    @Test
+    void aNewCorrectionReadsNoUnchangedFileOfItsBaseAndRefusesAChangedOne() throws Exception {
+        assertThat(surveyCorrection("f0", true).get().hasStatement()).isTrue();
+        assertThatThrownBy(surveyCorrection("xx", true)::get).hasMessageContaining("missing or changed in f0");
+        assertThat(preparations).isEmpty();
+    }
+
+    /** The survey finds this content in the base's one file. */
+    private Future<SurveyReply> surveyCorrection(String content, boolean onlyNewFiles) throws Exception {
+        Files.writeString(Files.createDirectories(folder.resolve("inbox")).resolve("f0"), content);
+        ByteString derived = store.blobs()
+                .put(Manifests.of(List.of(
+                                fileOf("f0").toBuilder().setRoot("inbox").build()))
+                        .toByteString());
+        ByteString found = store.blobs()
+                .put(Manifests.of(List.of(
+                                fileOf(content).toBuilder().setPath("f0").build()))
+                        .toByteString());
+        Future<SurveyReply> reply = FileServiceGrpc.newFutureStub(channel)
+                .survey(SurveyRequest.newBuilder()
+                        .setRoot(StorePaths.uploadRoot(derived))
+                        .setDerived(true)
+                        .setOnlyNewFiles(onlyNewFiles)
+                        .build());
+        surveys.take()
+                .complete(Surveyed.newBuilder()
+                        .setRoot("inbox")
+                        .setManifestDigest(found)
+                        .build());
+        return reply;
     }
 
     private static UploadPiece.Builder boundPiece(int file, String content) {
