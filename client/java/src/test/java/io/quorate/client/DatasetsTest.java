@@ -29,6 +29,17 @@ import org.junit.jupiter.api.Test;
 class DatasetsTest extends WithFakeSites {
 
     @Test
+    void aRemovedDatasetIsNeededWhileAnOpenJobReadsIt() {
+        Client client = federation.client();
+        assertThat(client.neededDatasets()).extracting(Dataset::name).containsExactly("night");
+        client.remove("night");
+        assertThat(client.datasets()).isEmpty();
+        assertThat(client.neededDatasets()).extracting(Dataset::name).containsExactly("night");
+        federation.commit("job", "first", "other");
+        assertThat(client.neededDatasets()).isEmpty();
+    }
+
+    @Test
     void refillOutlastsAPassingTroubleAndReportsALastingOne() {
         AtomicInteger failures = new AtomicInteger(2);
         ClientInterceptor busy = new ClientInterceptor() {

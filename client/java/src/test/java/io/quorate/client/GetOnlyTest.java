@@ -24,6 +24,28 @@ class GetOnlyTest extends WithFakeSites {
     }
 
     @Test
+    void aFoldersJobIsUnknownOnlyOnTheWordOfAllButTheFaulty() {
+        Path out = folder.resolve("out");
+        federation.commit("job", "first", "other");
+        federation
+                .sites
+                .values()
+                .forEach(site -> site.folderView = view -> {
+                    throw Status.NOT_FOUND.asRuntimeException();
+                });
+        federation.site("d").dark = true;
+        assertFails(
+                QuorateException.Kind.REFUSED,
+                "job job",
+                () -> federation.client().getOnly("job", "bank", false, out));
+        federation.site("c").dark = true;
+        assertFails(
+                QuorateException.Kind.NO_ANSWER,
+                "job job",
+                () -> federation.client(FakeFederation.HASTY).getOnly("job", "bank", false, out));
+    }
+
+    @Test
     void aRemovalIsFoundThoughALiarAndASiteThatIsBehindAnswerFirst() {
         federation.client().removeOutput("stated");
         List.of("a", "b").forEach(site -> federation.site(site).lookup = name -> Optional.empty());
