@@ -197,6 +197,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [a-jvm-for-each-hadoop-task](a-jvm-for-each-hadoop-task.md) | What does it cost to give each Hadoop task what YARN gives it? |
 | [watching-each-stage](watching-each-stage.md) | In which streaming commands is every stage seen? |
 | [checking-the-fixes](checking-the-fixes.md) | What did the fixes after the second release cost, and what did outside testers find in them? |
+| [eased-rules-of-the-simulation](eased-rules-of-the-simulation.md) | Did three eased rules of the simulation hide a fault? |
 
 ## Bugs
 

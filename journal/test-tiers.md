@@ -53,6 +53,9 @@ That fits the failure, but we have no measurement of the machine that failed.
 **That alone made it worse for the engine's tests.** They stayed in Maven's session, whose share shrank with every new one, and at a load of 290 an engine did not start in two minutes.
 So each process of an engine's test has a session too. A wrapper that did the same for Surefire's JVMs ran no test at all, and was dropped.
 
+`BadNightIT` later failed in the same way, at a load of over 300: its first command heard none of four sites. Tests that start a script or a JVM by themselves had no session of their own.
+All of them now go through `Tools.start`. The cause is again inferred, and no limit changed.
+
 The clients' 30 s were a bug as well: `hadoop` did not apply its `--timeout` of 4 minutes to the submission.
 
 ## Fault tests that no build ran

@@ -38,8 +38,11 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A task with threads that ignored its timer never counted](an-ignored-timer-stalled-a-job.md)
 - [An offer that met a bug could halt the sites again and again](an-offer-could-halt-sites-again-and-again.md)
 - [An accepted job lost its jar at every site](an-open-job-lost-its-code.md)
+- [A site deleted output from another federation's store](another-federations-store-was-scrubbed.md)
 - [Large answers escaped the clients' limit](answers-were-charged-too-late.md)
+- [An appended line stopped every correction](appended-line-stopped-corrections.md)
 - [An archive that began inside a line was read as text](archive-appended-inside-a-line.md)
+- [An audit followed a cancelled job, or another client's](audit-followed-the-wrong-job.md)
 - [A prepared night and its audit had different result digests](audit-had-another-result-digest.md)
 - [An audit takes the layout of a job with other options](audit-takes-another-commands-layout.md)
 - [A backslash between backquotes is refused](backslash-in-backquotes-is-refused.md)
@@ -92,6 +95,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A distinct sum of doubles over a window never ended](distinct-sum-over-window-hangs.md)
 - [A dotted name was taken for an upload](dotted-name-was-taken-for-an-upload.md)
 - [Two stars in a table's path left files out](double-star-leaves-files-out.md)
+- [Doubts about recovery](doubts-about-recovery.md)
 - [Doubts about the night](doubts-about-the-night.md)
 - [Doubts that were tried](doubts-that-were-tried.md)
 - [A driver's download emptied its source](download-emptied-its-source.md)
@@ -104,6 +108,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [Silence gave an empty log](empty-log-from-silence.md)
 - [Empty partitions added to a streaming counter](empty-partitions-added-to-counters.md)
 - [The engine kept a store that had been swapped or mounted over](engine-kept-a-replaced-store.md)
+- [An engine kept a forgotten job through a rebuild](engine-outlived-a-rebuild.md)
 - [Equal files could not be hashed on HDFS](equal-files-failed-on-hdfs.md)
 - [Equal jobs stopped each other's tasks](equal-jobs-stopped-each-others-tasks.md)
 - [Passing errors used up the tries that the right result needed](errors-used-up-the-tries.md)
@@ -123,6 +128,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [`from-job` needed more room than the whole result](from-job-needed-more-room-than-the-result.md)
 - [A lack of scratch space failed a query as a lack of memory](full-scratch-fails-a-query.md)
 - [`get` put the receipt among a running driver's data](get-beside-a-running-driver.md)
+- [`get` confirmed another `get`'s bytes](get-confirmed-another-gets-bytes.md)
 - [`get` gave up beside a ready holder](get-gave-up-after-wrong-bytes.md)
 - [`get` gave up beside a ready holder](get-gave-up-beside-a-ready-holder.md)
 - [`get --only` fetched an output that had been removed](get-only-served-removed-output.md)
@@ -138,6 +144,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [Half-written shuffle files stayed on the disks](half-written-shuffle-files-stayed.md)
 - [A hard-link backup stopped a restart](hard-link-backup-stopped-a-restart.md)
 - [A file that was hashed with other bytes counted as a copy](hashed-damage-counted-as-a-copy.md)
+- [A site signed for a delivery that HDFS had only in memory](hdfs-delivery-was-signed-for-unsynced.md)
 - [A full folder of HDFS stopped all input](hdfs-folder-of-indexes-filled.md)
 - [Headers in many files failed the statements](headers-failed-the-statements.md)
 - [A Hadoop command uploaded at the normal priority](high-driver-uploaded-at-normal.md)
@@ -175,6 +182,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A name in Latin-1 held up adopt](latin1-name-held-up-adopt.md)
 - [A lazy output had empty parts](lazy-output-had-empty-parts.md)
 - [A lazy output ignored the separator that its task had set](lazy-output-ignores-a-tasks-separator.md)
+- [Leads about the client](leads-about-the-client.md)
 - [A mapper was told the decoded length of its compressed file](length-of-a-compressed-split.md)
 - [One liar exhausted a coordinator's heap](liar-fills-the-heap.md)
 - [A liar could have the stripes cut from a few lines](liar-shrank-the-sample.md)
@@ -253,8 +261,10 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A rebuild from backups did not wait for the one current store](rebuild-from-backups.md)
 - [A rebuild with a former federation's file forgot names](rebuild-with-a-former-file.md)
 - [A Hadoop driver found the receipt among its output](receipt-among-a-drivers-output.md)
+- [`refill` called a damaged correction intact](refill-called-a-rotten-correction-intact.md)
 - [Refill called a whole copy lacking](refill-called-a-whole-copy-lacking.md)
 - [`dataset refill` skipped datasets that the site had lost](refill-skipped-lost-datasets.md)
+- [A site forgot what a failed refill had found](refills-findings-were-not-kept.md)
 - [A `hadoop` command that was refused had bound its input](refused-driver-bound-its-input.md)
 - [A refused job could be bound later](refused-job-offered-again.md)
 - [A refused priority exited as if there were no answer](refused-priority-exited-as-no-answer.md)
@@ -272,6 +282,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A repeated `adopt` was called a bad request](repeated-adopt-was-refused.md)
 - [Replicas on a dead DataNode counted for `ready`](replicas-on-a-dead-datanode.md)
 - [A reserved word as a name or a pattern let a stage fail unseen](reserved-word-hid-a-stage.md)
+- [A restore in place went unnoticed](restore-in-place-went-unnoticed.md)
 - [A job that resumed had forgotten its peers' claims](resumed-job-forgot-claims.md)
 - [Every retry left a shuffle on the disk](retries-left-their-shuffles.md)
 - [Retries that the coordinator never saw](retries-that-the-coordinator-never-saw.md)
@@ -349,6 +360,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A command that made many files crawled](trace-was-read-in-quadratic-time.md)
 - [Transfers ignored the timeout](transfers-ignored-the-timeout.md)
 - [`try` left out a link whose target was away](try-skipped-a-broken-link.md)
+- [Two sites with one store counted one disk as two copies](two-sites-shared-a-store.md)
 - [A file that was delivered again with other bytes counted as a copy](unread-redelivery-counted-as-a-copy.md)
 - [A file that the site could not read counted as a copy](unreadable-input-counted-as-a-copy.md)
 - [A task went on without a file that was not shipped](unshipped-files.md)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.acceptance.harness.Checkout;
 import io.quorate.acceptance.harness.Lab;
+import io.quorate.acceptance.harness.Tools;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -42,8 +43,7 @@ class BadNightIT {
         environment.put("PATH", Checkout.ROOT + File.pathSeparator + System.getenv("PATH"));
         environment.put("QUORATE_HOME", lab.home().toString());
         environment.put("QUORATE_NO_BUILD", "1");
-        Process process =
-                script.redirectErrorStream(true).redirectOutput(log.toFile()).start();
+        Process process = Tools.start(script.redirectErrorStream(true).redirectOutput(log.toFile()));
         try {
             assertThat(process.waitFor()).as(() -> Lab.read(log)).isZero();
         } finally {

@@ -259,8 +259,7 @@ class ConsoleIT {
                         "QUORATE_NO_BUILD",
                         "1"));
         Path log = lab.file("settle-night.log");
-        Process process =
-                script.redirectErrorStream(true).redirectOutput(log.toFile()).start();
+        Process process = Tools.start(script.redirectErrorStream(true).redirectOutput(log.toFile()));
         assertThat(process.waitFor()).as(() -> Lab.read(log)).isEqualTo(exitCode);
         return Lab.read(log);
     }

@@ -10,6 +10,7 @@ import io.quorate.acceptance.harness.Command;
 import io.quorate.acceptance.harness.Finished;
 import io.quorate.acceptance.harness.JobJar;
 import io.quorate.acceptance.harness.Lab;
+import io.quorate.acceptance.harness.Tools;
 import io.quorate.acceptance.jobs.Gated;
 import io.quorate.acceptance.jobs.Quitting;
 import io.quorate.acceptance.jobs.Tariff;
@@ -149,7 +150,7 @@ class JobsIT {
         formerRelease
                 .command()
                 .addAll(List.of(command.replace(" @ ", " " + formerJar + " ").split(" ", -1)));
-        Process first = formerRelease.start();
+        Process first = Tools.start(formerRelease);
         String said = new String(first.getInputStream().readAllBytes(), UTF_8);
         assertThat(first.waitFor()).as(said).isZero();
         return formerJar;

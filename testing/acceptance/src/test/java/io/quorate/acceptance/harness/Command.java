@@ -27,16 +27,15 @@ public final class Command {
         try {
             out = Files.createTempFile(transcripts, words.get(0) + "-", ".out");
             err = Path.of(out.toString().replaceFirst("out$", "err"));
-            // Linux shares the processors among sessions, and each process of a lab has one. See journal/test-tiers.md.
             ProcessBuilder builder = new ProcessBuilder(
-                            "setsid", Checkout.ROOT.resolve("quorate").toString())
+                            Checkout.ROOT.resolve("quorate").toString())
                     .directory(workingFolder.toFile())
                     .redirectOutput(out.toFile())
                     .redirectError(err.toFile());
             builder.command().addAll(words);
             builder.environment().putAll(Map.of("QUORATE_HOME", home.toString(), "QUORATE_NO_BUILD", "1"));
             builder.environment().putAll(environment);
-            process = builder.start();
+            process = Tools.start(builder);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

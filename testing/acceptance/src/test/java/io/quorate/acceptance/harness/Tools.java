@@ -11,6 +11,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -63,10 +64,22 @@ public final class Tools {
         return found.orElseThrow();
     }
 
+    /** In a session of its own: Linux shares the processors among sessions, and each process of a lab has one. See journal/test-tiers.md. */
+    public static Process start(ProcessBuilder program) throws IOException {
+        List<String> words = program.command();
+        try {
+            return program.command(
+                            Stream.concat(Stream.of("setsid"), words.stream()).toList())
+                    .start();
+        } finally {
+            program.command(words);
+        }
+    }
+
     /** Returns all that the program printed, and fails unless it exits 0. */
     @CanIgnoreReturnValue
     public static String run(ProcessBuilder program) throws IOException, InterruptedException {
-        Process process = program.redirectErrorStream(true).start();
+        Process process = start(program.redirectErrorStream(true));
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);
         assertThat(process.waitFor())
                 .as("%s printed %s", program.command(), output)
