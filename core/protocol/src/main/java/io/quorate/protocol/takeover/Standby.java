@@ -136,7 +136,10 @@ public final class Standby {
         milestones.takenOver(suspicion.sign());
         incidents.takeover(self, suspicion.describe(replicas.describeAbsences(suspicion.suspects())));
         if (mayBlame) {
-            suspicion.suspects().forEach(suspect -> incidents.demerit(suspect, "had to be replaced"));
+            // A site that is only quiet may have paused for a moment.
+            suspicion.suspects().stream()
+                    .filter(suspect -> suspicion.sign() != Suspicion.Sign.ABSENCE || replicas.isAbsent(suspect))
+                    .forEach(suspect -> incidents.demerit(suspect, "had to be replaced"));
         }
     }
 

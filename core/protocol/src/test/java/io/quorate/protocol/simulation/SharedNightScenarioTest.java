@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a fault costs when all four sites share a job, so that a takeover reads no input. Times are simulated. */
 class SharedNightScenarioTest {
@@ -143,6 +144,29 @@ class SharedNightScenarioTest {
         FakeJob job =
                 scenario.submit(scenario.stripedJob("night", 6, List.of(2, 1)).taking(50));
         pauseA(scenario, 10, 3_000);
+
+        assertNoExtraWork(scenario, job);
+    }
+
+    @Test
+    void aSiteThatIsReplacedDuringAShortPauseGetsNoDemerit() {
+        Scenario scenario = Setting.STANDARD.newScenario(Sharing.FOUR_OWNERS);
+        FakeJob job = scenario.submit(Setting.STANDARD.job(scenario, Sharing.FOUR_OWNERS));
+        pauseA(scenario, job.stripes().tasks() / 2 - 1, 700);
+        scenario.awaitCommit(job);
+
+        assertThat(SITES).anyMatch(site -> scenario.explanation(site, job).contains("site a has gone quiet"));
+        assertThat(SITES).flatMap(scenario::distrustedBy).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "until it ends, a pause looks like the loss of the site, for which a short night does not wait",
+            withExceptions = AssertionError.class)
+    void aShortPauseAtTheEndStartsNoStandby() {
+        Scenario scenario = Setting.STANDARD.newScenario(Sharing.FOUR_OWNERS);
+        FakeJob job = scenario.submit(Setting.STANDARD.job(scenario, Sharing.FOUR_OWNERS));
+        pauseA(scenario, job.stripes().tasks() / 2 - 1, 700);
 
         assertNoExtraWork(scenario, job);
     }
