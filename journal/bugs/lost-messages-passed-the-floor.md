@@ -36,4 +36,5 @@ The rest is votes that were lost or that a new disk lacks, and messages about di
 
 ## The tests
 
-`TrafficScenarioTest` has the seeds.
+`TrafficScenarioTest` has the first two seeds, which pass. It also has 711122 and `--wide 706521`, which still exceed the floor, and are expected to fail.
+Seed 701236 now keeps to it: plain, and with a queue, replaced disks, wide jobs, little memory or guessing liars.

@@ -40,3 +40,12 @@ let a lasting error on the other be voted for. Late is better than wrong, so `aL
 If both sites have two machines that each repeat their own result, neither site knows which is right. Once the tries are used up, the peer's next pledge looks exactly like a liar's next guess
 at the lasting error. Any fixed number of tries can be used up by a long enough history, and tries that renew would let a liar find the error in time. So the job stalls, with a reason.
 Mending or removing one bad machine ends the stall.
+
+These ways out were weighed by reading, and none was built:
+
+| Way out | Why not |
+|---|---|
+| Renew the tries after a wait, or when the peer says that its result has recurred | A liar can wait, and say so. Each new try is a guess at the lasting error |
+| Vote for both of the site's steady results | A liar can test any number of guesses against a seal |
+| Let a third site compare the two sites' results | The third site may be the liar, and test guesses against what it is given |
+| Judge the machines by a task that is agreed | A fault may spoil only the stuck task, so this ends only some of the stalls. It gives no guess, and is the one worth building |

@@ -27,3 +27,6 @@ We did not start a standby instead: every job with one long task would then run 
 
 One new event from the engine, and one bit in a site's claims. A correct job is shown as stalled while its only running tasks neither read, write nor report progress for two minutes, or while one task
 runs for over three hours. Like any stalled job, it then gives its place in the queue to the next.
+
+`StandstillScenarioTest.norIsOneOfOverThreeHours` shows the long task, and is expected to fail. Two sites that hang and claim to work send the same messages, and a job beyond f must get a reason, so any limit leaves a task that is too long.
+The two minutes could be mended by counting a task's processor time as work, at the price of a later reason for an endless loop. That has not been built, and has no test.

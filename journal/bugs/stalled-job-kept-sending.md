@@ -39,3 +39,13 @@ showed no gap. The checksum shows it, and a site now asks again.
 The protocol's version is 5. Each heartbeat is 10 bytes longer, and each message of the voting and the register is checksummed at both ends. After a long stall on wrong results,
 a mended site needs a second probe: 30 s more, or a minute if one of its two machines is still bad. While sites that hear each other lose messages, they repeat them twice a minute without end, as they must to notice the repair.
 So they do for a job that is not yet bound, for as long as its client keeps asking. A site whose store fails every read and write fetches the job's code anew twice a minute; code is outside the bound.
+
+## What remains
+
+| Simulated stall | Bytes an hour, without end | Expected to fail, in `TrafficScenarioTest` |
+|---|---|---|
+| Two sites are dark, and the client keeps asking for its unbound job | 98,640 | `aJobThatCannotBeBoundFallsQuietWhileItsClientAsks` |
+| Heartbeats arrive, but no message of the register | Enough to pass a floor of 278 KB within four hours | `aJobFallsQuietWhileTheRegistersMessagesAreLost` |
+| Heartbeats arrive, but no message of the voting | 37,440 | |
+
+A network may lose any number of messages, so a job that must end cannot bound its repeats. The first row has no such excuse, and no fix has been tried.

@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every job that stands still says why, and one that is only slow does not. */
 class StandstillScenarioTest {
@@ -108,6 +109,18 @@ class StandstillScenarioTest {
 
         assertRunsWithoutAReason(scenario.submit(scenario.job("night")));
         assertThat(scenario.tasksRunAt("c")).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "sites that falsely claim to work send the same messages",
+            withExceptions = AssertionError.class)
+    void norIsOneOfOverThreeHours() {
+        scenario.world
+                .nodes()
+                .forEach(node -> node.engine().taskMillis = (open, task) -> task == 0 ? 185 * MINUTE_MILLIS : 1_000);
+
+        assertRunsWithoutAReason(scenario.submit(scenario.job("night")));
     }
 
     /** Nobody works while the standby waits for its allowance of eight minutes. */

@@ -3,6 +3,7 @@ package io.quorate.protocol.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.protocol.model.TrafficBound;
+import io.quorate.protocol.wire.PeerMessage;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -124,12 +125,8 @@ class TrafficScenarioTest {
         Scenario scenario = new Scenario(World.Shape.of(1, 2), 1);
         FakeJob job = scenario.stripedJob("night", 16, List.of(1)).writing(100, 100);
         scenario.submit(job.nondeterministicAt(0));
-        scenario.pass(HOUR_MILLIS / 3);
-        long before = scenario.world.oracle().traffic().bytesOf(job.id());
 
-        scenario.pass(HOUR_MILLIS / 6);
-
-        assertThat(scenario.world.oracle().traffic().bytesOf(job.id()) - before).isLessThan(5_000);
+        assertFallsQuiet(scenario, job);
     }
 
     /** The oracle objects as soon as the bound is passed. */
@@ -175,6 +172,53 @@ class TrafficScenarioTest {
             node.engine().forgetEverything();
             node.start();
         }
+    }
+
+    /** In this seed nearly half of all messages are lost, and disks are replaced. */
+    @Test
+    @ExpectedToFail(value = "each vote that is lost must be sent again", withExceptions = AssertionError.class)
+    void aSmallJobKeepsToTheFloorWhileHalfOfAllMessagesAreLost() {
+        new SeededRun(711_122).run();
+    }
+
+    @Test
+    @ExpectedToFail(value = "each fault has votes sent again", withExceptions = AssertionError.class)
+    void aSmallJobKeepsToTheFloorThroughALongSeriesOfFaults() {
+        new SeededRun(706_521).withWideJobs().run();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only a repeat shows that messages get through again",
+            withExceptions = AssertionError.class)
+    void aJobFallsQuietWhileTheRegistersMessagesAreLost() {
+        Scenario scenario = new Scenario();
+        FakeJob job = scenario.submit(scenario.job("night").writing(1_000, 1_000));
+        scenario.awaitAttempts("a", 18);
+        scenario.world.network().lossByKind.put(PeerMessage.KindCase.REGISTER, 1.0);
+
+        assertFallsQuiet(scenario, job);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "sites repeat their votes while the client repeats its request",
+            withExceptions = AssertionError.class)
+    void aJobThatCannotBeBoundFallsQuietWhileItsClientAsks() {
+        Scenario scenario = new Scenario();
+        List.of("c", "d").forEach(site -> scenario.world.network().cut(scenario.site(site)));
+        FakeJob job = scenario.submit(scenario.job("night").writing(1_000, 1_000));
+
+        assertFallsQuiet(scenario, job);
+    }
+
+    private static void assertFallsQuiet(Scenario scenario, FakeJob job) {
+        scenario.pass(HOUR_MILLIS / 3);
+        long before = scenario.world.oracle().traffic().bytesOf(job.id());
+
+        scenario.pass(HOUR_MILLIS / 6);
+
+        assertThat(scenario.world.oracle().traffic().bytesOf(job.id()) - before).isLessThan(5_000);
     }
 
     private static void assertUnderOnePercent(Scenario scenario, FakeJob job) {
