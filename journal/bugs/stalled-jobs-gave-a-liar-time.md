@@ -21,7 +21,6 @@ A job no longer counts once it has stalled with every standby running. One that 
 
 Nothing without faults, where no standby runs.
 
-## What remains
+## What remained
 
-Jobs that all wait for the same liar still slow each other's clocks: twelve tiny ones take 96 s. A correct site that runs them in another order than its peer looks the same,
-so a shorter wait would start standbys without a fault. `StandbyScenarioTest.aLiarHoldsUpManyTinyJobsNoLongerThanOne` shows it.
+Jobs that all waited for the same liar still slowed each other's clocks. [That was mended later](allowances-added-up.md).

@@ -147,7 +147,7 @@ public final class JobManager {
         return (int) open.entrySet().stream()
                 .filter(each -> !each.getKey().equals(jobId) && !stalled.contains(each.getKey()))
                 .filter(each -> !job.outranks(queue.find(each.getKey()).orElseThrow()))
-                .filter(each -> each.getValue().isActiveAt(name))
+                .filter(each -> each.getValue().mayOccupy(name))
                 .count();
     }
 
@@ -203,6 +203,10 @@ public final class JobManager {
     /** Those that are bound and have no outcome. */
     public int count() {
         return queue.ids().size();
+    }
+
+    public long countWithDeadline() {
+        return queue.countWithDeadline();
     }
 
     /** The heap that their specifications take. */

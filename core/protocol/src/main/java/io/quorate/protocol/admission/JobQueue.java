@@ -94,6 +94,12 @@ final class JobQueue {
         return jobs.keySet();
     }
 
+    long countWithDeadline() {
+        return jobs.values().stream()
+                .filter(job -> job.bound().deadlineMillis() != 0)
+                .count();
+    }
+
     Optional<QueuedJob> find(String jobId) {
         return Optional.ofNullable(jobs.get(jobId));
     }

@@ -39,4 +39,9 @@ public record LagAllowance(long leastMillis, long extraMillis) {
     public long longestMillisAfter(long runMillis) {
         return extraMillis + (long) (runMillis * LONGEST_SHARE);
     }
+
+    /** Without the extra time. That is for a site's start and pauses, which all its jobs sit out together. */
+    public static long slowestRunBeside(long runMillis) {
+        return runMillis + (long) (runMillis * LONGEST_SHARE);
+    }
 }

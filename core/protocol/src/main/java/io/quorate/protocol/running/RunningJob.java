@@ -441,9 +441,9 @@ public final class RunningJob {
                 && (engine.isOpened() || site.host().cannotServe(job.id()).isEmpty());
     }
 
-    public boolean isActiveAt(String name) {
-        return stripes.stream()
-                .anyMatch(stripe -> stripe.standby().job().active().contains(name));
+    /** Whether this job excuses the site's lag in others. */
+    public boolean mayOccupy(String name) {
+        return takeovers.mayOccupy(name);
     }
 
     public long pendingBytesOf(String peer) {

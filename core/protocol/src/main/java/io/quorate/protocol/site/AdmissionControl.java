@@ -27,7 +27,10 @@ final class AdmissionControl {
 
     private static final String LARGER_HEAP = "give every coordinator a larger heap (QUORATE_SITE_OPTIONS=-Xmx4g)";
 
-    private record Hold(long untilMillis, long specificationBytes) {}
+    /** So many jobs with a deadline take no place in the queue. Any further ones do, or the queue would have no bound. */
+    private static final int MAX_JOBS_WITHOUT_A_PLACE = 32;
+
+    private record Hold(long untilMillis, long specificationBytes, boolean hasDeadline) {}
 
     private final QueueLimits limits;
     private final JobManager jobs;
@@ -80,10 +83,11 @@ final class AdmissionControl {
     private Optional<SiteCore.Answer> holdJob(String name, SubmitJob job, long nowMillis) {
         holds.entrySet()
                 .removeIf(held -> nowMillis > held.getValue().untilMillis() || register.isDecided(held.getKey()));
-        if (!holds.containsKey(name) && jobs.count() + holds.size() >= limitFor(job, limits.capacity())) {
+        Hold hold = new Hold(
+                nowMillis + HOLD_MILLIS, Requests.heapBytesOf(job.getSpecification()), job.getDeadlineMillis() != 0);
+        if (!holds.containsKey(name) && placesTakenWith(hold) > limitFor(job, limits.capacity())) {
             return queueIsFull(limits.capacity() + " jobs that have not ended");
         }
-        Hold hold = new Hold(nowMillis + HOLD_MILLIS, Requests.heapBytesOf(job.getSpecification()));
         long othersBytes = holds.entrySet().stream()
                 .filter(held -> !held.getKey().equals(name))
                 .mapToLong(held -> held.getValue().specificationBytes())
@@ -94,6 +98,13 @@ final class AdmissionControl {
         }
         holds.put(name, hold);
         return Optional.empty();
+    }
+
+    private long placesTakenWith(Hold next) {
+        long withDeadline = jobs.countWithDeadline()
+                + holds.values().stream().filter(Hold::hasDeadline).count()
+                + (next.hasDeadline() ? 1 : 0);
+        return jobs.count() + holds.size() + 1L - Math.min(withDeadline, MAX_JOBS_WITHOUT_A_PLACE);
     }
 
     /** A high priority has an eighth more, so that lower jobs cannot keep it out by filling the queue. */

@@ -49,7 +49,7 @@ public final class Takeovers {
     /** The longest that any heartbeat was overdue during this job, and then came. */
     private long longestDelayMillis;
 
-    /** @param jobsAt the number of other running jobs in which a site is active */
+    /** @param jobsAt the number of other running jobs that may occupy a site */
     public Takeovers(VotingContext site, JobClock clock, List<Standby> stripes, ToIntFunction<String> jobsAt) {
         context = site.context();
         detector = site.detector();
@@ -71,12 +71,16 @@ public final class Takeovers {
                 && clock.negligibleMillis() < 2 * context.timing().heartbeatMillis();
     }
 
+    public boolean mayOccupy(String site) {
+        return watchdog.mayOccupy(site);
+    }
+
     public void advance() {
+        watchdog.advance();
         List<Standby> waiting = stripes.stream().filter(Standby::isStandingBy).toList();
         if (waiting.isEmpty()) {
             return;
         }
-        watchdog.advance();
         context.peers().forEach(this::watchHeartbeats);
         boolean hasOwnWork = stripes.stream().anyMatch(Standby::hasOwnWork);
         waiting.forEach(stripe -> stripe.breakTies(stripe.orderWithout(isFaulty(stripe)), hasOwnWork));

@@ -1,14 +1,11 @@
 package io.quorate.protocol.takeover;
 
-import com.google.common.collect.HashBasedTable;
-import com.google.common.collect.Table;
 import io.quorate.protocol.job.BoundStripe;
 import io.quorate.protocol.job.JobClock;
 import io.quorate.protocol.job.LagAllowance;
 import io.quorate.protocol.model.StageGraph;
 import io.quorate.protocol.wire.JobProgress;
 import java.util.List;
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.ToIntFunction;
@@ -23,13 +20,13 @@ import java.util.function.ToIntFunction;
  * votes keep coming and nothing is disputed, the standby waits longer, until 158 s at most.
  *
  * <p>A site that is active in other jobs, which have neither stalled nor a lower priority, is timed by a slower clock: with two jobs, at half speed.
+ * That clock speeds up as they end, though a slower site reaches each job later than the one before. So a stripe must be overdue by the plain clock too.
+ * A job slows no other once the site has had one and a half run times for it, by both. Jobs that wait for the same site
+ * so spend the fixed parts of their allowances together, and not one after another.
  */
 final class Watchdog {
-    private static final long NEVER = Long.MAX_VALUE >> 16;
-
     private static final class Watch {
-        double workedMillis;
-        double redoingMillis;
+        boolean hasHadItsTime;
         long attempts;
         long attemptAtMillis;
         long idleSinceMillis;
@@ -40,8 +37,8 @@ final class Watchdog {
     private final List<Standby> stripes;
     private final ToIntFunction<String> jobsAt;
     private final SortedMap<String, Watch> watches = new TreeMap<>();
-    /** By stripe and site. */
-    private final Table<Integer, String, Long> runMillis = HashBasedTable.create();
+    private final RunTimer slowed;
+    private final RunTimer plain;
 
     private long advancedAtMillis;
     private long longestGapMillis;
@@ -51,6 +48,8 @@ final class Watchdog {
         this.allowance = allowance;
         this.stripes = stripes;
         this.jobsAt = jobsAt;
+        slowed = new RunTimer(stripes);
+        plain = new RunTimer(stripes);
         stripes.get(0).job().order().forEach(site -> watches.put(site, new Watch()));
     }
 
@@ -60,28 +59,24 @@ final class Watchdog {
             advancedAtMillis = clock.millis();
             watches.forEach((site, watch) -> {
                 int load = 1 + jobsAt.applyAsInt(site);
-                watchRuns(site, watch, (double) stepMillis / load);
+                slowed.advance(site, (double) stepMillis / load);
+                plain.advance(site, (double) stepMillis);
                 watchTasks(site, watch, load);
             });
+            long slowedMillis = LagAllowance.slowestRunBeside(slowed.jobMillis());
+            long plainMillis = LagAllowance.slowestRunBeside(plain.jobMillis());
+            // A standby shares its cores among the jobs too, and the next standby waits by these clocks.
+            boolean isHelped =
+                    stripes.stream().anyMatch(each -> !each.progress().hasEnded() && each.isHelpUnderWay());
+            watches.forEach((site, watch) -> watch.hasHadItsTime =
+                    !isHelped && slowed.hasPassed(site, slowedMillis) && plain.hasPassed(site, plainMillis));
         }
     }
 
-    private void watchRuns(String site, Watch watch, double workedMillis) {
-        watch.workedMillis += workedMillis;
-        boolean isRedoing = false;
-        for (Standby stripe : stripes) {
-            JobProgress claim = stripe.replicas().claimOf(site);
-            isRedoing |= claim.getRedoing();
-            if (!stripe.replicas().hasRun(site)) {
-                runMillis.remove(stripe.job().stripe(), site);
-            } else if (!runMillis.contains(stripe.job().stripe(), site)) {
-                // A standby's run is timed from its takeover, or each standby's wait would multiply the next one's.
-                long idleMillis = stripe.replicas().runningSinceMillis(site).orElse(0L);
-                long millis = (long) (watch.workedMillis - watch.redoingMillis) - idleMillis;
-                runMillis.put(stripe.job().stripe(), site, Math.max(0, millis));
-            }
-        }
-        watch.redoingMillis += isRedoing ? workedMillis : 0;
+    /** Whether the site is active in this job, and may still need its cores for it. */
+    boolean mayOccupy(String site) {
+        return stripes.stream().anyMatch(stripe -> stripe.job().active().contains(site))
+                && !watches.get(site).hasHadItsTime;
     }
 
     /** A site is excused while it keeps up in any stripe, since its other stripes may be waiting for that one. */
@@ -151,17 +146,16 @@ final class Watchdog {
                                 && (ahead.contains(site)
                                         || replicas.claimOf(site).getRunning())))
                 .toList();
-        int rank = before.size() - job.replicas() + 1;
-        long longest = runMillisOf(stripe, before, rank).orElse(NEVER);
-        for (Standby other : stripes) {
-            long unclaimed = other.progress().hasEnded() ? 0 : NEVER;
-            longest = Math.max(
-                    longest, runMillisOf(other, other.job().active(), 1).orElse(unclaimed));
-        }
+        return isOverdueBy(slowed, stripe, before) && isOverdueBy(plain, stripe, before);
+    }
+
+    private boolean isOverdueBy(RunTimer timer, Standby stripe, List<String> before) {
+        int rank = before.size() - stripe.job().replicas() + 1;
+        long longest = timer.jobMillis(stripe, before, rank);
         long allowanceMillis = allowance.millisAfter(longest);
         long dueMillis = rank * (longest + allowanceMillis)
                 + (doVotesKeepComing() ? allowance.longestMillisAfter(longest) - allowanceMillis : 0);
-        return before.stream().allMatch(site -> watches.get(site).workedMillis > dueMillis);
+        return before.stream().allMatch(site -> timer.hasPassed(site, dueMillis));
     }
 
     /** Then no digest differs or is missing, and a site is only slow. Redone tasks have used up the time for that. */
@@ -170,13 +164,5 @@ final class Watchdog {
         return stripes.stream().noneMatch(Standby::isContested)
                 && stripes.stream()
                         .anyMatch(each -> clock.millis() - each.progress().votedAtMillis() < pauseMillis);
-    }
-
-    private Optional<Long> runMillisOf(Standby stripe, List<String> sites, int rank) {
-        return sites.stream()
-                .flatMap(site -> Optional.ofNullable(runMillis.get(stripe.job().stripe(), site)).stream())
-                .sorted()
-                .skip(rank - 1)
-                .findFirst();
     }
 }

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.quorate.protocol.admission.QueueLimits;
 import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.site.SiteCore;
 import io.quorate.protocol.wire.JobBinding;
 import io.quorate.protocol.wire.JobView;
@@ -109,6 +110,42 @@ class HousekeepingScenarioTest {
                         answer -> assertThat(answer.reason()).contains("queue is full"));
         assertThat(offer(first)).isInstanceOf(SiteCore.Taken.class);
         scenario.run(third);
+    }
+
+    @Test
+    void aJobWithADeadlineRunsThoughTheQueueIsFull() {
+        limit(scenario, 1, 1);
+        FakeJob first =
+                scenario.submit(scenario.job("first").withPriority(Priority.LOW).taking(100_000));
+        scenario.submit(scenario.job("second").withPriority(Priority.LOW));
+        scenario.pass(1_000);
+
+        assertThat(scenario.run(scenario.job("urgent").withDeadline(30_000))).isLessThan(30_000);
+        assertThat(scenario.hasEnded(first)).isFalse();
+        assertThat(offer(scenario.job("third"))).isInstanceOf(SiteCore.NotYet.class);
+    }
+
+    @Test
+    void jobsWithADeadlineHaveABoundAndKeepNoHighJobOut() {
+        limit(scenario, 1, 1);
+        scenario.world.nodes().forEach(Node::detachEngine);
+        IntStream.range(0, 31)
+                .forEach(number ->
+                        scenario.submit(scenario.job("bound-" + number).withDeadline(30_000)));
+        scenario.pass(5_000);
+
+        List<FakeJob> last = List.of(
+                scenario.job("last-extra").withDeadline(30_000),
+                scenario.job("plain"),
+                scenario.job("as-if-plain").withDeadline(30_000));
+        last.forEach(job -> assertThat(offer(job)).isInstanceOf(SiteCore.Taken.class));
+        assertThat(offer(scenario.job("too-many").withDeadline(30_000))).isInstanceOf(SiteCore.NotYet.class);
+
+        last.forEach(scenario::submit);
+        scenario.pass(2_000);
+        scenario.submit(scenario.job("night").withPriority(Priority.HIGH));
+        scenario.pass(2_000);
+        assertThat(scenario.world.oracle().valueOf(Names.JOB + "night")).isPresent();
     }
 
     @Test

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the takeover rules promise, in a sample of the cases that {@link TakeoverTable} sweeps. Times are simulated. */
 class StandbyScenarioTest {
@@ -155,9 +154,6 @@ class StandbyScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a site that is active in many jobs gets the least allowance once for each",
-            withExceptions = AssertionError.class)
     void aLiarHoldsUpManyTinyJobsNoLongerThanOne() {
         Scenario scenario = new Scenario();
         scenario.site("b").turnByzantine().withheld.addAll(List.of(Liar.Withheld.STATEMENTS, Liar.Withheld.REGISTER));
