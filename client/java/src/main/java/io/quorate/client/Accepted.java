@@ -7,6 +7,6 @@ import java.util.List;
  * The job's ID is bound to the submitted specification.
  *
  * @param job the bound request; its options are those of whichever submission came first
- * @param repeated the ID was seen to be bound already, so nothing was sent
+ * @param repeated another submission has bound the ID
  */
 public record Accepted(SubmitJob job, boolean repeated, List<String> warnings) {}

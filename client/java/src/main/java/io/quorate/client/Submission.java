@@ -51,6 +51,7 @@ final class Submission {
     private final Optional<Deadline> callersDeadline;
     private final Deadline deadline;
     private final List<String> warnings = new ArrayList<>();
+    private final List<SubmitJob> offered = new ArrayList<>();
     private final Set<String> uploading = ConcurrentHashMap.newKeySet();
 
     Submission(
@@ -129,7 +130,7 @@ final class Submission {
             }
             requireSame(winner, program);
             SitesReport.of(sites.federation(), views.replies()).javaWarning().ifPresent(warnings::add);
-            return new Accepted(jobIn(winner), false, List.copyOf(warnings));
+            return new Accepted(jobIn(winner), !offered.contains(jobIn(winner)), List.copyOf(warnings));
         }
     }
 
@@ -300,9 +301,12 @@ final class Submission {
             QuorumCall<Set<ByteString>> missing,
             OfferCheck early) {
         boolean asOperator = Priority.of(job.getPriority()).role() == ClientRole.OPERATE;
+        SubmitJob dated =
+                job.toBuilder().setSubmittedAtMillis(System.currentTimeMillis()).build();
+        offered.add(dated);
         Signed signed = signer.sign(Request.newBuilder()
                 .setAsOperator(asOperator)
-                .setSubmitJob(job.toBuilder().setSubmittedAtMillis(System.currentTimeMillis()))
+                .setSubmitJob(dated)
                 .build());
         Proposal proposal = Proposal.newBuilder()
                 .setName(Names.JOB + request.id)

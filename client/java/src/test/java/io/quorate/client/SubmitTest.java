@@ -223,6 +223,21 @@ class SubmitTest extends WithFakeSites {
     }
 
     @Test
+    void aRepeatWhoseQuickLookMissedTheBindingLearnsOfItFromItsOffer() {
+        federation.client().submit(request("second"), AMPLE);
+        Proposal first = federation.register.remove("job/second");
+        for (FakeSite site : federation.sites.values()) {
+            site.download = (bytes, out) -> {
+                federation.register.put(first.getName(), first);
+                FakeSite.stream(List.of(FakeSite.piece(bytes)), out);
+            };
+        }
+
+        assertThat(federation.client().submit(request("second"), AMPLE).repeated())
+                .isTrue();
+    }
+
+    @Test
     void aMistakeLeavesTheIdFree() {
         Map<String, JobRequest> mistakes = Map.of(
                 "is not a jar", JobRequest.of("new", "night", new JobCode(input.resolve("lines"), "Job")),
