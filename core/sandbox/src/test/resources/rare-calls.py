@@ -59,6 +59,13 @@ def blocked_signal():
     return signal.sigtimedwait([signal.SIGWINCH], 60) and reads_that_signal(60)
 
 
+def read_after_unblocking():
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGWINCH])
+    descriptor = LIBC.signalfd(-1, (ctypes.c_ulong * 16)(1 << signal.SIGWINCH - 1), 0)
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGWINCH])
+    return not select.select([descriptor], [], [], 10)[0]
+
+
 def timer_with_another_signal():
     threading.Thread(target=time.sleep, args=[60], daemon=True).start()
     timer = ctypes.c_void_p()

@@ -43,6 +43,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No bank drops out of a night unnoticed. The files are named by their numbers. */
 class InvalidFilesTest {
@@ -131,6 +132,17 @@ class InvalidFilesTest {
                         .isInstanceOf(JobFailure.class)
                         .hasMessageContaining("compressed data");
             }
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "the file then has only valid lines", withExceptions = AssertionError.class)
+    void soDoesOneThatALineFeedFollows() throws Exception {
+        for (String payment : valid(60).lines().toList()) {
+            String file = valid(3).strip() + new String(gzip(payment.getBytes(ISO_8859_1)), ISO_8859_1) + "\n";
+            assertThatThrownBy(() -> run(Map.of(), 1, 5_000, ONE_STRIPE, bytes(file + valid(3))))
+                    .isInstanceOf(JobFailure.class)
+                    .hasMessageContaining("compressed data");
         }
     }
 

@@ -10,6 +10,9 @@ import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.quorate.protocol.evidence.Receipts;
+import io.quorate.protocol.wire.Counter;
+import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.StripeCounters;
 import io.quorate.transport.Busy;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -324,6 +327,23 @@ class GetTest extends WithFakeSites {
         assertThat(ResultFolder.verify(federation.verifier, result).parts()).hasSize(2);
         Files.delete(result.resolve("part-r-00001"));
         assertFails(UNVERIFIED, "part-r-00001 is missing", () -> ResultFolder.verify(federation.verifier, result));
+    }
+
+    @Test
+    @ExpectedToFail(value = "only a driver's folder gets that file", withExceptions = AssertionError.class)
+    void aLazyPartWhoseRecordsHaveNoBytesIsAFileOfADataset() {
+        Client client = federation.client();
+        client.submit(request("lazy").parameter(ResultFolder.OMIT_EMPTY_PARTS, "true"), AMPLE);
+        Counter.Builder blank = Counter.newBuilder().setName("quorate::BLANK_PART_00000");
+        federation.signedCounters = List.of(blank.setValue(1).build());
+        Proposal.Builder outcome = federation.committed("lazy", "", "other").toBuilder();
+        outcome.getCommittedBuilder().addCounters(StripeCounters.newBuilder().addAllTotals(federation.signedCounters));
+        federation.commit("lazy", "", "other");
+        federation.register.put(outcome.getName(), outcome.build());
+
+        client.datasetFromJob("parts", "lazy", AMPLE);
+
+        assertThat(client.filesOf("parts")).containsOnlyKeys("part-r-00000", "part-r-00001");
     }
 
     @Test

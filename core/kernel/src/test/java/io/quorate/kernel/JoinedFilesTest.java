@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One table of what may have been joined to a text, against mappers of lines and those that find their own records. */
 class JoinedFilesTest extends InputFixture {
@@ -118,6 +119,19 @@ class JoinedFilesTest extends InputFixture {
             table.append(String.join("\0", "DEUTDEFF", "EUR", Integer.toString(10_000 + 997 * row), "\n"));
         }
         assertThat(read(ofSplits, "a", table.toString())).isEqualTo(table.toString());
+    }
+
+    @Test
+    @ExpectedToFail(value = "its bytes are also UTF-16", withExceptions = AssertionError.class)
+    void soIsOneWhoseFieldsHaveOneCharacter() {
+        String row = String.join("\0", "A", "D", "N", "7", "B", "C", "\n");
+        assertThatCode(() -> read(ofSplits, "a", row.repeat(100))).doesNotThrowAnyException();
+    }
+
+    @Test
+    @ExpectedToFail(value = "its bytes are also UTF-16", withExceptions = AssertionError.class)
+    void soIsOneOfEvenRowsWithFewDifferentCharacters() {
+        assertThatCode(() -> read(ofSplits, "a", "1000\0\n".repeat(100))).doesNotThrowAnyException();
     }
 
     @Test

@@ -289,6 +289,7 @@ class LiveSiteTest {
         IGNORED_SIGNALS_DURING_A_WRITE_TO_A_DEVICE("python3 classes/rare-calls.py device", "7"),
         WAIT_FOR_AN_IGNORED_SIGNAL("python3 classes/rare-calls.py wait_for_that_signal", "7"),
         READ_OF_AN_IGNORED_SIGNAL("python3 classes/rare-calls.py read_of_that_signal", "7|.*called signalfd.*"),
+        OPEN_READ_AFTER_UNBLOCKING("python3 classes/rare-calls.py read_after_unblocking", "7|.*called signalfd.*"),
         WAIT_FOR_A_BLOCKED_SIGNAL("python3 classes/rare-calls.py blocked_signal", "7"),
         READ_THAT_CANNOT_GO_ON("perl least-read", "7|.*cut one of its calls short"),
         IGNORED_TIMER_BESIDE_THREADS("python3 classes/ignored-signals.py timer_ends", "7"),
@@ -381,6 +382,12 @@ class LiveSiteTest {
     @Test
     void thatTaskIsRunAgain() {
         assertThat(verdicts.get(Case.OPEN_TIMER_WITH_ANOTHER_SIGNAL.name())).contains("cut one of its calls short");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the keeper does not see a mask change", withExceptions = AssertionError.class)
+    void aTaskReadsNoIgnoredSignalThatItHasUnblocked() {
+        aTaskGivesTheMachinesAnswerOrDoesNotCount(Case.OPEN_READ_AFTER_UNBLOCKING);
     }
 
     @Test

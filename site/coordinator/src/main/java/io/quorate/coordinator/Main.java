@@ -178,7 +178,20 @@ public final class Main {
         }
     }
 
+    /** A start without room is not refused, since systemd would then never try again. */
     private static void run(SiteConfiguration site) throws IOException, InterruptedException {
+        try {
+            startAndServe(site);
+        } catch (IOException e) {
+            if (!StateFolder.isFull(site.state())) {
+                throw e;
+            }
+            System.err.println("quorate site: the disk of " + site.state() + " is full; free it: " + describe(e));
+            Runtime.getRuntime().halt(EXIT_BROKEN);
+        }
+    }
+
+    private static void startAndServe(SiteConfiguration site) throws IOException, InterruptedException {
         try (StateFolder state = StateFolder.lock(site.state())) {
             state.moveIn();
             StateCheck.requireSuccessor(site);

@@ -21,6 +21,9 @@ final class StateFolder implements AutoCloseable {
     static final String SQLITE_FOLDER = "org.sqlite.tmpdir";
     private static final long POLL_MILLIS = 20;
 
+    /** More than a start writes, since a write that has failed may have given its room back. */
+    private static final long LEAST_ROOM_BYTES = 16 << 20;
+
     private final Path folder;
     private final FileChannel lock;
 
@@ -39,6 +42,10 @@ final class StateFolder implements AutoCloseable {
                     "another coordinator is using " + folder + "; its process ID is in coordinator.pid there");
         }
         return new StateFolder(folder, lock);
+    }
+
+    static boolean isFull(Path folder) {
+        return Files.isDirectory(folder) && folder.toFile().getUsableSpace() < LEAST_ROOM_BYTES;
     }
 
     /** Sends SIGTERM to the folder's coordinator, if it has one, and returns once that and its engine are gone. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import io.quorate.coordinator.core.Journal;
+import io.quorate.prerequisites.Prerequisites;
 import io.quorate.protocol.core.Effects;
 import io.quorate.protocol.core.JournalKeys;
 import io.quorate.store.Store;
@@ -139,6 +140,29 @@ class SiteCheckTest {
         Files.createDirectories(site.state());
         federationOf("b", "other keys").write(site.state().resolve("last-federation.toml"));
         assertFails("the federation's file cannot follow from");
+    }
+
+    /** The first has no room for the process ID, the second none for SQLite's library. systemd gives up after a 2. */
+    @ParameterizedTest
+    @CsvSource({
+        "4k, filler, 1, No space left",
+        "64k, filler, 1, journal.db",
+        "64m, journal.db, 2, not a database"
+    })
+    void aStartIsRefusedForGoodOnlyIfItHadRoom(String size, String file, int exitCode, String words) throws Exception {
+        Files.createDirectories(site.state());
+        Process trial = new ProcessBuilder("sh", "-c", "unshare -Urm true").start();
+        Prerequisites.require(trial.waitFor() == 0, "a test of a full disk, since unshare makes no namespace");
+        String script = "mount -t tmpfs -o size=%s none state && seq 500 > state/%s && exec \"$@\"";
+        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+        ProcessBuilder start = new ProcessBuilder("unshare", "-Urm", "sh", "-c", script.formatted(size, file), "sh");
+        start.command().addAll(List.of(java, Main.class.getName(), "run", siteFile.toString()));
+        start.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        start.directory(folder.toFile()).redirectErrorStream(true);
+        Process process = start.start();
+
+        assertThat(process.getInputStream()).asString(UTF_8).contains("quorate site: ", words);
+        assertThat(process.waitFor()).isEqualTo(exitCode);
     }
 
     private void assertPasses() throws InterruptedException {

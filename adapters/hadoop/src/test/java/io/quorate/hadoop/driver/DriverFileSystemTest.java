@@ -295,6 +295,17 @@ class DriverFileSystemTest implements Backend {
         assertInputIsUntouched();
     }
 
+    /** A cluster has two files of that name. */
+    @Test
+    @ExpectedToFail(value = "the adapter does not see that write", withExceptions = AssertionError.class)
+    void aJavaFileDoesNotOverwriteAClosedFileOfTheDefaultFileSystem() throws IOException {
+        write(cluster, "total", "700");
+        Files.writeString(folder.resolve("total"), "100");
+        try (InputStream in = cluster.open(at("total"))) {
+            assertThat(in).hasContent("700");
+        }
+    }
+
     @Test
     void theRepeatOfAKilledDriverFindsTheFilesThatItHadClearedOrCutShort() throws IOException {
         cluster.delete(at("in"), true);

@@ -2,6 +2,7 @@ package io.quorate.protocol.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.simulation.Machine.Defect;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -36,11 +37,14 @@ class TakeoverTimingScenarioTest {
     @Test
     void aSiteThatGoesDarkHalfwayCostsOneMoreRunAndNoMoreThanASilence() {
         long faultFreeMillis = faultFreeMillis(TASK_MILLIS);
+        long startMillis = scenario.nowMillis();
         FakeJob job = scenario.submit(job(scenario, TASK_MILLIS));
         scenario.awaitAttempts("a", MAPS / 2);
         scenario.world.network().cut(scenario.site("a"));
+        long darkAfterMillis = scenario.nowMillis() - startMillis;
 
-        assertThat(scenario.awaitCommit(job)).isLessThan(2 * faultFreeMillis);
+        assertThat(scenario.awaitCommit(job))
+                .isLessThan(darkAfterMillis + Timing.DEFAULT.silenceMillis() + faultFreeMillis);
         assertThat(scenario.tasksRunAt("c")).hasSize(LAST_TASK + 1);
         assertThat(scenario.tasksRunAt("d")).isEmpty();
     }

@@ -6,6 +6,7 @@ import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.wire.Part;
 import io.quorate.protocol.wire.Purge;
 import io.quorate.protocol.wire.ReadRegisterHead;
 import io.quorate.protocol.wire.RegisterHead;
@@ -23,9 +24,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ForeignStoreTest {
     private static final ByteString OLD = ByteString.copyFromUtf8("old");
@@ -71,6 +74,24 @@ class ForeignStoreTest {
 
         swap("old", "new");
         assertThat(errorsOfCommandsBy(NEW)).containsOnly("");
+    }
+
+    @Test
+    @ExpectedToFail(value = "nothing in it names a federation", withExceptions = AssertionError.class)
+    void soIsOneThatOnlyTheFirstReleaseHasUsed() throws IOException {
+        try (Outputs.PartWriter part = store.outputs().create("night", 0)) {
+            OLD.writeTo(part);
+            var unused = part.finish(Digests.sha256(OLD));
+        }
+        Part.Builder own = Part.newBuilder().setSha256(Digests.sha256(NEW)).setLengthBytes(NEW.size());
+
+        var unused = commands.perform(StoreCommand.newBuilder()
+                .setScrub(Scrub.newBuilder().setJobId("night").addParts(own))
+                .setFederationId(NEW)
+                .setSite("north")
+                .build());
+
+        assertThat(store.outputs().list("night")).hasSize(1);
     }
 
     @ParameterizedTest
