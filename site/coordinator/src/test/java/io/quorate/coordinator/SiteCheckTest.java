@@ -144,11 +144,7 @@ class SiteCheckTest {
 
     /** The first has no room for the process ID, the second none for SQLite's library. systemd gives up after a 2. */
     @ParameterizedTest
-    @CsvSource({
-        "4k, filler, 1, No space left",
-        "64k, filler, 1, journal.db",
-        "64m, journal.db, 2, not a database"
-    })
+    @CsvSource({"4k, filler, 1, No space left", "64k, filler, 1, journal.db", "64m, journal.db, 2, not a database"})
     void aStartIsRefusedForGoodOnlyIfItHadRoom(String size, String file, int exitCode, String words) throws Exception {
         Files.createDirectories(site.state());
         Process trial = new ProcessBuilder("sh", "-c", "unshare -Urm true").start();
