@@ -44,6 +44,7 @@ class TakeoverTimingScenarioTest {
         long darkAfterMillis = scenario.nowMillis() - startMillis;
 
         assertThat(scenario.awaitCommit(job))
+                .isLessThan(2 * faultFreeMillis)
                 .isLessThan(darkAfterMillis + Timing.DEFAULT.silenceMillis() + faultFreeMillis);
         assertThat(scenario.tasksRunAt("c")).hasSize(LAST_TASK + 1);
         assertThat(scenario.tasksRunAt("d")).isEmpty();
