@@ -30,6 +30,5 @@ An older client misses those files when it verifies the folder.
 
 A job that wrote nothing could not have the output `quorate:/NAME`, since a dataset needs a file. It now gets one empty file that drivers are not shown (`HadoopIT.itMayAlsoBecomeADataset`).
 
-A text part whose records all have neither key nor value had no file, where Hadoop makes an empty one. A receipt's parts cannot tell the two apart, so the task says it in a counter, and the driver's side makes the file.
-`verify` and `get` accept a file for an omitted part if it is empty, as certified (`HadoopIT.aLazyPartMayHaveOnlyRecordsWithoutBytes`).
-`get` itself and a dataset still have no such file, nor has a driver's output if no site knows the job's counters.
+A text part whose records all have neither key nor value had no file, where Hadoop makes an empty one. A receipt's parts cannot tell the two apart, so the task says it in a counter (`HadoopIT.aLazyPartMayHaveOnlyRecordsWithoutBytes`).
+The client [reads that counter in the receipt](verify-ignored-an-empty-lazy-part.md).

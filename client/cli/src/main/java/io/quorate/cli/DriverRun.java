@@ -6,6 +6,7 @@ import io.quorate.client.QuorateException;
 import io.quorate.client.WithheldReceipts;
 import io.quorate.hadoop.launch.Backend;
 import io.quorate.hadoop.launch.Launcher;
+import io.quorate.hadoop.launch.Program;
 import io.quorate.hadoop.launch.Step;
 import java.io.Closeable;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -194,9 +196,12 @@ abstract class DriverRun implements Backend {
                 boolean unused = each.toFile().delete();
             }
         }
-        if (Files.exists(trash)) {
-            terminal.warn("the driver removed files that a cluster might have left on this disk. They are kept in "
-                    + trash + "; delete that folder if you do not need them");
+        String[] names = trash.toFile().list();
+        if (names != null) {
+            String what = Arrays.stream(names).allMatch(name -> name.startsWith(Program.COPY_IN_TRASH))
+                    ? "copies of files that the driver had open are kept in "
+                    : "the driver removed files that a cluster might have left on this disk. They are kept in ";
+            terminal.warn(what + trash + "; delete that folder if you do not need them");
         }
     }
 

@@ -69,7 +69,7 @@ record Destination(Path folder, Naming naming, Optional<WithheldReceipts> withhe
                     ? marked && ResultFolder.hasPartsOfMaps(names, outcome)
                     : naming == Naming.OF_MAPS;
             Map<ResultFile, Path> files = new LinkedHashMap<>();
-            for (ResultFile file : outcome.filesBeside(names)) {
+            for (ResultFile file : outcome.files()) {
                 files.put(
                         file,
                         FileTree.resolve(

@@ -99,11 +99,6 @@ public final class Outcome {
 
     /** The files of a download. Of a job in folders only {@link Client#get} and {@link ResultFolder#verify} learn them. */
     public List<ResultFile> files() {
-        return filesBeside(Set.of());
-    }
-
-    /** The same in a folder with these names, where an empty part that the job omits may have its file all the same. */
-    List<ResultFile> filesBeside(Set<String> names) {
         if (hasFolders()) {
             List<List<FolderFile>> byPart = proven.listing()
                     .orElseThrow(() -> new IllegalStateException("the job is in folders; get it to learn its files"))
@@ -116,12 +111,13 @@ public final class Outcome {
                     .toList();
         }
         boolean omitsEmpty = isSet(ResultFolder.OMIT_EMPTY_PARTS);
+        Set<String> counters =
+                omitsEmpty ? openCounters(List.of()).map(SortedMap::keySet).orElse(Set.of()) : Set.of();
         List<Part> parts = parts();
         return IntStream.range(0, parts.size())
                 .filter(index -> !omitsEmpty
                         || parts.get(index).getLengthBytes() > 0
-                        || names.contains(ResultFolder.partName(index))
-                        || names.contains(ResultFolder.nameOfMapsPart(index)))
+                        || counters.contains(ResultFolder.counterOfBlankPart(index)))
                 .mapToObj(index -> new ResultFile(
                         Folders.TOP,
                         index,

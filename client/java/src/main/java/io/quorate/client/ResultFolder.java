@@ -51,6 +51,11 @@ public final class ResultFolder {
         return String.format(Locale.ROOT, "part-r-%05d", index);
     }
 
+    /** A job that omits empty parts keeps the file of one for which it has this counter. */
+    static String counterOfBlankPart(int index) {
+        return String.format(Locale.ROOT, "quorate::BLANK_PART_%05d", index);
+    }
+
     static String nameOfMapsPart(int index) {
         return partName(index).replace("-r-", "-m-");
     }
@@ -115,7 +120,7 @@ public final class ResultFolder {
             Outcome outcome = readReceipt(verifier, folder, only);
             Map<String, Content> expected = new LinkedHashMap<>();
             boolean ofMaps = hasPartsOfMaps(names(folder), outcome);
-            for (ResultFile file : outcome.filesBeside(names(folder))) {
+            for (ResultFile file : outcome.files()) {
                 String path = ofMaps ? nameOfMapsPart(file.part()) : file.path();
                 if (!Files.isRegularFile(FileTree.resolve(folder, path))) {
                     throw unverified(folder, path + " is missing");

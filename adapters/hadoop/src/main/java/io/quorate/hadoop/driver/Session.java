@@ -19,6 +19,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.io.MD5Hash;
 import org.apache.hadoop.mapred.FileInputFormat;
@@ -31,7 +34,9 @@ import org.apache.hadoop.mapreduce.util.ConfigUtil;
 /** One run of a driver. Hadoop makes its plug-ins by reflection, so they find this in a static field. Thread-safe. */
 public final class Session {
     private static volatile Session current;
-    private static final ThreadLocal<Boolean> SUBMITTING = new InheritableThreadLocal<>();
+
+    /** The threads that a submit starts share its flag, which is cleared when it ends. */
+    private static final ThreadLocal<AtomicBoolean> SUBMITTING = new InheritableThreadLocal<>();
 
     final Program program;
     final Namespace namespace = new Namespace(name -> filesOf(name).isPresent());
@@ -42,6 +47,12 @@ public final class Session {
     private final Map<Path, Integer> stepsByOutput = new HashMap<>();
     private final Set<String> datasetsOfMaps = ConcurrentHashMap.newKeySet();
     private final BitSet steps = new BitSet();
+
+    /** An earlier run's jobs that this one has passed over. It is another command unless it submits them too. */
+    private final NavigableMap<Integer, Backend.Conflict> owed = new ConcurrentSkipListMap<>();
+
+    /** The last job that has read the output of one that this run skipped. Those before it are not owed. */
+    private volatile int resumedAt;
 
     /** Set while a job is tried as the successor of one that this run has skipped. */
     private Optional<Integer> skippedStep = Optional.empty();
@@ -54,8 +65,9 @@ public final class Session {
                 .toString();
         log = new UndoLog(program.trash().resolveSibling(".quorate-undo-" + MD5Hash.digest(command)));
         Trash trash = new Trash(program.trash(), log);
-        log.undo(trash);
-        disk = new SharedDisk(trash, reason -> refuseInput(new IOException(reason)));
+        Function<String, IOException> refusal = reason -> refuseInput(new IOException(reason));
+        new Undo(log, trash, refusal).run();
+        disk = new SharedDisk(trash, refusal);
     }
 
     /** The launcher calls this, once for each class loader. */
@@ -75,8 +87,10 @@ public final class Session {
         // The JVM runs its shutdown hooks from such a thread, and the driver's own go on meanwhile.
         if (Thread.getAllStackTraces().keySet().stream()
                 .anyMatch(thread -> thread.getName().matches("SIG\\w+ handler"))) {
+            disk.dropSpareCopy();
             return;
         }
+        owed.tailMap(resumedAt).values().stream().findFirst().ifPresent(backend::giveUp);
         try {
             disk.settle(ShownPaths.HERE.getRoot());
         } finally {
@@ -86,7 +100,7 @@ public final class Session {
 
     /** Whether this thread works for an input format, which may look into every file of a large input. */
     static boolean isSubmitting() {
-        return SUBMITTING.get() != null;
+        return SUBMITTING.get() != null && SUBMITTING.get().get();
     }
 
     static Session current() {
@@ -140,7 +154,9 @@ public final class Session {
         int lowest = steps.nextClearBit(1);
         steps.set(lowest);
         try {
-            return runAs(lowest, job);
+            Backend.Result result = runAs(lowest, job);
+            owed.remove(lowest);
+            return result;
         } catch (Backend.Conflict conflict) {
             for (int number = steps.nextClearBit(lowest);
                     backend.hasEarlierJob(number);
@@ -149,6 +165,10 @@ public final class Session {
                 if (result.isPresent()) {
                     steps.clear(lowest);
                     steps.set(number);
+                    owed.remove(number);
+                    for (int passed = lowest; passed < number; passed = steps.nextClearBit(passed + 1)) {
+                        owed.putIfAbsent(passed, conflict);
+                    }
                     return result.get();
                 }
             }
@@ -162,7 +182,11 @@ public final class Session {
         for (Optional<Integer> skipped : List.of(Optional.<Integer>empty(), Optional.of(number - 1))) {
             skippedStep = skipped;
             try {
-                return Optional.of(runAs(number, new JobConf(job)));
+                Backend.Result result = runAs(number, new JobConf(job));
+                if (skipped.isPresent() && number > resumedAt) {
+                    resumedAt = number;
+                }
+                return Optional.of(result);
             } catch (Backend.Conflict another) {
                 // The caller reports the first conflict.
             } finally {
@@ -173,9 +197,13 @@ public final class Session {
     }
 
     private Backend.Result runAs(int number, JobConf job) throws IOException {
-        SUBMITTING.set(true);
+        AtomicBoolean submitting = new AtomicBoolean(true);
+        SUBMITTING.set(submitting);
         try {
             Step step = new Translation(this, job).step(number);
+            if (step.output().orElse(null) instanceof Step.Folder folder) {
+                disk.jobWillWrite(folder.path());
+            }
             Backend.Result result = backend.run(step);
             if (step.output().orElse(null) instanceof Step.Folder folder) {
                 stepsByOutput.put(folder.path(), step.number());
@@ -192,6 +220,7 @@ public final class Session {
         } catch (Unsupported e) {
             throw refuse(e.getMessage());
         } finally {
+            submitting.set(false);
             SUBMITTING.remove();
         }
     }

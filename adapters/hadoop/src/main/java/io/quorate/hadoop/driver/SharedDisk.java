@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -77,7 +78,7 @@ final class SharedDisk {
         if (!mayBeHadoopsStream && Files.size(file) == 0 && OpenFiles.isBeingWritten(file)) {
             throw conflict("overwriting", Side.LOCAL, file);
         }
-        Snapshots.Snapshot snapshot = snapshots.open(file);
+        Snapshots.Snapshot snapshot = snapshots.open(file, madeFiles.contains(file));
         return new FSDataInputStream(opener.open(snapshot.copy)) {
             private boolean isClosed;
 
@@ -115,7 +116,17 @@ final class SharedDisk {
         }
     }
 
+    /** Deletes the copy that is kept only in case its file is opened again. */
+    synchronized void dropSpareCopy() throws IOException {
+        snapshots.dropSpare();
+    }
+
+    synchronized void jobWillWrite(Path folder) throws IOException {
+        trash.expect(UndoLog.Kind.OUTPUT, canonical(folder));
+    }
+
     synchronized void creates(Side side, Path file) throws IOException {
+        trash.expect(UndoLog.Kind.ADDED, canonical(file));
         owners.put(canonical(file), EnumSet.of(side));
         madeFiles.add(canonical(file));
     }
@@ -239,13 +250,15 @@ final class SharedDisk {
 
     /** Call before a file or a whole folder is deleted or replaced. */
     synchronized void removes(Side side, Path path) throws IOException {
+        List<Path> older = new ArrayList<>();
         for (Path file : ownFiles("deleting or overwriting", side, entry(path))) {
             parts.remove(file);
             owners.remove(file);
             if (!madeFiles.remove(file)) {
-                trash.put(side, file);
+                older.add(file);
             }
         }
+        trash.put(side, entry(path), older);
     }
 
     /** Call before a file is appended to or truncated. */
@@ -266,6 +279,7 @@ final class SharedDisk {
         if (!from.equals(to) && Files.isRegularFile(from) && Files.isRegularFile(to)) {
             removes(side, to);
         }
+        trash.expect(UndoLog.Kind.ADDED, to);
         if (!rename.run()) {
             return false;
         }
@@ -308,7 +322,7 @@ final class SharedDisk {
     }
 
     /** Hadoop's checksum files follow their files, and belong to nobody. */
-    private static List<Path> filesUnder(Path path) throws IOException {
+    static List<Path> filesUnder(Path path) throws IOException {
         if (!Files.exists(path, LinkOption.NOFOLLOW_LINKS)) {
             return List.of();
         }

@@ -88,7 +88,8 @@ final class Snapshots {
         this.trash = trash;
     }
 
-    Snapshot open(Path file) throws IOException {
+    /** @param isOwn whether this run has made the file, as its repeat would */
+    Snapshot open(Path file, boolean isOwn) throws IOException {
         Snapshot snapshot = watched.get(file);
         if (snapshot == null) {
             if (spare != null && spare.file.equals(file) && spare.isCurrent()) {
@@ -97,6 +98,9 @@ final class Snapshots {
             } else {
                 dropSpare();
                 snapshot = new Snapshot(file);
+            }
+            if (!isOwn) {
+                trash.setOpen(file, snapshot.copy, true);
             }
             watched.put(file, snapshot);
         }
@@ -114,6 +118,7 @@ final class Snapshots {
         if (--snapshot.readers == 0 && snapshot.equals(watched.get(snapshot.file)) && snapshot.isCurrent()) {
             dropSpare();
             spare = watched.remove(snapshot.file);
+            trash.setOpen(snapshot.file, snapshot.copy, false);
         }
     }
 
@@ -139,7 +144,7 @@ final class Snapshots {
         return fates;
     }
 
-    private void dropSpare() throws IOException {
+    void dropSpare() throws IOException {
         if (spare != null) {
             trash.deleteCopy(spare.copy);
             spare = null;

@@ -1,6 +1,7 @@
 package io.quorate.hadoop.driver;
 
 import io.quorate.hadoop.driver.SharedDisk.Side;
+import io.quorate.hadoop.launch.Program;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -22,14 +23,39 @@ final class Trash {
     private final Map<Side, NavigableMap<String, Path>> kept =
             Map.of(Side.LOCAL, new TreeMap<>(), Side.DEFAULT, new TreeMap<>());
 
+    private boolean hasRemovals;
+
     /** @param folder is made when it is first needed */
     Trash(Path folder, UndoLog log) {
         this.log = log;
         this.folder = folder;
     }
 
-    void put(Side side, Path file) throws IOException {
-        kept.get(side).putIfAbsent(file.toString(), moveIn(file));
+    /** Takes these files of a file or folder that the driver removes. */
+    void put(Side side, Path removed, List<Path> files) throws IOException {
+        if (files.isEmpty()) {
+            return;
+        }
+        makeFolder();
+        log.note(UndoLog.Kind.REMOVED, removed);
+        hasRemovals = true;
+        for (Path file : files) {
+            Path place = placeFor(file);
+            log.note(UndoLog.Kind.MOVED, file, place);
+            kept.get(side).putIfAbsent(file.toString(), Files.move(file, place));
+        }
+    }
+
+    /** Call before something comes to the path, where it may take the place of what was removed. */
+    void expect(UndoLog.Kind kind, Path path) throws IOException {
+        if (hasRemovals) {
+            log.note(kind, path);
+        }
+    }
+
+    /** Notes whether the driver is reading the copy. */
+    void setOpen(Path file, Path copy, boolean isOpen) throws IOException {
+        log.note(isOpen ? UndoLog.Kind.OPENED : UndoLog.Kind.CLOSED, file, copy);
     }
 
     boolean holds(Side side) {
@@ -48,7 +74,7 @@ final class Trash {
     /** Whatever has the file's path now comes here instead. */
     void putBack(Path place, Path file) throws IOException {
         if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
-            Path unused = moveIn(file);
+            Files.move(file, placeFor(file));
         }
         Files.createDirectories(file.getParent());
         Files.move(place, file);
@@ -57,8 +83,7 @@ final class Trash {
     /** Returns a copy of the file, which has its name and a folder of its own. */
     Path copyIn(Path file) throws IOException {
         makeFolder();
-        Path copy = Files.createTempDirectory(folder, "opened-").resolve(file.getFileName());
-        log.note(file, copy);
+        Path copy = Files.createTempDirectory(folder, Program.COPY_IN_TRASH).resolve(file.getFileName());
         return Files.copy(file, copy, StandardCopyOption.COPY_ATTRIBUTES);
     }
 
@@ -71,10 +96,14 @@ final class Trash {
     /** Deletes for good the files of a job's output that this side has removed from the folder. */
     void deleteOutput(Side side, Path output) throws IOException {
         for (String name : keptUnder(side, output)) {
-            if (output.relativize(Path.of(name)).toString().matches("part-[rm]-\\d+|_SUCCESS|_RECEIPT")) {
+            if (isOfAnOutput(output.relativize(Path.of(name)))) {
                 Files.delete(kept.get(side).remove(name));
             }
         }
+    }
+
+    static boolean isOfAnOutput(Path name) {
+        return name.toString().matches("part-[rm]-\\d+|_SUCCESS|_RECEIPT");
     }
 
     /** What this side has removed at or under the path stays here, and is never put back. */
@@ -98,14 +127,13 @@ final class Trash {
                 folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     }
 
-    private Path moveIn(Path file) throws IOException {
+    private Path placeFor(Path file) throws IOException {
         makeFolder();
         Path place = folder.resolve(file.getRoot().relativize(file));
         while (Files.exists(place, LinkOption.NOFOLLOW_LINKS)) {
             place = place.resolveSibling(file.getFileName() + "." + System.nanoTime());
         }
         Files.createDirectories(place.getParent());
-        log.note(file, place);
-        return Files.move(file, place);
+        return place;
     }
 }

@@ -5,44 +5,56 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
 
-/** Says where the {@link Trash} has each file, so that the repeat of a command that was killed can put it back. Not thread-safe. */
+/** What a driver has done to the disk, for the {@link Undo} of a command that was killed. Not thread-safe. */
 record UndoLog(Path log) {
-    private static final String END_OF_PATH = "\0";
+    private static final String END_OF_FIELD = "\0";
 
-    /** Call before the file is moved or copied to that place. */
-    void note(Path file, Path place) throws IOException {
+    enum Kind {
+        /** The file or folder is removed. Its files follow. */
+        REMOVED,
+        /** The file is moved to its place in the trash. */
+        MOVED,
+        /** The driver reads the file's copy at that place, and may overwrite the file meanwhile. */
+        OPENED,
+        /** The driver has closed the copy, and had not harmed the file. */
+        CLOSED,
+        /** The driver makes a file with this path, or renames something to it. */
+        ADDED,
+        /** A job is about to write this folder. */
+        OUTPUT
+    }
+
+    record Entry(Kind kind, Path path, Path place) {}
+
+    void note(Kind kind, Path path) throws IOException {
+        note(kind, path, Path.of(""));
+    }
+
+    /** Call before the disk is changed. */
+    void note(Kind kind, Path path, Path place) throws IOException {
         Files.writeString(
                 log,
-                file + END_OF_PATH + place + END_OF_PATH,
+                kind + END_OF_FIELD + path + END_OF_FIELD + place + END_OF_FIELD,
                 StandardOpenOption.CREATE,
                 StandardOpenOption.APPEND,
                 LinkOption.NOFOLLOW_LINKS);
     }
 
-    /** Puts back each file that is missing or was cut short. One that has other bytes by now stays. */
-    void undo(Trash trash) throws IOException {
+    List<Entry> read() throws IOException {
         // In a shared folder, another user could have made it.
         if (!Files.exists(log)
                 || !Files.getOwner(log, LinkOption.NOFOLLOW_LINKS).equals(Files.getOwner(Path.of("/proc/self")))) {
-            return;
+            return List.of();
         }
-        String[] paths = Files.readString(log).split(END_OF_PATH, -1);
-        for (int next = 0; next + 2 < paths.length; next += 2) {
-            Path file = Path.of(paths[next]);
-            Path place = Path.of(paths[next + 1]);
-            if (Files.exists(place, LinkOption.NOFOLLOW_LINKS)
-                    && (!Files.exists(file, LinkOption.NOFOLLOW_LINKS) || isCutShort(file, place))) {
-                trash.putBack(place, file);
-            }
+        String[] fields = Files.readString(log).split(END_OF_FIELD, -1);
+        List<Entry> entries = new ArrayList<>();
+        for (int next = 0; next + 3 < fields.length; next += 3) {
+            entries.add(new Entry(Kind.valueOf(fields[next]), Path.of(fields[next + 1]), Path.of(fields[next + 2])));
         }
-        discard();
-    }
-
-    private static boolean isCutShort(Path file, Path whole) throws IOException {
-        return Files.isRegularFile(file)
-                && Files.isRegularFile(whole)
-                && Files.mismatch(file, whole) == Files.size(file);
+        return List.copyOf(entries);
     }
 
     void discard() throws IOException {

@@ -21,4 +21,7 @@ public record Program(
         List<String> arguments,
         OptionalLong splitBytes,
         Path scratch,
-        Path trash) {}
+        Path trash) {
+    /** How the names start of those folders in the trash that hold a copy of an open file. */
+    public static final String COPY_IN_TRASH = "opened-";
+}

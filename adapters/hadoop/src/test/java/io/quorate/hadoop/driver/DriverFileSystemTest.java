@@ -296,15 +296,96 @@ class DriverFileSystemTest implements Backend {
     }
 
     @Test
-    void theRepeatOfAKilledDriverFindsTheFilesThatItHadClearedOrCutShort() throws IOException {
+    void theRepeatOfAKilledDriverFindsTheFilesThatItHadCleared() throws IOException {
         cluster.delete(at("in"), true);
         runTheCommand();
         assertInputIsUntouched();
+    }
+
+    @Test
+    void itAlsoDoesIfItHadUploadedSomeOfThem() throws IOException {
+        Path other = Files.writeString(input.resolveSibling("other"), "1");
+        cluster.delete(at("in"), true);
+        cluster.mkdirs(at("in"));
+        cluster.copyFromLocalFile(at("in/amounts"), at("in"));
+        runTheCommand();
+        assertThat(input).hasContent("700");
+        assertThat(other).hasContent("1");
+    }
+
+    @Test
+    void aRepeatLeavesAFileThatWasOnlyReadAsTheUserHasLeftIt() throws IOException {
+        cluster.open(at("in/amounts")).close();
+        Files.writeString(input, "7");
+        runTheCommand();
+        assertThat(input).hasContent("7");
+        cluster.open(at("in/amounts")).close();
+        Files.delete(input);
+        runTheCommand();
+        assertThat(input).doesNotExist();
+    }
+
+    @Test
+    void aRepeatIsRefusedWhileAFileThatWasOpenIsCutShortOrMissing() throws IOException {
+        cluster.open(at("in/amounts")).close();
         try (InputStream unused = cluster.open(at("in/amounts"))) {
             Files.writeString(input, "7");
         }
+        assertRepeatIsRefused();
+        assertThat(input).hasContent("7");
+        Files.delete(input);
+        assertRepeatIsRefused();
+        Files.copy(Path.of(refusals.get(0).replaceAll(".* is kept as (\\S+)\\. .*", "$1")), input);
         runTheCommand();
         assertInputIsUntouched();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"in, next, in", "in/amounts, next/new, in/new"})
+    void oldFilesDoNotJoinThoseThatTookTheirPlace(String old, String from, String to) throws IOException {
+        write(cluster, "next/new", "1");
+        cluster.delete(at(old), true);
+        assertThat(cluster.rename(at(from), at(to))).isTrue();
+        assertRepeatIsRefused();
+        Files.delete(inTrash(input));
+        runTheCommand();
+        assertThat(input.getParent().toFile().list()).containsExactly("new");
+    }
+
+    @Test
+    void norThoseThatTheUserHasPutThere() throws IOException {
+        cluster.delete(at("in"), true);
+        Files.writeString(Files.createDirectory(input.getParent()).resolve("corrected"), "1");
+        assertRepeatIsRefused();
+        assertThat(input).doesNotExist();
+    }
+
+    @Test
+    @ExpectedToFail(value = "nothing tells a successor from any other folder", withExceptions = AssertionError.class)
+    void norDoesAnOldFolderJoinItsSuccessor() throws IOException {
+        write(cluster, "next/amounts", "1");
+        cluster.delete(at("in"), true);
+        cluster.rename(at("next"), at("in-2"));
+        assertRepeatIsRefused();
+    }
+
+    @Test
+    void aSignalLeavesNoCopyOfAFileThatWasOnlyRead() throws IOException {
+        cluster.open(at("in/amounts")).close();
+        String name = Thread.currentThread().getName();
+        Thread.currentThread().setName("SIGTERM handler");
+        try {
+            end.close();
+        } finally {
+            Thread.currentThread().setName(name);
+        }
+        assertThat(folder.resolve("trash")).isEmptyDirectory();
+    }
+
+    private void assertRepeatIsRefused() {
+        refusals.clear();
+        assertThatIOException().isThrownBy(this::runTheCommand);
+        assertThat(refusals).first().asString().contains(input.toString(), folder + "/trash");
     }
 
     @Test
