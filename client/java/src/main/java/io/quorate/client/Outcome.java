@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -112,7 +113,7 @@ public final class Outcome {
         }
         boolean omitsEmpty = isSet(ResultFolder.OMIT_EMPTY_PARTS);
         Set<String> counters =
-                omitsEmpty ? openCounters(List.of()).map(SortedMap::keySet).orElse(Set.of()) : Set.of();
+                omitsEmpty ? openCounters(List.of()).map(Map::keySet).orElse(Set.of()) : Set.of();
         List<Part> parts = parts();
         return IntStream.range(0, parts.size())
                 .filter(index -> !omitsEmpty
