@@ -42,6 +42,11 @@ final class FederationCommand {
 
         abstract FederationFile next(Main main);
 
+        /** Comes before the lock, which would make a mistyped home. */
+        void checkHome(Path home) {
+            Client.readFederation(home);
+        }
+
         @Override
         public final void run() {
             Main main = Main.of(command);
@@ -51,7 +56,8 @@ final class FederationCommand {
         /** One at a time, or a change would undo another that was made since it read the file. */
         @SuppressWarnings("try")
         private FederationFile change(Main main) {
-            try (FolderLock lock = FolderLock.take(main.home())) {
+            checkHome(main.home());
+            try (FolderLock lock = FolderLock.takeAmongUsers(main.home())) {
                 FederationFile file = next(main);
                 file.write(main.home().resolve(FederationFile.NAME));
                 return file;
@@ -74,6 +80,11 @@ final class FederationCommand {
 
         @Parameters(paramLabel = "SITE.pub", arity = "1..*", description = "Each site's public half.")
         List<Path> halves;
+
+        @Override
+        void checkHome(Path home) {
+            // A new federation may have a new home.
+        }
 
         @Override
         FederationFile next(Main main) {

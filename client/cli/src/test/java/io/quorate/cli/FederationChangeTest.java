@@ -3,15 +3,19 @@ package io.quorate.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.HostAndPort;
+import io.quorate.client.FolderLock;
 import io.quorate.protocol.model.ClientRole;
 import io.quorate.protocol.model.Federation;
 import io.quorate.transport.FederationFile;
 import io.quorate.transport.Identity;
 import io.quorate.transport.Member;
 import io.quorate.transport.SiteEntry;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -36,6 +40,25 @@ class FederationChangeTest {
         assertThat(exits).extracting(CompletableFuture::join).containsOnly(0);
         Federation after = FederationFile.read(file).federation();
         assertThat(clients).allMatch(client -> after.roleOf(client.name()) == ClientRole.REVOKED);
+    }
+
+    @Test
+    void aMistypedHomeIsNotMade() {
+        PrintStream ignored = new PrintStream(OutputStream.nullOutputStream());
+
+        assertThat(new Main(ignored, ignored).run("federation", "revoke", "--home=" + home.resolve("typo/x"), "bank"))
+                .isEqualTo(2);
+        assertThat(home).isEmptyDirectory();
+    }
+
+    @Test
+    @SuppressWarnings("try")
+    void anyUserOfTheHomeCanOpenItsLock() throws IOException {
+        try (FolderLock lock = FolderLock.takeAmongUsers(home)) {
+            assertThat(Files.getPosixFilePermissions(home.resolve(".quorate-lock")))
+                    .contains(PosixFilePermission.GROUP_WRITE, PosixFilePermission.OTHERS_WRITE);
+        }
+        assertThat(home).isEmptyDirectory();
     }
 
     private CompletableFuture<Integer> revoke(Member client) {

@@ -8,11 +8,15 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLockInterruptionException;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
@@ -34,6 +38,10 @@ public final class FolderLock implements Closeable {
     /** Both channels are of one file. Closing either ends the process's lock on it. */
     private record Held(FileChannel locked, FileChannel probe, Object inode) {}
 
+    private interface Opener {
+        FileChannel open(Path file) throws IOException;
+    }
+
     private FolderLock(Path file, Held held, Lock turn) {
         this.file = file;
         this.held = held;
@@ -46,6 +54,10 @@ public final class FolderLock implements Closeable {
     }
 
     static FolderLock take(Path folder, Optional<Deadline> deadline) throws IOException {
+        return take(folder, deadline, FolderLock::open);
+    }
+
+    private static FolderLock take(Path folder, Optional<Deadline> deadline, Opener opener) throws IOException {
         Path file = Files.createDirectories(folder).toRealPath().resolve(NAME);
         Lock turn = THREADS.get(file);
         try {
@@ -56,23 +68,28 @@ public final class FolderLock implements Closeable {
             throw QuorateException.interrupted();
         }
         try {
-            return new FolderLock(file, lock(file, deadline), turn);
+            return new FolderLock(file, lock(file, deadline, opener), turn);
         } catch (IOException | RuntimeException e) {
             turn.unlock();
             throw e;
         }
     }
 
+    /** As {@link #take(Path)}, for a folder that several users of the system may write to. */
+    public static FolderLock takeAmongUsers(Path folder) throws IOException {
+        return take(folder, Optional.empty(), FolderLock::openAmongUsers);
+    }
+
     /** Whoever had the lock deletes its file, so a waiter must see that it has locked the file that has the name now. */
-    private static Held lock(Path file, Optional<Deadline> deadline) throws IOException {
+    private static Held lock(Path file, Optional<Deadline> deadline, Opener opener) throws IOException {
         while (true) {
             Closer unlessHeld = Closer.create();
             Held held = null;
             try {
-                FileChannel locked = unlessHeld.register(open(file));
+                FileChannel locked = unlessHeld.register(opener.open(file));
                 await(locked, file, deadline);
                 Optional<Object> inode = inodeOf(file);
-                FileChannel probe = unlessHeld.register(open(file));
+                FileChannel probe = unlessHeld.register(opener.open(file));
                 if (inode.isPresent() && isLockedByThisProcess(probe)) {
                     held = new Held(locked, probe, inode.get());
                     return held;
@@ -111,6 +128,31 @@ public final class FolderLock implements Closeable {
 
     private static FileChannel open(Path file) throws IOException {
         return FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    }
+
+    /** Only who may write a file can lock it. The empty file has that mode before it has its name, since its maker may be killed. */
+    private static FileChannel openAmongUsers(Path file) throws IOException {
+        while (true) {
+            try {
+                return FileChannel.open(file, StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS);
+            } catch (NoSuchFileException absent) {
+                Path draft = Files.createTempFile(file.getParent(), NAME, null);
+                try {
+                    Files.setAttribute(
+                            draft,
+                            "posix:permissions",
+                            PosixFilePermissions.fromString("rw-rw-rw-"),
+                            LinkOption.NOFOLLOW_LINKS);
+                    Files.createLink(file, draft);
+                } catch (FileAlreadyExistsException anotherWasFirst) {
+                    // That one serves as well.
+                } catch (UnsupportedOperationException | FileSystemException noModesOrLinks) {
+                    return open(file);
+                } finally {
+                    Files.deleteIfExists(draft);
+                }
+            }
+        }
     }
 
     /** Java has no other way to tell that two channels are of the same file. */

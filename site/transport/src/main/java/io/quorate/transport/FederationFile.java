@@ -146,6 +146,8 @@ public final class FederationFile {
         Path draft = file.resolveSibling(file.getFileName() + ".draft");
         try {
             Files.createDirectories(file.toAbsolutePath().getParent());
+            // Another user may have left it.
+            Files.deleteIfExists(draft);
             Files.writeString(
                     draft,
                     "# A Quorate federation. Every site and client holds a copy.\n" + text(),
