@@ -57,6 +57,11 @@ final class FileHost implements SiteFiles.Host {
     }
 
     @Override
+    public CompletableFuture<Boolean> hasDatasetUnder(String root) {
+        return loop.readIfCaughtUp(CoreLoop.OWN_CALLS, core -> core.hasDatasetUnder(root));
+    }
+
+    @Override
     public ClientRole callerRole() {
         return Caller.currentRole();
     }

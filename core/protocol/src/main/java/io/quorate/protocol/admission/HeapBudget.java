@@ -3,8 +3,12 @@ package io.quorate.protocol.admission;
 /**
  * Divides a coordinator's heap, so that all limits can be reached at once beside f liars. What does not grow with the heap
  * is set aside first. Every other limit is a fraction of one unit, which is as large as the rest allows.
+ *
+ * <p>Those limits decide only what a site newly accepts. What is bound already must stay usable, so it may take more.
+ *
+ * @param boundUnitBytes the unit for what is bound already: the whole heap, by which former releases accepted work
  */
-public record HeapBudget(long unitBytes) {
+public record HeapBudget(long unitBytes, long boundUnitBytes) {
     /** The launchers' heap gives at least this in a federation of up to twelve sites. */
     public static final HeapBudget STANDARD = new HeapBudget(1L << 30);
 
@@ -20,13 +24,23 @@ public record HeapBudget(long unitBytes) {
     /** Connections, undecided names, caches, failures' texts and the program itself: journal/one-budget-for-the-heap.md. */
     private static final long OWN_BYTES = 432L << 20;
 
+    /** Five bound manifests take at most half of the heap that this leaves. */
+    private static final long BESIDE_MANIFESTS_BYTES = 384L << 20;
+
     /** The collector needs a tenth of the heap to work in. Tidying takes a twentieth, and the console's listings a sixteenth. */
     private static final double USABLE_SHARE = 1 - 1.0 / 10 - 1.0 / 20 - 1.0 / 16;
+
+    /** What is bound gets no more room than what is new. */
+    public HeapBudget(long unitBytes) {
+        this(unitBytes, unitBytes);
+    }
 
     /** For a heap as {@link Runtime#maxMemory} gives it. */
     public static HeapBudget of(long heapBytes, int sites, int faults) {
         double units = (heapBytes * USABLE_SHARE - fixedBytes(sites, faults)) / STANDARD.sharedBytes(faults);
-        return new HeapBudget(Math.max(LEAST.unitBytes, (long) (units * STANDARD.unitBytes)));
+        return new HeapBudget(
+                Math.max(LEAST.unitBytes, (long) (units * STANDARD.unitBytes)),
+                Math.max(STANDARD.unitBytes, heapBytes));
     }
 
     /** The heap that this budget needs. */
@@ -62,6 +76,16 @@ public record HeapBudget(long unitBytes) {
     /** For one manifest, or one listing of a dataset's files. */
     public long manifestBytes() {
         return unitBytes / 11;
+    }
+
+    /** For the tasks of one job that is bound already. */
+    public long boundTaskBytes() {
+        return new HeapBudget(boundUnitBytes).taskBytes();
+    }
+
+    /** For a dataset that is bound already: 200,000 files in a heap of 1 GiB, and a million in 4 GiB. */
+    public long boundManifestBytes() {
+        return Math.max(manifestBytes(), (boundUnitBytes - BESIDE_MANIFESTS_BYTES) / 10);
     }
 
     private long sharedBytes(int faults) {

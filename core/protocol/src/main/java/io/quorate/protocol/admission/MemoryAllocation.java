@@ -46,7 +46,7 @@ final class MemoryAllocation {
 
     boolean fitTogether(List<QueuedJob> jobs) {
         return jobs.stream()
-                        .mapToLong(job -> QueueLimits.weightOf(job.bound().stripes()))
+                        .mapToLong(job -> limits.loadOf(job.bound().stripes()))
                         .sum()
                 <= limits.tasksOfOneJob();
     }
@@ -58,8 +58,7 @@ final class MemoryAllocation {
         // Bit n is set if some of the earlier jobs weigh n together, and n is at most the capacity.
         BigInteger loads = BigInteger.ONE;
         for (QueuedJob job : order) {
-            BigInteger loadsWithIt =
-                    loads.shiftLeft(QueueLimits.weightOf(job.bound().stripes()));
+            BigInteger loadsWithIt = loads.shiftLeft(limits.loadOf(job.bound().stripes()));
             if (loadsWithIt.bitLength() - 1 <= capacity) {
                 admitted.add(job);
             } else {

@@ -45,7 +45,17 @@ public record QueueLimits(int running, int waiting, HeapBudget heap) {
     /** What a job counts towards {@link #tasks}. A very large one leaves room to start small jobs beside it. */
     int shareOf(Stripes stripes) {
         int weight = weightOf(stripes);
-        return weight > tasks() && weight <= tasksOfOneJob() ? (int) (tasks() * 3 / 4) : weight;
+        return weight > tasks() && weight <= tasksOfABoundJob() ? (int) (tasks() * 3 / 4) : weight;
+    }
+
+    /** What a job counts towards {@link #tasksOfOneJob}. One that was bound under a higher limit takes all, and so runs alone. */
+    int loadOf(Stripes stripes) {
+        int weight = weightOf(stripes);
+        return weight <= tasksOfABoundJob() ? (int) Math.min(weight, tasksOfOneJob()) : weight;
+    }
+
+    private long tasksOfABoundJob() {
+        return 4 * (heap.boundTaskBytes() / 4 / TASK_BYTES);
     }
 
     public long capacity() {
@@ -57,7 +67,7 @@ public record QueueLimits(int running, int waiting, HeapBudget heap) {
         return heap.taskBytes() / 4 / TASK_BYTES;
     }
 
-    /** The most tasks of a single job, and the most that all jobs in memory weigh together, whoever began them. */
+    /** The most tasks of a single new job, and the most that all jobs in memory weigh together, whoever began them. */
     public long tasksOfOneJob() {
         return 4 * tasks();
     }

@@ -335,6 +335,10 @@ public final class Custody {
         return inputs.permanentBytes() + outputs.permanentBytes();
     }
 
+    public boolean hasDatasetUnder(String root) {
+        return inputs.hasDatasetUnder(root);
+    }
+
     private void inputChanged(String dataset) {
         outputs.inputChanged(dataset);
     }

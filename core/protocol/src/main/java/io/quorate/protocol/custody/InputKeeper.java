@@ -203,6 +203,10 @@ final class InputKeeper {
         }
     }
 
+    boolean hasDatasetUnder(String root) {
+        return unpurged.values().stream().anyMatch(input -> input.dataset().hasFilesUnder(root));
+    }
+
     /** A reader may have found out something about the files under this root. */
     void reread(String root) {
         List.copyOf(unpurged.values()).stream()

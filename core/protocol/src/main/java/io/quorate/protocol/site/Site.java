@@ -299,6 +299,11 @@ public final class Site implements SiteCore {
     }
 
     @Override
+    public boolean hasDatasetUnder(String root) {
+        return custody.hasDatasetUnder(root);
+    }
+
+    @Override
     public Optional<Decision> decision(String name) {
         return register.decision(name);
     }

@@ -58,6 +58,9 @@ public interface SiteCore {
     /** Why this site abstains on the name, if it does, in words that follow the site's name. */
     Optional<String> describeDoubt(String name);
 
+    /** Whether a bound dataset has files under this root. */
+    boolean hasDatasetUnder(String root);
+
     /** In order. */
     List<String> decidedNames(String prefix);
 

@@ -57,6 +57,20 @@ class HeapScenarioTest {
     }
 
     @Test
+    void aJobThatWasBoundUnderAHigherLimitStillRuns() {
+        scenario = scenarioOf(200);
+        FakeJob job = bind(scenario.job("before").taking(HOUR_MILLIS));
+        scenario.world.queueLimits = new QueueLimits(32, 256, new HeapBudget(256 << 10, 1 << 20));
+        job.taking(10);
+        scenario.world.nodes().forEach(Node::crash);
+        scenario.world.nodes().forEach(Node::start);
+        scenario.await(victim()::isCaughtUp);
+
+        assertThat(offer(scenario.job("after")).toString()).contains("Refused", "larger splits");
+        scenario.awaitCommit(job);
+    }
+
+    @Test
     void jobsOfTheTargetsSizeAreAllBoundAndBeginOneAtATimeEvenWithADeadline() {
         scenario = scenarioOf(TARGET_MAPS);
         List<FakeJob> jobs = new ArrayList<>();

@@ -47,7 +47,7 @@ final class DatasetHashing {
 
     CompletableFuture<SurveyReply> answer(SurveyRequest request) throws IOException {
         String root = checkRoot(request.getRoot());
-        Listing listing = worker.manifests().withRoom(maxBytes -> list(root, maxBytes));
+        Listing listing = withRoomFor(root, maxBytes -> list(root, maxBytes));
         ByteString listingDigest = listing.digestWithAges();
         if (listingDigest.equals(request.getKnownListingDigest())) {
             return CompletableFuture.completedFuture(
@@ -89,6 +89,11 @@ final class DatasetHashing {
                         .setPriority(priority)
                         .build())
                 .thenApply(surveyed -> replyTo(surveyed, ByteString.EMPTY));
+    }
+
+    <T> T withRoomFor(String root, ManifestCache.Work<T> work) throws IOException {
+        return worker.manifests()
+                .withRoomToAccept(() -> host.hasDatasetUnder(root).join(), work);
     }
 
     static String checkRoot(String root) {

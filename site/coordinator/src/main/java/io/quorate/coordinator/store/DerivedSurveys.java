@@ -53,7 +53,7 @@ final class DerivedSurveys {
         ByteString digest = ByteString.fromHex(ownRoot.substring(ownRoot.indexOf('/') + 1));
         checkArgument(ownRoot.equals(StorePaths.uploadRoot(digest)), "a derived dataset's root is that of an upload");
         worker.uploads().touch(StorePaths.blob(digest));
-        List<String> roots = worker.manifests().withRoom(maxBytes -> {
+        List<String> roots = surveys.withRoomFor(ownRoot, maxBytes -> {
             Manifest manifest = worker.manifests().read(digest, maxBytes);
             checkArgument(
                     RequestRules.fitBaseRoots(Manifests.baseRoots(manifest)), "the manifest names too many roots");

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 
 /**
  * The manifests in use, so that each piece or uploaded file does not read and hash a long one again. It also bounds the
@@ -26,11 +27,20 @@ final class ManifestCache {
     private final Lock largeWork = new ReentrantLock(true);
 
     private final Blobs blobs;
+    private final long newBytes;
     private final long largeBytes;
     private final Cache<ByteString, Manifest> cache;
 
-    /** @param largeBytes the most for one manifest or listing, and for the cache */
     ManifestCache(Blobs blobs, long largeBytes) {
+        this(blobs, largeBytes, largeBytes);
+    }
+
+    /**
+     * @param newBytes the most for the manifest or listing of files that are not bound yet
+     * @param largeBytes the most for any other, and for the cache
+     */
+    ManifestCache(Blobs blobs, long newBytes, long largeBytes) {
+        this.newBytes = newBytes;
         this.blobs = blobs;
         this.largeBytes = largeBytes;
         cache = CacheBuilder.newBuilder()
@@ -58,6 +68,18 @@ final class ManifestCache {
             } finally {
                 largeWork.unlock();
             }
+        }
+    }
+
+    /** For work that may lead to a new dataset. It has the lower limit, unless the files are bound already. */
+    <T> T withRoomToAccept(BooleanSupplier isBound, Work<T> work) throws IOException {
+        try {
+            return withRoom(maxBytes -> work.run(Math.min(maxBytes, newBytes)));
+        } catch (TooManyFilesException tooMany) {
+            if (!isBound.getAsBoolean()) {
+                throw tooMany;
+            }
+            return withRoom(work);
         }
     }
 

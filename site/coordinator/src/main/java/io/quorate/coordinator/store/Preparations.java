@@ -97,8 +97,7 @@ final class Preparations {
                         && Set.copyOf(request.getStripesList()).size() == request.getStripesCount(),
                 "the note is too long, or a stripe is named twice");
         String root = DatasetHashing.checkRoot(request.getRoot());
-        worker.manifests()
-                .withRoom(maxBytes -> surveys.filesUnder(root, maxBytes).size());
+        surveys.withRoomFor(root, maxBytes -> surveys.filesUnder(root, maxBytes).size());
         return run(
                         root,
                         request.getSpecification(),

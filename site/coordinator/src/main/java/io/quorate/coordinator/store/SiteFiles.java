@@ -66,6 +66,8 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
 
         CompletableFuture<Corrections.Standing> standingOf(String jobId);
 
+        CompletableFuture<Boolean> hasDatasetUnder(String root);
+
         /** Of the client whose call is being handled on this thread. */
         ClientRole callerRole();
 
@@ -142,6 +144,9 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
         worker.uploads().touch(StorePaths.blob(digest));
         worker.uploads().enter(root);
         try {
+            // A dataset with too many files is refused before they are sent.
+            surveys.withRoomFor(
+                    root, maxBytes -> worker.manifests().read(digest, maxBytes).getFilesCount());
             MissingFiles files = new MissingFiles(worker.store(), digest, worker.manifests());
             return request.getJobId().isEmpty() ? files.find() : files.findAfterCopying(request.getJobId(), reserve);
         } catch (FileNotFoundException | WrongBytesException | InvalidProtocolBufferException noManifest) {

@@ -72,7 +72,7 @@ public final class StoreWorker implements AutoCloseable {
     public StoreWorker(Store store, HeapBudget heap, Consumer<StoreEvent> events) throws IOException {
         this.store = store;
         this.events = events;
-        this.manifests = new ManifestCache(store.blobs(), heap.manifestBytes());
+        this.manifests = new ManifestCache(store.blobs(), heap.manifestBytes(), heap.boundManifestBytes());
         this.commands = new StoreCommands(store, manifests, uploads, verifying, this::reportBadCopy);
         this.replicas = new ReplicaWatch(store, events);
         Threads.repeat(watching, ReplicaWatch.TICK_MILLIS, ReplicaWatch.TICK_MILLIS, replicas::tick);

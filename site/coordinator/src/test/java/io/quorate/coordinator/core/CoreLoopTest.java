@@ -255,6 +255,11 @@ class CoreLoopTest {
         }
 
         @Override
+        public boolean hasDatasetUnder(String root) {
+            return false;
+        }
+
+        @Override
         public List<String> decidedNames(String prefix) {
             return List.of();
         }

@@ -57,6 +57,16 @@ class ManifestCacheTest {
         assertThat(manifests.file(manifestOf(9_000), 8_999)).isPresent();
     }
 
+    /** Likewise a hundredth. */
+    @Test
+    void aHeapOfFourGigabytesHasRoomForTheBoundFilesOfTenNights() throws IOException {
+        HeapBudget heap = HeapBudget.of((4L << 30) / 30 * 29, 4, 1);
+        manifests = new ManifestCache(store.blobs(), heap.manifestBytes() / 100, heap.boundManifestBytes() / 100);
+
+        assertThat(manifests.file(manifestOf(9_000), 8_999)).isPresent();
+        assertThat(HeapBudget.of(1L << 30, 4, 1).boundManifestBytes()).isEqualTo(64 << 20);
+    }
+
     @Test
     void onlyOneCallAtATimeHoldsALongListing() throws Exception {
         Path root = Files.createDirectories(folder.resolve("incoming"));

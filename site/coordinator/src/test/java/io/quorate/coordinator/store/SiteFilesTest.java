@@ -101,6 +101,8 @@ class SiteFilesTest implements SiteFiles.Host {
     Path folder;
 
     private volatile ClientRole role = ClientRole.SUBMIT;
+    private volatile String boundRoot = "";
+    private HeapBudget heap = HeapBudget.STANDARD;
     private Store store;
     private StoreWorker worker;
     private Server server;
@@ -117,7 +119,7 @@ class SiteFilesTest implements SiteFiles.Host {
 
     private void serve(Store served, long reserveBytes) throws IOException {
         store = served;
-        worker = new StoreWorker(store, HeapBudget.STANDARD, events::add);
+        worker = new StoreWorker(store, heap, events::add);
         InetAddress loopback = InetAddress.getLoopbackAddress();
         server = NettyServerBuilder.forAddress(new InetSocketAddress(loopback, 0))
                 .addService(new SiteFiles(worker, NOTARY.signer("a", KEY), this, reserveBytes))
@@ -375,6 +377,43 @@ class SiteFilesTest implements SiteFiles.Host {
                         .setRoot(root)
                         .setManifestDigest(KEY)
                         .build());
+    }
+
+    @Test
+    void moreFilesThanASiteAcceptsAreCheckedAndRefilledOnceTheyAreBound() throws Exception {
+        stop();
+        heap = new HeapBudget(3 << 20, 1 << 30);
+        serve();
+        List<ManifestFile> files = IntStream.range(1_000, 2_000)
+                .mapToObj(number -> fileOf("f" + number))
+                .toList();
+        ByteString digest = store.blobs().put(Manifests.of(files).toByteString());
+        String root = StorePaths.uploadRoot(digest);
+        Path upload = Files.createDirectories(folder.resolve(root));
+        for (ManifestFile file : files) {
+            Files.writeString(upload.resolve(file.getPath()), file.getPath());
+        }
+        SurveyRequest survey = SurveyRequest.newBuilder().setRoot(root).build();
+        MissingFilesRequest missing =
+                MissingFilesRequest.newBuilder().setManifestDigest(digest).build();
+        assertThatThrownBy(() -> blocking().missingFiles(missing)).hasMessageContaining("larger heap");
+        assertThatThrownBy(() -> blocking().survey(survey)).hasMessageContaining("larger heap");
+
+        boundRoot = root;
+        StoreCommand.Builder check = StoreCommand.newBuilder();
+        check.getCheckInputBuilder().setRoot(root).setManifestDigest(digest);
+        worker.perform(check.build());
+        StoreEvent checked = events.take();
+        assertThat(checked.hasInputChecked()).as(checked.getError()).isTrue();
+        assertThat(checked.getInputChecked().getMissingBytes()).isZero();
+        assertThat(blocking().missingFiles(missing).getFiles().toByteArray()).isEmpty();
+        Future<SurveyReply> reply = FileServiceGrpc.newFutureStub(channel).survey(survey);
+        surveys.take()
+                .complete(Surveyed.newBuilder()
+                        .setRoot(root)
+                        .setManifestDigest(digest)
+                        .build());
+        assertThat(reply.get().hasStatement()).isTrue();
     }
 
     @Test
@@ -683,6 +722,11 @@ class SiteFilesTest implements SiteFiles.Host {
         CompletableFuture<EngineEvent> answer = new CompletableFuture<>();
         preparations.add(answer);
         return answer;
+    }
+
+    @Override
+    public CompletableFuture<Boolean> hasDatasetUnder(String root) {
+        return CompletableFuture.completedFuture(root.equals(boundRoot));
     }
 
     @Override

@@ -126,6 +126,11 @@ final class Liar implements SiteCore {
     }
 
     @Override
+    public boolean hasDatasetUnder(String root) {
+        return core.hasDatasetUnder(root);
+    }
+
+    @Override
     public List<String> decidedNames(String prefix) {
         return core.decidedNames(prefix);
     }
