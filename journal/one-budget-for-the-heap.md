@@ -40,3 +40,4 @@ A heap too small for a unit of 128 MiB gets that unit and a line in the log, so 
 - The words on invalid input, which sites vote on: one text for each failing task, of 4,000 characters at most.
 - A task that is stuck remembers up to 32 probes.
 - A site begins what its peers have bound, so one with a smaller heap than theirs may hold more names than it would take itself.
+- Datasets and jobs that are bound already [keep the former, higher limits](bugs/upgrade-stranded-a-dataset.md). So do files added under a bound root, a sample of a folder, and the manifest that an uploaded piece names.
