@@ -34,4 +34,4 @@ The coordinator's `SandboxTest.aTaskOfTheEngineCannotSignalTheCoordinator` answe
 ## What it costs
 
 A container that covers parts of `/proc` runs no Hadoop or streaming job any more, nor does a lab without bubblewrap. At a sandboxed root site a task fails if it writes to `/proc`,
-except that a thread's name and `coredump_filter` are refused quietly, since every JVM tries the latter.
+except that it [may name a thread](a-refused-thread-name-was-certified.md), and that `coredump_filter` is refused quietly, since every JVM tries it.

@@ -1,5 +1,6 @@
 # A task's changes. The keeper sees how each ends, and fails a task that is refused what the machine would allow.
 my ($RENAME_NOREPLACE, $W_OK, $AT_EACCESS, $AT_SYMLINK_FOLLOW, $CLOCK_TICK_SECONDS) = (1, 2, 0x200, 0x400, 0.01);
+my ($O_CLOEXEC, $MFD_CLOEXEC) = (0x80000, 1);
 my %IS_REFUSAL = map { $_ => 1 } EROFS, EOVERFLOW, EBUSY, EXDEV;
 # How a file with several names looked before the task could change it. Its copy is a file of its own.
 my %linked;
@@ -30,10 +31,29 @@ sub copying {
     };
 }
 
-# Every JVM tries to choose what its core dump holds, and libraries name their threads. They go on alike without.
+# Where /proc is read-only, a thread's new name goes into a file in memory. A task that then asks for a name fails.
+my ($lost_name, %has_named_a_thread);
+
+sub name_a_thread {
+    my ($path, $address, $flags) = @_;
+    my ($number, $first, $second) = words(qw(NUMBER FIRST SECOND));
+    ($lost_name, $has_named_a_thread{process_of($thread)}) = ($path, 1);
+    registers(@NUMBER{qw(CALL_SET CALL_WORD)}, $NUMBER{memfd_create});
+    set_words(FIRST => $address, SECOND => $flags & $O_CLOEXEC ? $MFD_CLOEXEC : 0);
+    return sub {
+        my (undef, $result) = @_;
+        registers(@NUMBER{qw(CALL_SET CALL_WORD)}, $number);
+        set_words(FIRST => $first, SECOND => $second);
+        return -$result;
+    };
+}
+
+sub ask_for_name { return $has_named_a_thread{process_of($thread)} ? meet(WRITE => $lost_name) : () }
+
+# Every JVM tries to choose what its core dump holds, and goes on alike without.
 sub changing_a_process {
     my ($path) = @_;
-    return if $path =~ m{/(coredump_filter|comm)\z};
+    return if $path =~ m{/coredump_filter\z};
     return sub { $_[0] == EROFS ? meet(WRITE => $path) : () };
 }
 
@@ -41,6 +61,11 @@ sub open_file {
     my ($folder, $address, $flags) = @_;
     my $path = follow($folder, string_at($address), $flags & O_NOFOLLOW && $AT_SYMLINK_NOFOLLOW);
     return search('locks, sockets or shared memory') if $path =~ m{^/proc/(locks|sysvipc/.*|(.*/)?net/(tcp|udp|unix)6?)\z};
+    if ($is_proc_read_only && $path =~ m{^/proc/.*/comm\z}) {
+        return $lost_name ? meet(WRITE => $lost_name) : () if !($flags & O_ACCMODE);
+        my ($process) = content_of("proc/$thread/status") =~ /^NStgid:.*\s(\d+)$/m;
+        return name_a_thread($path, $address, $flags) if -e ($path =~ s{^/proc/(thread-)?self/}{/proc/$process/}r);
+    }
     return changing_a_process($path) if $is_proc_read_only && $flags & O_ACCMODE && $path =~ m{^/proc/};
     return if $flags & $O_PATH || !is_shown($path);
     return meet(PIPE => $path) // ENXIO if is_cut_off($path, S_IFIFO);

@@ -87,7 +87,7 @@ sub serve_stops {
             before_reaping($pid);
             call(waitid => 1, $pid, $child, $ALL_WITHOUT_WAITING | $ENDS, 0);
             delete $_->{$pid} for \(%at_the_end, %waiting, %process_of, %is_to_stop, %registers_when_stopped, %unfinished, %waits_since,
-                %may_ignore_a_timer);
+                %may_ignore_a_timer, %has_set_a_timer, %has_set_to_ignore, %has_named_a_thread);
         }
     }
     for (@stopped) {

@@ -10,7 +10,7 @@ my (%is_to_stop, %registers_when_stopped, %receivers);
 my @TIMER_SIGNALS = (14, 26, 27);
 my $SIG_IGN = 1;
 # By processes. No call announces a timer's signal, so their threads are watched from before it could first be ignored.
-my %may_ignore_a_timer;
+my (%may_ignore_a_timer, %has_set_a_timer, %has_set_to_ignore);
 
 sub status_of_thread { return {content_of("proc/$_[0]/status") =~ /^(Tgid|PPid|Threads|SigBlk|SigIgn|SigCgt):\s*(\w+)/mg} }
 
@@ -39,12 +39,17 @@ sub watch_for_timers {
     return;
 }
 
-sub set_action { return $_[1] && unpack('Q', memory_of($_[1], 8)) == $SIG_IGN ? watch_for_timers() : () }
+sub set_action {
+    $_[1] && unpack('Q', memory_of($_[1], 8)) == $SIG_IGN or return;
+    $has_set_to_ignore{process_of($thread)} = 1;
+    return $has_set_a_timer{process_of($thread)} ? watch_for_timers() : ();
+}
 
 # A new process inherits what is ignored, but no timer.
 sub set_timer {
     my $status = status_of_thread($thread);
-    return grep({ ignores($status, $_) } @TIMER_SIGNALS) ? watch_for_timers() : ();
+    $has_set_a_timer{process_of($thread)} = 1;
+    return $has_set_to_ignore{process_of($thread)} || grep({ ignores($status, $_) } @TIMER_SIGNALS) ? watch_for_timers() : ();
 }
 
 sub could_miss_a_timer {

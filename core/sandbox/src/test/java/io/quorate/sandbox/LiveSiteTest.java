@@ -292,6 +292,11 @@ class LiveSiteTest {
         WAIT_FOR_A_BLOCKED_SIGNAL("python3 classes/rare-calls.py blocked_signal", "7"),
         READ_THAT_CANNOT_GO_ON("perl least-read", "7|.*cut one of its calls short"),
         IGNORED_TIMER_BESIDE_THREADS("python3 classes/ignored-signals.py timer_ends", "7"),
+        NO_STOPS_WITHOUT_A_TIMER(
+                "python3 -c 'import os, resource, signal, time, _thread; signal.signal(14, signal.SIG_IGN);"
+                        + " _thread.start_new_thread(time.sleep, (60,)); [os.getppid() for _ in range(20000)];"
+                        + " exit(resource.getrusage(resource.RUSAGE_SELF).ru_nvcsw > 20000)'",
+                "7"),
         OPEN_TIMER_WITH_ANOTHER_SIGNAL("python3 classes/rare-calls.py timer_with_another_signal", "7"),
         OPEN_LOOKS_WITHOUT_STOPS(
                 "for i in $(seq 1000); do test -e plain/own; done; grep -E '^voluntary.*\\s[0-9]{1,3}$' < /proc/self/status",

@@ -189,7 +189,7 @@ class OperatingIT {
         assertThat(office.expect(1, """
                         quorate submit break-in --input night --file burglar --reducer uniq -D quorate.allow.unshipped.files=true \\
                           --mapper 'cat > /dev/null; echo loot: $(bash burglar) >&2; exit 1' 2>&1
-                        """)).contains("loot: tried");
+                        """)).contains("loot: tried").doesNotContainPattern("loot:(?! tried| \\$\\(bash)");
         assertThat(office.expect(0, "quorate doctor --wait 5m")).doesNotContain("warning");
     }
 

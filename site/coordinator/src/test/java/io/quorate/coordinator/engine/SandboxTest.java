@@ -102,6 +102,18 @@ class SandboxTest {
     }
 
     @Test
+    void itCanNameAThread() throws Exception {
+        assertThat(outcomeOfTask("printf mapper > /proc/self/task/$$/comm && echo 7 || echo 1"))
+                .isEqualTo("7: counts");
+    }
+
+    @Test
+    void itReadsThatNameOrFails() throws Exception {
+        assertThat(outcomeOfTask("printf mapper > /proc/self/comm; cat /proc/$$/comm"))
+                .matches("mapper: counts|sh: The task wrote to /proc/.*");
+    }
+
+    @Test
     void itCanStartAJvm() throws Exception {
         assertThat(outcomeOfTask(JAVA_HOME + "/bin/java -XX:-UsePerfData -version; echo $?"))
                 .isEqualTo("0: counts");
