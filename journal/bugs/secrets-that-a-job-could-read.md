@@ -13,9 +13,11 @@ A task reads what its executor can, and an embedded executor is the engine. The 
 
 ## The fix
 
-A task's sandbox covers that file. The probe also tries the keys' own file.
-The key is still in the executors' memory, where only [the scan](../isolating-jobs.md) keeps a job from it. A copy of the keys under another path is still not noticed.
+A task's sandbox covers that file.
+The key is still in the executors' memory, where only [the scan](../isolating-jobs.md) keeps a job from it.
+
+The second way stays open. We had the probe try the keys' own file too, and undid that: it tells the engine and every executor where the keys lie, which `SecurityIT.secretsAreOnlyWhereTheyMustBe` forbids.
 
 ## The tests
 
-`ChildSandboxTest.aJobCannotReadTheKeyThatAuthenticatesInput` and `SiteConfigurationTest.aClustersExecutorsAreProbedWithAFileThatOnlyTheCoordinatorsUserCanRead` failed before. `KeyProbeTest` now shares only the keys.
+`ChildSandboxTest.aJobCannotReadTheKeyThatAuthenticatesInput` failed before.

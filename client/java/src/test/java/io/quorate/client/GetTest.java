@@ -330,7 +330,6 @@ class GetTest extends WithFakeSites {
     }
 
     @Test
-    @ExpectedToFail(value = "only a driver's folder gets that file", withExceptions = AssertionError.class)
     void aLazyPartWhoseRecordsHaveNoBytesIsAFileOfADataset() {
         Client client = federation.client();
         client.submit(request("lazy").parameter(ResultFolder.OMIT_EMPTY_PARTS, "true"), AMPLE);

@@ -82,9 +82,6 @@ final class EngineSection {
             properties.put(
                     "private.file",
                     EngineSettings.propertiesIn(folder).toAbsolutePath().toString());
-            // And a machine may be given the keys' folder without the state's.
-            properties.put(
-                    "key.file", keys.resolve(Identity.FILE).toAbsolutePath().toString());
             properties.put("sandboxed", String.valueOf(sandbox.isPresent()));
         } else {
             // Spark would look this host's name up, and not start if it has no address.

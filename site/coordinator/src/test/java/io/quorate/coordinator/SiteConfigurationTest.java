@@ -147,8 +147,6 @@ class SiteConfigurationTest {
                 .containsEntry(
                         "private.file",
                         EngineSettings.propertiesIn(engine.folder()).toString())
-                .hasEntrySatisfying(
-                        "key.file", keys -> assertThat(Path.of(keys)).content().contains("private_signing_key"))
                 .containsEntry("sandboxed", "true");
         assertThat(read(SITE.replace("cores = 4", cluster)).engine().properties())
                 .containsEntry("sandboxed", "false");

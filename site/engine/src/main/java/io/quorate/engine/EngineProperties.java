@@ -18,7 +18,6 @@ import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * The engine's properties file.
@@ -54,7 +53,6 @@ public record EngineProperties(
             "store.key",
             "work",
             "private.file",
-            "key.file",
             "sandboxed",
             "master",
             "cores",
@@ -102,9 +100,7 @@ public record EngineProperties(
                 spark,
                 keeping(properties),
                 new KeyProbe(
-                        Stream.of("private.file", "key.file")
-                                .flatMap(name -> optional(properties, name).stream())
-                                .toList(),
+                        optional(properties, "private.file").orElse(""),
                         Boolean.parseBoolean(properties.getProperty("sandboxed"))),
                 new MachineSettings(
                         absolute(required(properties, "store")),

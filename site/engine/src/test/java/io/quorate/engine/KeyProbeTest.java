@@ -4,9 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** A site with a sandbox, whose only executor has the coordinator's user. */
 class KeyProbeTest {
@@ -14,17 +13,12 @@ class KeyProbeTest {
     Path folder;
 
     /** The test has only one user, so removing the file stands in for giving the worker another. */
-    @ParameterizedTest
-    @CsvSource({"private.file, key.file", "key.file, private.file"})
-    void anExecutorGetsNoTaskForAsLongAsItCanReadTheCoordinatorsFiles(String readable, String absent) throws Exception {
+    @Test
+    void anExecutorGetsNoTaskForAsLongAsItCanReadTheCoordinatorsFiles() throws Exception {
         Path privateFile = Files.createFile(folder.resolve("private"));
         try (StandaloneCluster cluster = new StandaloneCluster(folder.resolve("spark"))) {
             cluster.start(2);
-            try (Rig rig = cluster.startEngine(
-                    folder,
-                    absent + "=" + folder.resolve("not-shared"),
-                    readable + "=" + privateFile,
-                    "sandboxed=true")) {
+            try (Rig rig = cluster.startEngine(folder, "private.file=" + privateFile, "sandboxed=true")) {
                 cluster.startWorker("a1");
                 assertThat(rig.awaitProblems("a1").get("a1")).contains("can read the site's private keys");
                 TestJob job = new TestJob(rig, "waits", 2, TestJob.ordinaryFiles(2));
