@@ -49,7 +49,7 @@ Why a disk then idled for up to 30 s is still unknown. To stop probing while a s
 
 If two jobs lock a class of the JDK or a constant string, one that hangs makes the other wait for the task limit. The scan sees that a job locks, but not what.
 Sending every job with `synchronized` to child JVMs would slow all those whose libraries lock only their own objects.
-Test: `CodeScanTest.soDoesCodeThatLocksAnObjectWhichAllJobsShare`, which shows only that such a job may share the JVM.
+[Since mended](jobs-shared-a-lock.md). Test: `CodeScanTest.soDoesCodeThatLocksAnObjectWhichAllJobsShare`.
 
 ### A revoked client's open request keeps its upload
 

@@ -16,6 +16,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassVisitor;
+import org.objectweb.asm.FieldVisitor;
 import org.objectweb.asm.Label;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
@@ -23,7 +24,7 @@ import org.objectweb.asm.Type;
 
 /**
  * Decides whether a job may run in a JVM that other jobs use. It may if every class that its code can reach refers only
- * to the members in {@code allowed-members.txt}, and rethrows every Error that it catches. Reflection is not on that
+ * to the members in {@code allowed-members.txt}, rethrows every Error that it catches, and locks only its own objects. Reflection is not on that
  * list, so the constant pools name all the code that such a job can run. Whatever the scan cannot read is refused.
  */
 final class CodeScan extends ClassVisitor {
@@ -50,6 +51,7 @@ final class CodeScan extends ClassVisitor {
     private final Set<String> reached = new HashSet<>();
     private final Deque<String> unread = new ArrayDeque<>();
     private String current = "";
+    private LockCheck locks = new LockCheck();
     private Optional<String> objection = Optional.empty();
     private boolean stateless = true;
     private boolean catches;
@@ -81,6 +83,7 @@ final class CodeScan extends ClassVisitor {
 
     private void read(String name) throws IOException {
         current = name;
+        locks = new LockCheck();
         URL file = loader.findResource(name + ".class");
         if (file == null) {
             object("is in none of its jars");
@@ -90,6 +93,9 @@ final class CodeScan extends ClassVisitor {
             ClassReader reader = new ClassReader(bytes);
             readConstants(reader);
             reader.accept(this, ClassReader.SKIP_DEBUG | ClassReader.SKIP_FRAMES);
+            if (!locks.passes()) {
+                object("locks an object that other jobs may share");
+            }
         } catch (IOException | RuntimeException e) {
             object("cannot be scanned: " + e);
         }
@@ -137,14 +143,24 @@ final class CodeScan extends ClassVisitor {
     }
 
     @Override
+    public FieldVisitor visitField(int access, String name, String descriptor, String signature, Object value) {
+        locks.declare(access, current, name, descriptor);
+        return null;
+    }
+
+    @Override
     public MethodVisitor visitMethod(int access, String name, String descriptor, String signature, String[] thrown) {
         if (name.equals("finalize") && descriptor.equals("()V")) {
             object("has a finalizer, which would run after its job");
         }
-        return new MethodVisitor(api, new ErrorHandlerCheck(() -> object("may go on after an Error in " + name))) {
+        // Such a method locks its class, which jobs with the same jars would otherwise share.
+        stateless &= (access & Opcodes.ACC_STATIC) == 0 || (access & Opcodes.ACC_SYNCHRONIZED) == 0;
+        MethodVisitor handlers = new ErrorHandlerCheck(() -> object("may go on after an Error in " + name));
+        return new MethodVisitor(api, locks.method(access, handlers)) {
             @Override
             public void visitFieldInsn(int opcode, String owner, String field, String type) {
                 stateless &= opcode != Opcodes.PUTSTATIC;
+                super.visitFieldInsn(opcode, owner, field, type);
             }
 
             @Override

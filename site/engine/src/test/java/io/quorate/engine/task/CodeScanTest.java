@@ -16,7 +16,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which code may run in a JVM that other jobs use. Each case is the body of a method, compiled into a jar. */
 class CodeScanTest {
@@ -83,6 +82,9 @@ class CodeScanTest {
                 "try (var in = new BufferedReader(new InputStreamReader(context.openFile(\"a\")))) { in.readLine(); }",
                 "try (var a = context.openFile(\"a\"); var b = context.openFile(\"b\")) { a.read(); b.read(); }",
                 "synchronized (this) { Files.readAllLines(context.pathOfFile(\"a\")); }",
+                "new Object() { final Object lock = new Object(); void go() { synchronized (lock) { line.hash(); } } }",
+                "class Own { static final Object A = new Object(); void go() { synchronized (A) { go(); } } } new Own()",
+                "new Object() { synchronized void go() {} static synchronized void stop() {} }",
                 "try { Long.parseLong(\"a\"); } catch (RuntimeException e) {} finally { line.hash(); }",
                 "class Own extends IllegalStateException {} new Own()",
                 "class Own extends Exception {} new Own(); new LinkedHashMap<String, String>() {}"
@@ -119,6 +121,12 @@ class CodeScanTest {
             new OutputStreamWriter(System.err).close()                               # System.err
             synchronized (System.out) { line.hash(); }                               # System.out
             new Exception().printStackTrace()                                        # printStackTrace
+            synchronized ("a") { line.hash(); }                                      # locks
+            synchronized (line == null ? Boolean.TRUE : this) { line.hash(); }       # locks
+            Object any = List.of(); synchronized (any) { line.hash(); }              # locks
+            new Object() { final Object a = "a"; void go() { synchronized (a) { go(); } } } # locks
+            new Object() { Object a = new Object(); void go() { synchronized (a) { go(); } } } # locks
+            new Object() { static void go(Object a) { synchronized (a) { go(a); } } } # locks
             line.array()                                                             # array
             new Object() { protected void finalize() {} }                            # finalizer
             try { line.hash(); } catch (Throwable e) {}                              # after an Error
@@ -131,7 +139,6 @@ class CodeScanTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the scan does not know which object a job locks", withExceptions = AssertionError.class)
     void soDoesCodeThatLocksAnObjectWhichAllJobsShare() throws Exception {
         assertThat(scan("synchronized (String.class) { line.hash(); }").objection())
                 .isPresent();
@@ -178,6 +185,7 @@ class CodeScanTest {
         "static final long a = System.nanoTime(), false",
         "static final String a = LocalDate.now().toString(), false",
         "static int a, true",
+        "static synchronized void go() {}, false",
         "static int a; { a++; }, false",
         "static int a; static void set() { a = 1; }, false",
         "static final int[] a = {}, false"
