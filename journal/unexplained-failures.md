@@ -1,0 +1,30 @@
+# Failures without a proven cause
+
+A model that searched the journal listed these. A model that mended the engine gave the verdicts, and repeated none of the runs.
+
+| What was seen | Verdict |
+|---|---|
+| After a killed machine beside a liar, the sites took [157 of the allowed 180 s](outside-check.md) to be ready (seed 430711) | Still unexplained, not tried again |
+| A `get` [exited 4 on a starved host](outside-check.md) (seed 2732) | Still unexplained, not tried again |
+| `sites` called a replaced site `ready` [before any machine had joined](outside-check.md) | Mended, by reading: `sites` now says `not ready` without a machine |
+| While a site restored a peer's output, its HDFS [refused new blocks for 14 s](hdfs-and-power-cuts.md) | Only the client's reaction is mended. The refusal is still unexplained, not tried again |
+| With a site dark or wrong, [cores idle for seconds](a-night-from-files.md) after the computing. Prepared jobs [wait behind disk writes](the-waits-of-a-night.md) | Reproduced at the time. Still unexplained, not tried again |
+| Without a fault, a prepared job [ran twice as many tasks](the-night-after-one-scan.md) | Still unexplained, not tried again |
+| Sound executors [fell silent for seconds](paused-machines.md) in 3 of 12 jobs | The limit was raised. The silence is still unexplained, not tried again |
+| A site that had lost one worker of 50 [was slow in two later jobs](suspected-machines.md), and failed a fetch | Still unexplained, not tried again |
+| After a worker was destroyed, a site [reported an old part as damaged or missing](bugs/doubts-that-were-tried.md) | That the part had one replica is inferred, and the logs are gone. Not tried again |
+| With one site cut off, `dataset rm` [exited 4](a-slow-quorum.md) | The waits were lengthened. What slowed the sites is still unexplained, not tried again |
+| A broken shuffle folder [went unreported for two minutes](bugs/broken-folder-struck-nothing.md) | The cause is inferred, and only the test was changed. Not tried again |
+| An executor [stayed alive and ran nothing](probing-machines.md) | A deadlock was mended, but is not proven to be the cause. Not tried again |
+| A refused `submit` [printed gRPC's stack trace](bugs/closing-a-client-logged-a-panic.md) | The fix is unconfirmed, since the race never recurred even without it. Not tried again |
+| An `adopt` of very many files [was stopped after eight minutes](ten-times-the-night.md), where later ones took under four | A busy disk is a guess. Not tried again |
+| With one site dead, [nothing was acknowledged for twelve minutes](outside-check.md) (seed 61207) | A bug of the lab was mended. The seed was not run again, so the fix is unconfirmed |
+
+## Found by reading
+
+Neither is fixed, and neither has a test.
+
+**A correction may stall on full scratch disks.** This [doubt](bugs/jobs-filled-the-scratch-disks-together.md) looks real. `Reuse.inUse` holds the whole shuffle of each reused map until the job closes.
+`MapOutputCache.freeDisk` drops only the cache's claim on a shuffle, and `Planner.announceKept` still keeps those that are in use. That this caused the one stall that was seen is not shown.
+
+**The records of retries grow.** `StageTable` appends a stage, its queue and its round to three lists whenever tasks are submitted again, and removes none until the job closes. The growth was not measured.
