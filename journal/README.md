@@ -198,6 +198,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [watching-each-stage](watching-each-stage.md) | In which streaming commands is every stage seen? |
 | [checking-the-fixes](checking-the-fixes.md) | What did the fixes after the second release cost, and what did outside testers find in them? |
 | [eased-rules-of-the-simulation](eased-rules-of-the-simulation.md) | Did three eased rules of the simulation hide a fault? |
+| [unexplained-failures](unexplained-failures.md) | Which failures have no proven cause? |
 
 ## Bugs
 

@@ -33,7 +33,7 @@ The figures are from a host of 32 cores with a load of 75 or more, so they are r
 
 - A task with next to no input takes 1.2 to 2.9 s of processor time in its JVM, and about 75 MiB (some 50 JVMs, sampled from `/proc`). A job of many small files pays that for each file.
 - `quorate try` pays it in each of its runs: 42 s for a job of one map and one reduce.
-- `HadoopIT` took 1,441 s for 122 tests, where an earlier run took 480 s for 115. The load rose to 290 during the later run, in which one trial then took up to 200 s, so the two runs cannot be compared closely.
+- `ApacheHadoopIT` took 1,441 s for 122 tests, where an earlier run took 480 s for 115. The load rose to 290 during the later run, in which one trial then took up to 200 s, so the two runs cannot be compared closely.
 - A child's memory is halved between its own heap and the task's. So the largest heap that a task can have is half of the executor's, where it used to share all of it with the kernel.
   The second JVM's memory outside its heap is in no budget.
 - Every byte of input and output passes through a pipe, and each task copies the cached files. Neither was timed.

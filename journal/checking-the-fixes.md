@@ -29,6 +29,9 @@ No cost in time shows. With a site dark, the core-seconds a GB were 11.2 to 11.8
 | `a76fefc3` | 1,727 recorded calls under kills, lost stores, HDFS's safe mode and a failing S3 | 920301, 920304, 920305 | No wrong download and no loss. Of 255 promises and clauses, 128 held, 17 were broken by single bugs, and 110 were not tested |
 | `a76fefc3` | 51 settlements and queries under faults, on four, six and seven sites | | All right |
 | `df876b5b` | The four generated nights, 200 MB each, with a site cut off, paused or killed, on local stores and on HDFS | 91101 to 91104, 91201 to 91204 | All right |
+| `9703419e` | 532 jobs, 3,596 calls and 925 downloads on six and seven sites, with wipes, cuts and liars | 1090602, 1090701 | No wrong download and no loss. 99 promises and clauses held; 153 were not tested in these runs |
+| `9703419e` | 346 commands, many killed or overlapping, on a failing S3 and HDFS | | All 46 results right |
+| `d19b22b8` | The first 20 or so scripts of the known bugs | | All held but one, which could not set up at a load of over 300. We then stopped the run |
 
 ## What we learned
 
@@ -43,3 +46,22 @@ Each existing test that lost lines was read by a model that had not changed it. 
 
 One fix was undone: a site whose store looked like a copy had to hear every peer, which stopped a federation with one dark site. Its test went with it.
 The mending of the testers' finds has not been tried by a further tester. Nor have the testers run the fixes of the queue, the tidying, HDFS's full folders, or slow uploads; only their authors did.
+
+## The second wave
+
+Three new testers found 16 bugs in `9703419e`: two that lose data, three wrong answers, and 11 others. Six more models then tried the fixes of those and of older bugs, and showed nine further bugs.
+Seven of the nine came from the fixes, one of them a wrong answer. A further group of suspicions, about a killed Hadoop driver, was only read, and then shown by unit tests.
+
+| Changed test | Verdict of a model that had not changed it |
+|---|---|
+| `TakeoverTimingScenarioTest` in `ab781a7b` | Weaker, for a deliberate slowdown and no fault. It now has a second bound, tied to the silence |
+| `ShuffleServiceTest` in `063ad2e5` | No fault behind it. `UnreportedOutputTest` now kills in the moment that it avoids |
+| Three rules of `Nemesis` | [One hid a bug](eased-rules-of-the-simulation.md). The other two are stricter again |
+| `InvalidFilesTest` | An expected failure was turned round, since it contradicted P73. Sound |
+| `OperatingIT`, `KeyProbeTest`, `ManifestCacheTest` | Weaker; tightened or restored since, without a second look |
+| `OutputCustodyTest` | Weaker on purpose: an output at rest may cost 600 bytes of audits |
+| `HdfsAnswersIT` | **Weaker still.** No lab has a DataNode that does not sync |
+| `HeapScenarioTest`, the tenfold night | **Weaker still.** The limits are no longer tried in 1 GiB, and that night gets 16 GiB for 4 |
+
+No tester has run the fixes of the Hadoop driver, of `get`, `refill` and audits, of takeovers, of the console or of shared locks, nor the mending of the nine.
+A whole build beside eight other builds and labs drove the load over 400, and two of the testers got little done.

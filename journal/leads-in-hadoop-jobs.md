@@ -9,9 +9,9 @@
 | State outlives a task, or a provider needs the system class loader | [Each task has a new JVM](a-jvm-for-each-hadoop-task.md), with the job's jar on its class path |
 | A driver copies a folder onto itself, or clears it before the upload | `DriverFileSystemTest` has each |
 | `TMPDIR` is too long for a socket | The task fails with Python's error. Hadoop Streaming's source sets it to the container's `java.io.tmpdir`, whose application and container IDs alone take 70 of a socket's 107 bytes. It was not run there |
-| `MultipleInputs` | `HadoopIT` compares a join with Hadoop's records, and unwraps a tagged split. Reading the code showed no further difference |
+| `MultipleInputs` | `ApacheHadoopIT` compares a join with Hadoop's records, and unwraps a tagged split. Reading the code showed no further difference |
 | A task goes on without an unshipped file, a driver's static field reaches no task, a command's files vanish | Each is the answer of a cluster, [which is the reference](yarn-reference.md) |
-| A repeat from another folder gets the first one's paths | It conflicts: `HadoopIT.aRepeatFromAnotherFolderConflictsSinceItsTasksWouldSeeOtherPaths` |
+| A repeat from another folder gets the first one's paths | It conflicts: `ApacheHadoopIT.aRepeatFromAnotherFolderConflictsSinceItsTasksWouldSeeOtherPaths` |
 | Appended UTF-16 passes in streaming | [Mended](bugs/utf16-appended-passed-in-streaming.md), but for a few ideographs with a bare LF |
 
 Streaming has still not been run beside Hadoop Streaming, whose jar was not available. Only its order of keys is now [compared with Hadoop's code](bugs/missing-key-field-sorted-as-zero.md).

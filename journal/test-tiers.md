@@ -69,6 +69,7 @@ Their limits and workloads are those of the former long variants.
 | `OutsideCheckIT.soDoThoseThatNeedTheDrills` | 512 | |
 | `ShuffleServiceTest`, with the silent service | 85 | |
 
+The tests of Hadoop jobs began in mid-alphabet and ran alone at the end, so their class is now `ApacheHadoopIT`, and starts first.
 The drills run after the other check in the same JVM, not beside it: that module was not the longest, and one more lab at the start of tier 2 would add to its worst load.
 
 ## Wrong guesses

@@ -23,6 +23,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A task was answered about its own process when it meant the site's](a-process-with-a-tasks-number.md)
 - [A write that a quota refused was voted on](a-quota-was-voted-on.md)
 - [A quoted error dropped another job's prepared maps](a-quoted-error-dropped-prepared-maps.md)
+- [The refusal of a thread's name was certified](a-refused-thread-name-was-certified.md)
 - [A site's settings for Java's log failed a task](a-sites-log-failed-a-task.md)
 - [A slow mapper failed as hung](a-slow-mapper-failed-as-hung.md)
 - [A task went on without a folder of the site](a-task-went-on-without-a-folder.md)
@@ -33,8 +34,10 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [`dataset adopt` confirmed a folder to which the name was not bound](adopt-confirmed-another-folder.md)
 - [`adopt` shared a survey that had listed other files](adopt-shared-another-listing.md)
 - [A cached file with an alias was listed twice](aliased-cached-file-is-listed-twice.md)
+- [The allowances of many jobs added up](allowances-added-up.md)
 - [An endless job starved its equals](an-endless-job-starved-its-equals.md)
 - [An executor that was killed at its start stopped all tidying](an-executor-killed-at-its-start.md)
+- [An ignored alarm slowed every call](an-ignored-alarm-slowed-every-call.md)
 - [A task with threads that ignored its timer never counted](an-ignored-timer-stalled-a-job.md)
 - [An offer that met a bug could halt the sites again and again](an-offer-could-halt-sites-again-and-again.md)
 - [An accepted job lost its jar at every site](an-open-job-lost-its-code.md)
@@ -113,6 +116,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [Equal jobs stopped each other's tasks](equal-jobs-stopped-each-others-tasks.md)
 - [Passing errors used up the tries that the right result needed](errors-used-up-the-tries.md)
 - [An executor could read the site's keys, and nothing said so](executors-that-can-read-the-keys.md)
+- [Executors that Spark has set aside go unnoticed](executors-that-spark-set-aside.md)
 - [A command that exited with 255 was taken for killed](exit-255-was-no-signal.md)
 - [A stage dies unseen in an exported function](exported-function-hides-a-dead-stage.md)
 - [An extra field shifted a row of CSV](extra-field-shifts-a-row.md)
@@ -126,6 +130,8 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A part's first row was taken for a header](first-row-of-a-part-is-taken-for-a-header.md)
 - [A flipped counter was certified, or stalled its job](flipped-counter.md)
 - [`from-job` needed more room than the whole result](from-job-needed-more-room-than-the-result.md)
+- [A full state folder ended systemd's restarts](full-disk-ended-the-restarts.md)
+- [A full queue refused a job with a deadline](full-queue-refused-a-deadline.md)
 - [A lack of scratch space failed a query as a lack of memory](full-scratch-fails-a-query.md)
 - [`get` put the receipt among a running driver's data](get-beside-a-running-driver.md)
 - [`get` confirmed another `get`'s bytes](get-confirmed-another-gets-bytes.md)
@@ -170,6 +176,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A job that had passed a waiting one was suspended](job-that-passed-was-suspended.md)
 - [Jobs filled the scratch disks together](jobs-filled-the-scratch-disks-together.md)
 - [`jobs` lists nothing in a pipeline](jobs-in-a-pipeline-lists-nothing.md)
+- [Jobs that shared a JVM could lock the same object](jobs-shared-a-lock.md)
 - [`--json` dropped the client's warnings](json-dropped-warnings.md)
 - [A JSON key in another case was read as NULL](json-key-in-another-case-read-as-null.md)
 - [The test of the limit on kept outputs failed now and then](kept-outputs-test-raced.md)
@@ -179,10 +186,12 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [Large parts were never restored](large-parts-were-never-restored.md)
 - [A file's last CR was dropped](last-lone-cr-was-dropped.md)
 - [A link that a bank added later made every site give a dataset up](late-link-hid-a-dataset.md)
+- [A command with only a later job of its ID passed for a repeat](later-job-alone-passed-for-a-repeat.md)
 - [A name in Latin-1 held up adopt](latin1-name-held-up-adopt.md)
 - [A lazy output had empty parts](lazy-output-had-empty-parts.md)
 - [A lazy output ignored the separator that its task had set](lazy-output-ignores-a-tasks-separator.md)
 - [Leads about the client](leads-about-the-client.md)
+- [Another user's lock refused a revocation](left-lock-refused-a-revocation.md)
 - [A mapper was told the decoded length of its compressed file](length-of-a-compressed-split.md)
 - [One liar exhausted a coordinator's heap](liar-fills-the-heap.md)
 - [A liar could have the stripes cut from a few lines](liar-shrank-the-sample.md)
@@ -253,6 +262,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [After `prune`, the repeat of a query was refused](query-repeat-refused-after-prune.md)
 - [Quotes in a job's parts swallowed rows](quotes-in-job-parts-swallow-rows.md)
 - [The sample for the ranges showed splits that did not exist](range-sample-showed-false-splits.md)
+- [A driver that only read was said to have removed files](reader-was-said-to-remove-files.md)
 - [A site that was rolled back was ready without its input](ready-after-a-rollback.md)
 - [An engine whose scheduler started nothing stayed ready](ready-but-starting-nothing.md)
 - [A site called itself ready because time had passed](ready-by-the-clock.md)
@@ -279,6 +289,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A repeat after an upgrade was a conflict](repeat-after-an-upgrade.md)
 - [A Hadoop command could not be repeated without its upload](repeat-after-the-upload-was-removed.md)
 - [A Hadoop command in another folder got the first folder's records](repeat-from-another-folder-keeps-old-paths.md)
+- [The repeat of a killed driver put back too much](repeat-put-back-too-much.md)
 - [A repeated `adopt` was called a bad request](repeated-adopt-was-refused.md)
 - [Replicas on a dead DataNode counted for `ready`](replicas-on-a-dead-datanode.md)
 - [A reserved word as a name or a pattern let a stage fail unseen](reserved-word-hid-a-stage.md)
@@ -306,6 +317,8 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A short archive passed for the last field](short-archive-passed-for-a-last-field.md)
 - [A short hidden file no longer stopped a settlement](short-hidden-file-passed.md)
 - [Input that was away for seconds stayed lost for an hour](short-outage-lasted-an-hour.md)
+- [A short pause earned a site a demerit](short-pause-earned-a-demerit.md)
+- [A shuffle service is never probed](shuffle-service-is-never-probed.md)
 - [A signer can delete its parts after its audit](signer-deletes-after-its-audit.md)
 - [A site hung up on a slow download](site-hung-up-on-a-slow-download.md)
 - [A site that was down for two changes of a key was locked out](site-that-missed-two-key-changes.md)
@@ -313,6 +326,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A slow answer was taken for "no"](slow-answer-taken-for-no.md)
 - [A slow link was taken for stalled sites](slow-link-taken-for-stalled-sites.md)
 - [A slow outcome was taken for a running job](slow-outcome-taken-for-a-running-job.md)
+- [A slow client called a repeat a new job](slow-repeat-was-called-new.md)
 - [A slow uplink was taken for dead sites](slow-uplink-taken-for-dead-sites.md)
 - [A small correction was lost at every site, while each said `ready`](small-gap-counted-as-a-copy.md)
 - [Two kinds of sound job failed for good](sound-input-fails-the-job.md)
@@ -350,6 +364,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A task could call any service of the site's on a Unix socket](tasks-reached-the-sites-sockets.md)
 - [The next executor deleted the prepared maps](the-next-executor-deleted-prepared-maps.md)
 - [The slices' sample failed a correct map](the-sample-failed-a-map.md)
+- [A thread that was made during a submit never read copies](thread-of-a-submit-read-no-copies.md)
 - [A driver that submits from threads could not be repeated](threads-of-a-driver-could-not-repeat.md)
 - [Three loops beside a stalled job](three-loops-beside-a-stall.md)
 - [The hourly tidying exhausted the coordinator's heap](tidying-exhausted-the-heap.md)
@@ -364,9 +379,11 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A file that was delivered again with other bytes counted as a copy](unread-redelivery-counted-as-a-copy.md)
 - [A file that the site could not read counted as a copy](unreadable-input-counted-as-a-copy.md)
 - [A task went on without a file that was not shipped](unshipped-files.md)
+- [An upgrade stranded a dataset of many files](upgrade-stranded-a-dataset.md)
 - [UTF-16 that was appended to a text passed in streaming jobs](utf16-appended-passed-in-streaming.md)
 - [Valid lines were taken for tar](valid-lines-taken-for-a-format.md)
 - [`verify` accepted a renamed part](verify-accepted-a-renamed-part.md)
+- [`verify` accepted an empty lazy part that was added or removed](verify-ignored-an-empty-lazy-part.md)
 - [Votes outweighed small maps](votes-outweighed-small-maps.md)
 - [A whole file was taken for a temporary one](whole-file-was-taken-for-a-temporary-one.md)
 - [A wide decimal of Parquet was garbage](wide-parquet-decimal-is-garbage.md)

@@ -15,7 +15,7 @@ A streaming command always has copies.
 
 ## The tests
 
-The cases `read-write` and `change-cached` of `SideFiles`, which `HadoopIT` runs.
+The cases `read-write` and `change-cached` of `SideFiles`, which `ApacheHadoopIT` runs.
 
 ## What it costs
 

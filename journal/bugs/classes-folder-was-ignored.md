@@ -14,7 +14,7 @@ Only `lib/*.jar` was unpacked.
 
 ## The test
 
-`HadoopIT.aJobsOwnSettingsResourcesAndPartsAreWhereHadoopHasThem` compares with Hadoop's own `RunJar`.
+`ApacheHadoopIT.aJobsOwnSettingsResourcesAndPartsAreWhereHadoopHasThem` compares with Hadoop's own `RunJar`.
 
 ## What it costs
 

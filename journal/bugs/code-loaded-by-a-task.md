@@ -18,7 +18,7 @@ Code that the JDK or Hadoop loads for the job stays unseen, since their classes 
 
 ## The test
 
-`HadoopIT.aClassThatATaskLoadsItselfCannotGoOnWithoutAFile`, with nine ways to load code. The case `loaded` of `SideFiles` shows that such a class finds a shipped file.
+`ApacheHadoopIT.aClassThatATaskLoadsItselfCannotGoOnWithoutAFile`, with nine ways to load code. The case `loaded` of `SideFiles` shows that such a class finds a shipped file.
 
 ## What it costs
 

@@ -16,7 +16,7 @@ Tasks load the older names of HDFS. An older name that the driver used fills a c
 
 ## The test
 
-`HadoopIT.oddCountersAndSettingsAreHadoops` compares with the local runner. `StreamingTest.countersWithColonsStayApart`.
+`ApacheHadoopIT.oddCountersAndSettingsAreHadoops` compares with the local runner. `StreamingTest.countersWithColonsStayApart`.
 
 ## What it costs
 

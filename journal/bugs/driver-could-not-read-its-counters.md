@@ -14,7 +14,7 @@ The driver lifts both limits as it starts. Tasks have another copy of Hadoop, an
 
 ## The test
 
-`HadoopIT.aDriverGetsMoreCountersThanOneTaskMayHave`.
+`ApacheHadoopIT.aDriverGetsMoreCountersThanOneTaskMayHave`.
 
 ## What it costs
 

@@ -15,7 +15,7 @@ Answering such lookups from the dataset would make a local output seem to exist 
 
 ## The test
 
-`HadoopIT.aDriverCannotMissAPartOfADatasetThatItLooksForByABareName`.
+`ApacheHadoopIT.aDriverCannotMissAPartOfADatasetThatItLooksForByABareName`.
 
 ## What it costs
 
@@ -24,7 +24,7 @@ A driver that makes such a lookup and ignores the answer is refused too.
 ## What remains
 
 A second tester found that a lookup by `java.io.File` or `FileContext` is not seen. Nor is the job refused if it names its other input as `quorate:/night/due`.
-Refusing that too would refuse a driver that clears a local output folder which has the dataset's name. Neither cure was built. `HadoopIT.norIfItsOtherInputHasTheScheme` is expected to fail.
+Refusing that too would refuse a driver that clears a local output folder which has the dataset's name. Neither cure was built. `ApacheHadoopIT.norIfItsOtherInputHasTheScheme` is expected to fail.
 
 ## Since then
 

@@ -16,7 +16,7 @@ A lock for the whole machine was considered instead. It would not reach a second
 
 ## The test
 
-`HadoopIT.aJobIsNotBoundToWhatAnotherProcessHasLeftOfItsInput`, for a folder and for a wildcard. `aDriverMayLeaveOutAPartItself` shows that sound work runs.
+`ApacheHadoopIT.aJobIsNotBoundToWhatAnotherProcessHasLeftOfItsInput`, for a folder and for a wildcard. `aDriverMayLeaveOutAPartItself` shows that sound work runs.
 
 ## What it costs
 

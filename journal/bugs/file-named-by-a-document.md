@@ -26,12 +26,12 @@ A tester found with `try` that `file://localhost/x` no longer equalled `file:/x`
 
 ## The test
 
-`HadoopIT.aFileThatOnlyADocumentNamesIsCheckedToo` has five cases, and each went on before. The case `documents` of `cachedFilesAndPrivateFilesGiveWhatTheyDoOnHadoop` reads cached files and resources in those ways.
+`ApacheHadoopIT.aFileThatOnlyADocumentNamesIsCheckedToo` has five cases, and each went on before. The case `documents` of `cachedFilesAndPrivateFilesGiveWhatTheyDoOnHadoop` reads cached files and resources in those ways.
 
 ## What it costs
 
 A job fails if a document names a file that is not shipped, even one that the submitter lacks too. That is the rule for the job's own calls as well.
-A tester showed with `try` that this fails a job that ran before: a configuration in its jar had an include with a fallback, and nobody had that file. `HadoopIT.aConfigurationMayIncludeAnOptionalFileThatNobodyHas` is expected to fail.
+A tester showed with `try` that this fails a job that ran before: a configuration in its jar had an include with a fallback, and nobody had that file. `ApacheHadoopIT.aConfigurationMayIncludeAnOptionalFileThatNobodyHas` is expected to fail.
 The check stays. Hadoop looks for that file in the working directory too, and a site cannot tell whether the submitter has it there. Without the check, such a job would get a wrong answer.
 The JDK has no public way to replace this handler, so the adapter reads one private field through `sun.misc.Unsafe`. That was run on Java 17 and 25. On a Java that forbids it, a site runs no Hadoop task, and says why.
 

@@ -19,7 +19,7 @@ Another tester showed with `try` that a label which was given to a constructor s
 
 ## The test
 
-The cases `zip-by-uri`, `xml-reader`, `system-id`, `xml-split` and `xml-source` of `HadoopIT.aTrialFindsEveryFileThatTasksDoNotHaveWhateverTheyCatch`. Each went on before. `own-zip` shows that a task can still use a zip file of its own, and `xml-label` any label.
+The cases `zip-by-uri`, `xml-reader`, `system-id`, `xml-split` and `xml-source` of `ApacheHadoopIT.aTrialFindsEveryFileThatTasksDoNotHaveWhateverTheyCatch`. Each went on before. `own-zip` shows that a task can still use a zip file of its own, and `xml-label` any label.
 
 ## What it costs
 

@@ -19,7 +19,7 @@ Its dataset holds one empty file that no mapper is given.
 
 ## The test
 
-`HadoopIT.aLazyOutputHasNoEmptyParts`, `aJobThatWritesNoPartMayBeTheInputOfAnother` and `onlyTheLazyPartsWithRecordsAreFiles`, and `GetTest.aJobThatOmitsEmptyPartsHasFilesForTheOthersAlone`.
+`ApacheHadoopIT.aLazyOutputHasNoEmptyParts`, `aJobThatWritesNoPartMayBeTheInputOfAnother` and `onlyTheLazyPartsWithRecordsAreFiles`, and `GetTest.aJobThatOmitsEmptyPartsHasFilesForTheOthersAlone`.
 
 ## What it costs
 
@@ -28,7 +28,7 @@ An older client misses those files when it verifies the folder.
 
 ## Two later fixes
 
-A job that wrote nothing could not have the output `quorate:/NAME`, since a dataset needs a file. It now gets one empty file that drivers are not shown (`HadoopIT.itMayAlsoBecomeADataset`).
+A job that wrote nothing could not have the output `quorate:/NAME`, since a dataset needs a file. It now gets one empty file that drivers are not shown (`ApacheHadoopIT.itMayAlsoBecomeADataset`).
 
-A text part whose records all have neither key nor value had no file, where Hadoop makes an empty one. A receipt's parts cannot tell the two apart, so the task says it in a counter (`HadoopIT.aLazyPartMayHaveOnlyRecordsWithoutBytes`).
+A text part whose records all have neither key nor value had no file, where Hadoop makes an empty one. A receipt's parts cannot tell the two apart, so the task says it in a counter (`ApacheHadoopIT.aLazyPartMayHaveOnlyRecordsWithoutBytes`).
 The client [reads that counter in the receipt](verify-ignored-an-empty-lazy-part.md).

@@ -15,7 +15,7 @@ Hadoop decodes, unless `quorate.raw.input` is false. A streaming mapper's `mapre
 
 ## The test
 
-`HadoopIT.aMapperIsToldTheStoredLengthOfACompressedFile`, and `StreamingMapsTest.theLengthOfACompressedFileIsTheStoredOne`.
+`ApacheHadoopIT.aMapperIsToldTheStoredLengthOfACompressedFile`, and `StreamingMapsTest.theLengthOfACompressedFileIsTheStoredOne`.
 
 ## What it costs
 

@@ -4,4 +4,4 @@
 
 **The cause and the fix.** The adapter set it as a courtesy, as Hadoop does for its old API alone. It no longer does. Hadoop's readers of combined files still set it themselves, and streaming keeps its variable.
 
-**The test.** `HadoopIT.oddCountersAndSettingsAreHadoops`.
+**The test.** `ApacheHadoopIT.oddCountersAndSettingsAreHadoops`.

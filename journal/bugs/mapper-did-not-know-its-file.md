@@ -29,7 +29,7 @@ That tester also got 1,300 from `new File("../owed").getCanonicalPath()`: tasks 
 
 ## The test
 
-`HadoopIT.aMapperKnowsItsFileByThePathThatTheJobKnowsItBy` with `anInputsPathWithHadoopsSchemeIsRefusedInASetting` and `anInputsPathIsAlsoRefusedThereIfADatasetWasTakenForAFolder`. `itAlsoDoesIfItMakesARelativePathAbsoluteItself` is for `File`. Each case gave a wrong sum before, except `by-name` and `by-scratch`, which must not change.
+`ApacheHadoopIT.aMapperKnowsItsFileByThePathThatTheJobKnowsItBy` with `anInputsPathWithHadoopsSchemeIsRefusedInASetting` and `anInputsPathIsAlsoRefusedThereIfADatasetWasTakenForAFolder`. `itAlsoDoesIfItMakesARelativePathAbsoluteItself` is for `File`. Each case gave a wrong sum before, except `by-name` and `by-scratch`, which must not change.
 
 ## What it costs
 

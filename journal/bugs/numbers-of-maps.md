@@ -15,7 +15,7 @@ Streaming jobs keep the order of the paths, so that `cat` still copies a sorted 
 
 ## The test
 
-`HadoopIT.mapsAreNumberedAsOnHadoop` compares with the local runner. `StreamingMapsTest.onlyTheMapsThatRunAreNumberedAndCounted`.
+`ApacheHadoopIT.mapsAreNumberedAsOnHadoop` compares with the local runner. `StreamingMapsTest.onlyTheMapsThatRunAreNumberedAndCounted`.
 
 ## What it costs
 

@@ -14,7 +14,7 @@ Only the splits that Quorate cuts went through `SplitReading`, which decodes and
 
 ## The test
 
-`HadoopIT.aFormatThatCutsItsOwnSplitsGetsTextOrFails`.
+`ApacheHadoopIT.aFormatThatCutsItsOwnSplitsGetsTextOrFails`.
 
 ## What it costs
 
@@ -24,4 +24,4 @@ One map reads a whole compressed file, whatever N is. A `.gz`, `.bz2` or `.zst` 
 
 Such a reader still got the stored bytes unchecked, as on a cluster, and a line of gzip's bytes was committed. Its fields cannot tell: a `BufferedReader` may lie on a `GZIPInputStream`, or be a local variable.
 So `TextIfReadAsText` looks at the callers of the first read. If only buffers lie between the file and Hadoop's `LineReader`, the file must be text; before an `InputStreamReader`, which may know of UTF-16, it must not be compressed.
-A reader that looks at the bytes itself gets them as they are, which is the cluster's answer. `HadoopIT.soDoesOneWithAReaderOfItsOwn` has two jobs that must fail and two that must run.
+A reader that looks at the bytes itself gets them as they are, which is the cluster's answer. `ApacheHadoopIT.soDoesOneWithAReaderOfItsOwn` has two jobs that must fail and two that must run.

@@ -18,7 +18,7 @@ An input format may still print its split, since correct ones do so for their lo
 
 ## The test
 
-`HadoopIT.soDoesAClassThatAServiceLoaderFinds` and `aClassWhoseNameIsComputedCannotGoOnWithAShortenedPath`. Each case gave 700 before.
+`ApacheHadoopIT.soDoesAClassThatAServiceLoaderFinds` and `aClassWhoseNameIsComputedCannotGoOnWithAShortenedPath`. Each case gave 700 before.
 The case `by-name` of `aMapperKnowsItsFileByThePathThatTheJobKnowsItBy` shows what still works.
 
 ## What it costs
@@ -27,7 +27,7 @@ A class with a computed name fails the job even if it only logs such a path.
 
 ## What remains
 
-An input format that searches its split's `toString()` sees the shortened path. A tester got 700 for -700 that way, with `try`. `HadoopIT.andIfItsReaderSearchesTheTextOfItsSplit` is expected to fail.
+An input format that searches its split's `toString()` sees the shortened path. A tester got 700 for -700 that way, with `try`. `ApacheHadoopIT.andIfItsReaderSearchesTheTextOfItsSplit` is expected to fail.
 We weighed two cures, and built neither. A refusal would fail every format that logs its split, since that is the same call. The whole path for every job with its own format would keep those from being repeated if they read a randomly named folder.
 
 ## Since then

@@ -18,7 +18,7 @@ A driver that is killed leaves parts and `_SUCCESS` without a receipt. `get` and
 
 ## The test
 
-`HadoopIT.aDriverThatListsItsOutputWithoutHadoopFindsOnlyHadoopsFiles`, and two tests in `GetTest`.
+`ApacheHadoopIT.aDriverThatListsItsOutputWithoutHadoopFindsOnlyHadoopsFiles`, and two tests in `GetTest`.
 
 ## What it costs
 

@@ -14,7 +14,7 @@ They are checked before the driver starts.
 
 ## The test
 
-`HadoopIT.aDriverWhoseSitesCannotBeChosenBindsNothing`.
+`ApacheHadoopIT.aDriverWhoseSitesCannotBeChosenBindsNothing`.
 
 ## What it costs
 

@@ -14,7 +14,7 @@ The parts are renamed on disk, and the pretence is gone. `verify` and a repeated
 
 ## The test
 
-`HadoopIT.aJobsOwnSettingsResourcesAndPartsAreWhereHadoopHasThem` compares with Hadoop's own `RunJar`, and repeats the command.
+`ApacheHadoopIT.aJobsOwnSettingsResourcesAndPartsAreWhereHadoopHasThem` compares with Hadoop's own `RunJar`, and repeats the command.
 
 ## What it costs
 

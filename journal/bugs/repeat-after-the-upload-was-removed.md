@@ -14,7 +14,7 @@ A binding outlives its removal. If it is to the very same files, the command goe
 
 ## The test
 
-`HadoopIT.aRepeatAfterItsUploadWasRemovedGivesTheResultOnlyForTheSameFiles`.
+`ApacheHadoopIT.aRepeatAfterItsUploadWasRemovedGivesTheResultOnlyForTheSameFiles`.
 
 ## What it costs
 

@@ -16,7 +16,7 @@ The folder between two jobs is part of it if the tasks' code asks for its split 
 
 ## The test
 
-`HadoopIT.aRepeatFromAnotherFolderConflictsSinceItsTasksWouldSeeOtherPaths` and `aRepeatWhoseSecondJobWouldSeeAnotherFolderConflictsToo`.
+`ApacheHadoopIT.aRepeatFromAnotherFolderConflictsSinceItsTasksWouldSeeOtherPaths` and `aRepeatWhoseSecondJobWouldSeeAnotherFolderConflictsToo`.
 
 ## What it costs
 

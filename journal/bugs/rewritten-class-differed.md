@@ -15,7 +15,7 @@ The package is defined from the jar's manifest, also for the job's own classes. 
 
 ## The test
 
-The cases `version` and `child-first` of `HadoopIT.cachedFilesAndPrivateFilesGiveWhatTheyDoOnHadoop`.
+The cases `version` and `child-first` of `ApacheHadoopIT.cachedFilesAndPrivateFilesGiveWhatTheyDoOnHadoop`.
 
 ## What it costs
 

@@ -14,7 +14,7 @@ Under those prefixes, only names that Hadoop has are dropped. Settings that may 
 
 ## The test
 
-`HadoopIT.aJobsOwnSettingsResourcesAndPartsAreWhereHadoopHasThem` compares with Hadoop's own `RunJar`. `SideFiles` has a task that asks for `fs.s3a.rate`.
+`ApacheHadoopIT.aJobsOwnSettingsResourcesAndPartsAreWhereHadoopHasThem` compares with Hadoop's own `RunJar`. `SideFiles` has a task that asks for `fs.s3a.rate`.
 
 ## What it costs
 

@@ -17,7 +17,7 @@ The lazy part commits, as a part without bytes.
 
 ## The test
 
-`StreamingMapsTest.amongTooManyLongFilesToAskAboutItIsReadOnceAndLeavesNoGap` and `HadoopIT.aLazyPartMayHaveOnlyRecordsWithoutBytes`.
+`StreamingMapsTest.amongTooManyLongFilesToAskAboutItIsReadOnceAndLeavesNoGap` and `ApacheHadoopIT.aLazyPartMayHaveOnlyRecordsWithoutBytes`.
 
 ## What it costs
 

@@ -14,7 +14,7 @@ The context of such a map has Hadoop's own wrapper. The record reader still gets
 
 ## The test
 
-The case `by-tag` of `HadoopIT.aMapperKnowsItsFileByThePathThatTheJobKnowsItBy`.
+The case `by-tag` of `ApacheHadoopIT.aMapperKnowsItsFileByThePathThatTheJobKnowsItBy`.
 
 ## What it costs
 

@@ -11,6 +11,6 @@ The sites vote on the counter. A repeat with another folder conflicts if it is t
 Making every folder part of it was turned down, since drivers often name one at random, and a repeat is how a command resumes.
 
 **What it costs.** A driver with a randomly named folder no longer repeats if the next job caches a file from it, combines its files or has its own reader. One whose call of `getInputSplit` is never reached now does.
-For the same reason a driver that caches a file of its own from a randomly named folder exits with 3, as it did before: `HadoopIT.aDriverRepeatsThoughItCachesAFileFromARandomlyNamedFolder` is expected to fail.
+For the same reason a driver that caches a file of its own from a randomly named folder exits with 3, as it did before: `ApacheHadoopIT.aDriverRepeatsThoughItCachesAFileFromARandomlyNamedFolder` is expected to fail.
 
-**The test.** `HadoopIT.itDoesHoweverATaskLearnsThatFolder`, beside `aDriverRepeatsThoughAJobReadsARandomlyNamedFolderAndAnother`.
+**The test.** `ApacheHadoopIT.itDoesHoweverATaskLearnsThatFolder`, beside `aDriverRepeatsThoughAJobReadsARandomlyNamedFolderAndAnother`.

@@ -19,7 +19,7 @@ Two cases needed more: [a name that a command computes whole](name-computed-by-a
 
 ## The test
 
-`UnshippedFilesTest`, and the reflective cases of `SideFiles` in `HadoopIT`.
+`UnshippedFilesTest`, and the reflective cases of `SideFiles` in `ApacheHadoopIT`.
 
 ## What it costs
 

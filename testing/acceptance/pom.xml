@@ -109,7 +109,7 @@
         <configuration>
           <!-- One lab for every four cores, and one at least. Much of a fault test's time is spent waiting. -->
           <forkCount>0.25C</forkCount>
-          <!-- The longest classes, Cluster... and Embedded..., then start first. One that starts late runs alone at the end. -->
+          <!-- The longest classes, ApacheHadoopIT, Cluster... and Embedded..., then start first. One that starts late runs alone at the end. -->
           <runOrder>alphabetical</runOrder>
         </configuration>
       </plugin>

@@ -6,7 +6,6 @@ import com.google.common.base.Splitter;
 import io.quorate.coordinator.engine.EngineSettings;
 import io.quorate.coordinator.engine.Sandbox;
 import io.quorate.store.StoreKey;
-import io.quorate.transport.Identity;
 import io.quorate.transport.TomlSettings;
 import io.quorate.transport.Units;
 import io.quorate.transport.Versions;

@@ -61,7 +61,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Unchanged Hadoop jobs give what Hadoop gives. {@link AgainstYarnIT} has the cases where a cluster and the local runner differ. The lab is its own, since a site loses its good name here. */
 @Order(55)
-class HadoopIT {
+class ApacheHadoopIT {
     private static final Path JAR = JobJar.pack("hadoop");
     private static final String HADOOP_JARS = Checkout.ROOT.resolve("client/cli/target/lib/hadoop") + "/*";
 
