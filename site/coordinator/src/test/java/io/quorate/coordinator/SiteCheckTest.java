@@ -71,6 +71,18 @@ class SiteCheckTest {
     }
 
     @Test
+    void aStorePassesUnlessItIsAnotherSites() throws Exception {
+        ByteString federationId = site.federation().federation().id();
+        try (Store store = site.openStore()) {
+            store.owner().mark(federationId, "a");
+            assertPasses();
+            Files.move(folder.resolve("store"), folder.resolve("own"));
+            store.owner().mark(federationId, "south");
+        }
+        assertFails("belongs to site south");
+    }
+
+    @Test
     void aSiteWithoutAJournalPassesAndIsGivenNone() throws Exception {
         assertPasses();
         assertThat(journal).doesNotExist();

@@ -86,6 +86,13 @@ public final class HashMemory {
         return unchanged;
     }
 
+    /** Whether all the listed files had been hashed by then, and have not changed since. It goes by the store's clock. */
+    public boolean wereHashedBy(long epochMillis, String root, List<StoredFile> listing) throws IOException {
+        return !listing.isEmpty()
+                && recall(root, listing).size() == listing.size()
+                && volume.modifiedEpochMillis(StorePaths.hashed(root)) <= epochMillis;
+    }
+
     /** What each file was when it was last hashed, by path, whatever has happened to it since. */
     public Map<String, ManifestFile> lastHashed(String root) throws IOException {
         Map<String, ManifestFile> files = new HashMap<>();

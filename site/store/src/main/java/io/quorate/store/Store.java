@@ -19,8 +19,16 @@ public final class Store implements Closeable {
     private final StoreKey key;
     private final ReadAheads readAheads;
     private final Canary canary;
+    private final Optional<User> user;
+
+    private record User(ByteString federationId, String site) {}
 
     Store(Volume volume, StoreKey key) {
+        this(volume, key, Optional.empty());
+    }
+
+    private Store(Volume volume, StoreKey key, Optional<User> user) {
+        this.user = user;
         this.volume = volume;
         this.key = key;
         this.readAheads = new ReadAheads(volume);
@@ -85,6 +93,18 @@ public final class Store implements Closeable {
         return new StoreOwner(volume);
     }
 
+    /** Takes this one's place, and knows whose the store should be. */
+    public Store usedBy(ByteString federationId, String site) {
+        return new Store(volume, key, Optional.of(new User(federationId, site)));
+    }
+
+    /** Throws if the store is {@linkplain #usedBy used by} one site and belongs to another. That can change at any moment. */
+    public void requireOwn() throws IOException {
+        if (user.isPresent()) {
+            owner().require(user.get().federationId(), user.get().site());
+        }
+    }
+
     /** Whether a site has kept decisions, output, code or uploads here. */
     public boolean isUsed() throws IOException {
         for (String folder : List.of(StorePaths.REGISTER, StorePaths.BLOBS, StorePaths.UPLOADS)) {
@@ -102,6 +122,7 @@ public final class Store implements Closeable {
 
     /** Throws unless a file can be written, synced, renamed, read back and deleted, and a job's folder made. */
     public void probe() throws IOException {
+        requireOwn();
         ByteString bytes = ByteString.copyFromUtf8(UUID.randomUUID().toString());
         // It goes where a task's part goes, under a name that no job can have.
         String path = StorePaths.OUTPUTS + "/.probe-" + bytes.toStringUtf8();
@@ -139,6 +160,7 @@ public final class Store implements Closeable {
 
     /** Deletes the half-written files that crashed writers left. */
     public void deleteAbandonedDrafts() throws IOException {
+        requireOwn();
         new AbandonedDrafts(volume).delete();
     }
 

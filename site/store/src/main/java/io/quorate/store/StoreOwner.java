@@ -2,6 +2,7 @@ package io.quorate.store;
 
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
+import java.util.regex.Pattern;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
@@ -17,6 +18,9 @@ import java.util.Optional;
 public final class StoreOwner {
     private static final String FOLDER = StorePaths.REGISTER + "/owner";
     private static final String REMEDY = "; mount the site's own, or correct store.uri";
+
+    /** Tools leave other files beside it, such as Hadoop's {@code .NAME.crc}. */
+    private static final Pattern MARK = Pattern.compile("[0-9a-f]{64}-.+");
 
     private final Volume volume;
 
@@ -39,7 +43,7 @@ public final class StoreOwner {
 
     private boolean isMarkedBy(ByteString federationId, String site) throws IOException {
         String prefix = prefixOf(federationId);
-        List<String> marks = volume.namesIn(FOLDER);
+        List<String> marks = volume.namesIn(FOLDER).stream().filter(MARK.asMatchPredicate()).toList();
         if (marks.isEmpty()
                 ? hasAnothersHead(federationId)
                 : marks.stream().anyMatch(mark -> !mark.startsWith(prefix))) {

@@ -119,19 +119,27 @@ final class DatasetHashing {
     }
 
     /** Completes once the files would outlast a power cut. */
-    private CompletableFuture<Surveyed> durableSurveyOf(SurveyFiles request) {
+    private CompletableFuture<Surveyed> durableSurveyOf(SurveyFiles request) throws IOException {
         if (!mayBeUnsynced(request.getRoot())) {
             return surveyOf(request);
         }
         writeback.askDataNodes();
+        EarlierHashing earlier = new EarlierHashing(worker, request.getRoot());
+        if (writeback.mayWait()) {
+            earlier.recall();
+        }
         return surveyOf(request)
-                .thenCompose(surveyed -> whenDurable(surveyed).thenApplyAsync(written -> surveyed, syncing));
+                .thenCompose(surveyed -> whenDurable(surveyed, earlier.knows(surveyed)).thenApplyAsync(written -> surveyed, syncing));
     }
 
     /** The wait begins with the first call, so files that were prepared early need none when they are adopted. */
     CompletableFuture<?> whenDurable(Surveyed files) {
+        return whenDurable(files, Writeback.Known.NOT_ALL);
+    }
+
+    private CompletableFuture<?> whenDurable(Surveyed files, Writeback.Known known) {
         return mayBeUnsynced(files.getRoot()) && files.getError().isEmpty()
-                ? writeback.whenWritten(files)
+                ? writeback.whenWritten(files, known)
                 : CompletableFuture.completedFuture(files);
     }
 

@@ -98,6 +98,7 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
         BlobDigests.Builder missing = BlobDigests.newBuilder();
         try {
             checkArgument(request.getDigestsCount() <= MAX_BLOBS_ASKED, "ask for at most %s blobs", MAX_BLOBS_ASKED);
+            worker.store().requireOwn();
             for (ByteString digest : request.getDigestsList()) {
                 if (!hasAndKeeps(digest)) {
                     missing.addDigests(digest);
@@ -137,6 +138,7 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
     }
 
     private BitSet missingFiles(MissingFilesRequest request) throws IOException {
+        worker.store().requireOwn();
         ByteString digest = request.getManifestDigest();
         String root = StorePaths.uploadRoot(digest);
         worker.uploads().touch(StorePaths.blob(digest));
@@ -193,7 +195,7 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
         CompletableFuture<T> start() throws IOException;
     }
 
-    /** For work that makes that of a lower priority pause. */
+    /** For work that makes that of a lower priority pause. It writes to the store, and its answer vouches for files there. */
     private <T> void answerAt(int priority, StreamObserver<T> reply, Work<T> work) {
         answer(reply, () -> {
             if (Priority.of(priority) == Priority.HIGH && !host.callerRole().includes(Priority.HIGH.role())) {
@@ -202,8 +204,18 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
                                 "not authorised: a high priority takes the role '" + Priority.HIGH.role() + "'")
                         .asRuntimeException();
             }
-            return work.start();
+            worker.store().requireOwn();
+            return work.start().thenComposeAsync(this::ifStoreIsStillOwn, syncing);
         });
+    }
+
+    private <T> CompletableFuture<T> ifStoreIsStillOwn(T answer) {
+        try {
+            worker.store().requireOwn();
+            return CompletableFuture.completedFuture(answer);
+        } catch (IOException refusal) {
+            return CompletableFuture.failedFuture(refusal);
+        }
     }
 
     private static <T> void answer(StreamObserver<T> reply, Work<T> work) {

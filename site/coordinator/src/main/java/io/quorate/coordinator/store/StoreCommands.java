@@ -63,7 +63,7 @@ final class StoreCommands {
         StoreEvent.Builder event = StoreEvent.newBuilder();
         try {
             if (needsOwnStore(command)) {
-                store.owner().require(command.getFederationId(), command.getSite());
+                requireOwnStore(command);
             }
             if (command.getScrub().getAfterGain() || command.getWrite().getLast()) {
                 store.canary().renew();
@@ -117,9 +117,22 @@ final class StoreCommands {
         }
     }
 
-    /** Pieces are many, and harmless: they only read or add files that are named by their digests. */
+    /** Pieces are many. Of those that are written, only the first makes a file, and only the last gives it a name. */
     private static boolean needsOwnStore(StoreCommand command) {
-        return !(command.hasRead() || command.hasWrite() || command.hasAbandon() || command.hasWithdrawDeletions());
+        return command.hasWrite()
+                ? command.getWrite().hasItem() || command.getWrite().getLast()
+                : !(command.hasRead() || command.hasAbandon() || command.hasWithdrawDeletions());
+    }
+
+    private void requireOwnStore(StoreCommand command) throws IOException {
+        try {
+            store.owner().require(command.getFederationId(), command.getSite());
+        } catch (IOException | RuntimeException refusal) {
+            if (command.hasWrite()) {
+                writer.abandon(command.getWrite().getTransfer());
+            }
+            throw refusal;
+        }
     }
 
     /** False if the files may be needed again, so that the core must decide anew. */

@@ -92,7 +92,8 @@ final class UploadCall implements StreamObserver<UploadPiece> {
         try {
             finishCurrent();
             awaitSyncs(0);
-        } catch (RuntimeException failure) {
+            worker.store().requireOwn();
+        } catch (IOException | RuntimeException failure) {
             end();
             reply.onError(Statuses.of(failure));
             return;
@@ -121,6 +122,7 @@ final class UploadCall implements StreamObserver<UploadPiece> {
     }
 
     private Incoming begin(UploadPiece piece) throws IOException {
+        worker.store().requireOwn();
         if (piece.hasBlob()) {
             worker.uploads().touch(StorePaths.blob(piece.getBlob()));
             return new Incoming(worker.store().blobs().upload(piece.getBlob()), Optional.of(piece.getBlob()));

@@ -23,7 +23,7 @@ final class Writeback {
     private static final Logger LOG = LoggerFactory.getLogger(Writeback.class);
 
     /** By default a page may be dirty for 30 s, the flusher looks every 5 s, and ext4 commits every 5 s. */
-    private static final Duration WAIT = Duration.ofSeconds(45);
+    static final Duration WAIT = Duration.ofSeconds(45);
 
     /** A DataNode's settings change only with its restart. */
     private static final Duration ASK_AGAIN_AFTER = Duration.ofMinutes(10);
@@ -32,6 +32,13 @@ final class Writeback {
     private static final int MAX_ROOTS = 256;
 
     private static final Executor ASKING = StoreWorker.elasticPool("store-writeback");
+
+    /** Whether the hash memory had the files, with their present stamps, before this hashing. Long is more than the wait. */
+    enum Known {
+        NOT_ALL,
+        LATELY,
+        FOR_LONG
+    }
 
     private record Seen(List<ByteString> digests, CompletableFuture<?> written) {}
 
@@ -60,11 +67,20 @@ final class Writeback {
         }
     }
 
+    boolean mayWait() {
+        return !doDataNodesSync;
+    }
+
     /** Takes files that have just been hashed. Those that were waited for before are not waited for again. */
-    synchronized CompletableFuture<?> whenWritten(Surveyed files) {
+    synchronized CompletableFuture<?> whenWritten(Surveyed files, Known known) {
         List<ByteString> digests = List.of(files.getManifestDigest(), files.getListingDigest());
         Seen seen = byRoot.getIfPresent(files.getRoot());
-        if (seen == null || !seen.digests().equals(digests) || files.getRememberedBytes() < files.getTotalBytes()) {
+        boolean mayBeNew = known == Known.NOT_ALL && files.getRememberedBytes() < files.getTotalBytes();
+        // The store's clock may be behind, so it never ends a wait that has begun.
+        if (seen == null && known == Known.FOR_LONG) {
+            seen = new Seen(digests, CompletableFuture.completedFuture(null));
+            byRoot.put(files.getRoot(), seen);
+        } else if (seen == null || !seen.digests().equals(digests) || mayBeNew) {
             seen = new Seen(digests, CompletableFuture.runAsync(() -> {}, afterTheWait));
             byRoot.put(files.getRoot(), seen);
         }

@@ -16,6 +16,8 @@ import io.quorate.protocol.wire.Tidy;
 import io.quorate.store.Outputs;
 import io.quorate.store.Store;
 import io.quorate.store.StoreKey;
+import io.quorate.protocol.wire.WritePiece;
+import org.junit.jupiter.api.Test;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,8 +30,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ForeignStoreTest {
-    private static final ByteString OLD = ByteString.copyFromUtf8("old");
-    private static final ByteString NEW = ByteString.copyFromUtf8("new");
+    private static final ByteString OLD = Digests.sha256(ByteString.copyFromUtf8("old"));
+    private static final ByteString NEW = Digests.sha256(ByteString.copyFromUtf8("new"));
 
     @TempDir
     Path site;
@@ -82,6 +84,31 @@ class ForeignStoreTest {
 
         MoreFiles.deleteRecursively(site.resolve("store/quorate-register/owner"));
         assertThat(errorsOfCommandsBy(NEW, second)).containsOnly("");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".MARK.crc", ".MARK.Xy12ab", "MARK._COPYING_", ".DS_Store", "@eaDir", "2027-01-09"})
+    void whatToolsLeaveBesideTheMarkIsNoMark(String name) throws IOException {
+        assertThat(errorsOfCommandsBy(NEW)).containsOnly("");
+        Files.createFile(site.resolve("store/quorate-register/owner/" + name.replace("MARK", Digests.hex(NEW) + "-north")));
+
+        assertThat(errorsOfCommandsBy(NEW)).containsOnly("");
+        assertThat(errorsOfCommandsBy(NEW, "west")).allMatch(error -> error.contains("belongs to site north"));
+    }
+
+    @Test
+    void whatAPeerSendsIsNotWrittenToAnothersStore() throws IOException {
+        StoreCommand.Builder command = StoreCommand.newBuilder().setFederationId(NEW).setSite("west");
+        WritePiece.Builder first = WritePiece.newBuilder().setData(OLD);
+        first.getItemBuilder().setBlob(Digests.sha256(OLD));
+        assertThat(commands.perform(command.setWrite(first).build()).getIntact()).isTrue();
+        store.owner().mark(NEW, "south");
+
+        for (WritePiece.Builder piece : List.of(WritePiece.newBuilder().setLast(true), first)) {
+            assertThat(commands.perform(command.setWrite(piece).build()).getError()).contains("belongs to site south");
+        }
+        assertThat(store.blobs().exists(Digests.sha256(OLD))).isFalse();
+        assertThat(site.resolve("store/quorate-register/canary")).doesNotExist();
     }
 
     private void swap(String away, String back) throws IOException {

@@ -56,6 +56,7 @@ import io.quorate.transport.wire.PartOfJob;
 import io.quorate.transport.wire.SurveyReply;
 import io.quorate.transport.wire.SurveyRequest;
 import io.quorate.transport.wire.UploadPiece;
+import java.nio.file.StandardCopyOption;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -112,7 +113,7 @@ class SiteFilesTest implements SiteFiles.Host {
     }
 
     private void serveWithReserve(long reserveBytes) throws IOException {
-        serve(Store.open(folder.toString(), Map.of(), StoreKey.of(new byte[32])), reserveBytes);
+        serve(Store.open(folder.toString(), Map.of(), StoreKey.of(new byte[32])).usedBy(KEY, "a"), reserveBytes);
     }
 
     private void serve(Store served, long reserveBytes) throws IOException {
@@ -375,6 +376,51 @@ class SiteFilesTest implements SiteFiles.Host {
                         .setRoot(root)
                         .setManifestDigest(KEY)
                         .build());
+    }
+
+    @Test
+    void anotherSitesStoreTakesNoUploadAndIsNotSignedFor() throws Exception {
+        SurveyRequest request = SurveyRequest.newBuilder().setRoot("inbox").build();
+        Files.createFile(Files.createDirectories(folder.resolve("inbox")).resolve("bank"));
+        Future<SurveyReply> begun = FileServiceGrpc.newFutureStub(channel).survey(request);
+        CompletableFuture<Surveyed> engine = surveys.take();
+        Store south = Store.open(folder.toString(), Map.of(), StoreKey.of(new byte[32]));
+        south.owner().mark(KEY, "south");
+        south.canary().renew();
+        engine.complete(Surveyed.newBuilder().setManifestDigest(KEY).build());
+
+        ByteString digest = Digests.sha256(KEY);
+        List<ThrowingCallable> calls = List.of(
+                begun::get,
+                () -> upload(List.of(UploadPiece.newBuilder().setBlob(digest).setData(KEY))),
+                () -> blocking().missingBlobs(BlobDigests.newBuilder().addDigests(digest).build()),
+                () -> blocking().survey(request));
+        for (ThrowingCallable call : calls) {
+            assertThatThrownBy(call).hasMessageContaining("belongs to site south");
+        }
+        assertThat(south.blobs().exists(digest)).isFalse();
+        assertThat(south.canary().takeLoss()).isFalse();
+    }
+
+    @Test
+    void filesCountAsHashedBeforeOnlyWhileTheyKeepTheirStamps() throws Exception {
+        Path file = Files.writeString(Files.createDirectories(folder.resolve("inbox")).resolve("bank"), "bank");
+        List<StoredFile> listing = store.inputs().list("inbox");
+        Surveyed surveyed = Surveyed.newBuilder().setListingDigest(StoredFile.digestOf(listing)).build();
+        EarlierHashing earlier = new EarlierHashing(worker, "inbox");
+        earlier.recall();
+        store.hashMemory().remember("inbox", Manifests.of(List.of(fileOf("bank"))), Map.of("bank", listing.get(0).stamp()));
+        assertThat(earlier.knows(surveyed)).isEqualTo(Writeback.Known.NOT_ALL);
+        earlier.recall();
+        assertThat(earlier.knows(surveyed)).isEqualTo(Writeback.Known.LATELY);
+        Files.setLastModifiedTime(folder.resolve(StorePaths.hashed("inbox")), FileTime.fromMillis(1_000));
+        earlier.recall();
+        assertThat(earlier.knows(surveyed)).isEqualTo(Writeback.Known.FOR_LONG);
+
+        Files.copy(Files.move(file, folder.resolve("aside")), file, StandardCopyOption.COPY_ATTRIBUTES);
+        assertThat(earlier.knows(surveyed)).isEqualTo(Writeback.Known.NOT_ALL);
+        earlier.recall();
+        assertThat(earlier.knows(surveyed)).isEqualTo(Writeback.Known.NOT_ALL);
     }
 
     @Test

@@ -7,6 +7,7 @@ import com.google.common.net.InetAddresses;
 import com.google.protobuf.ByteString;
 import com.sun.net.httpserver.HttpServer;
 import io.quorate.protocol.wire.Surveyed;
+import io.quorate.coordinator.store.Writeback.Known;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -56,7 +57,7 @@ class WritebackTest {
     void aDeliveryIsWaitedForUnlessTheDataNodesSayThatTheySync(String settings) {
         page = settings;
         writeback.askDataNodes();
-        CompletableFuture<?> written = writeback.whenWritten(READ);
+        CompletableFuture<?> written = writeback.whenWritten(READ, Known.NOT_ALL);
         assertThat(written).failsWithin(Duration.ofSeconds(1));
 
         waits.forEach(Runnable::run);
@@ -65,25 +66,40 @@ class WritebackTest {
     }
 
     @Test
+    void aRefillDoesNotWaitForFilesThatWereHashedLongAgo() {
+        assertThat(writeback.whenWritten(READ, Known.FOR_LONG)).isDone();
+        assertThat(writeback.whenWritten(READ, Known.LATELY)).isDone();
+        assertThat(writeback.whenWritten(READ, Known.NOT_ALL)).isNotDone();
+    }
+
+    @Test
+    void aRepeatedRefillNeitherEndsNorRenewsTheWait() {
+        assertThat(writeback.whenWritten(READ, Known.LATELY)).isNotDone();
+        assertThat(writeback.whenWritten(READ, Known.FOR_LONG)).isNotDone();
+        waits.get(0).run();
+        assertThat(writeback.whenWritten(READ, Known.LATELY)).isDone();
+    }
+
+    @Test
     void ifTheyDoItIsNot() {
         page = "<name>dfs.datanode.synconclose</name><value>true</value>";
         writeback.askDataNodes();
 
-        assertThat(writeback.whenWritten(READ)).succeedsWithin(Duration.ofMinutes(1));
+        assertThat(writeback.whenWritten(READ, Known.NOT_ALL)).succeedsWithin(Duration.ofMinutes(1));
     }
 
     @Test
     void onlyFilesThatMayBeNewAreWaitedForAgain() {
-        assertThat(writeback.whenWritten(REMEMBERED)).isNotDone();
+        assertThat(writeback.whenWritten(REMEMBERED, Known.NOT_ALL)).isNotDone();
         waits.forEach(Runnable::run);
-        assertThat(writeback.whenWritten(REMEMBERED)).isDone();
+        assertThat(writeback.whenWritten(REMEMBERED, Known.NOT_ALL)).isDone();
 
-        assertThat(writeback.whenWritten(READ)).isNotDone();
-        assertThat(writeback.whenWritten(REMEMBERED)).isNotDone();
+        assertThat(writeback.whenWritten(READ, Known.NOT_ALL)).isNotDone();
+        assertThat(writeback.whenWritten(REMEMBERED, Known.NOT_ALL)).isNotDone();
         waits.forEach(Runnable::run);
         Surveyed others = REMEMBERED.toBuilder()
                 .setManifestDigest(ByteString.copyFromUtf8("others"))
                 .build();
-        assertThat(writeback.whenWritten(others)).isNotDone();
+        assertThat(writeback.whenWritten(others, Known.NOT_ALL)).isNotDone();
     }
 }
