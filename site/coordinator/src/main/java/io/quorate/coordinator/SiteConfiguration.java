@@ -64,7 +64,8 @@ record SiteConfiguration(
     }
 
     Store openStore() throws IOException {
-        return Store.open(store.toString(), hadoop, storeKeyOf(identity)).usedBy(federation().federation().id(), name());
+        return Store.open(store.toString(), hadoop, storeKeyOf(identity))
+                .usedBy(federation().federation().id(), name());
     }
 
     /** Derived, so that there is no further secret to back up, and the indexes outlast a lost state folder. */

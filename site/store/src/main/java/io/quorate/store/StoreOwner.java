@@ -2,11 +2,11 @@ package io.quorate.store;
 
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
-import java.util.regex.Pattern;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /**
  * Tells whose store this is. A wrong mount can put another federation's at a site's path at any moment, and its jobs may have
@@ -43,7 +43,8 @@ public final class StoreOwner {
 
     private boolean isMarkedBy(ByteString federationId, String site) throws IOException {
         String prefix = prefixOf(federationId);
-        List<String> marks = volume.namesIn(FOLDER).stream().filter(MARK.asMatchPredicate()).toList();
+        List<String> marks =
+                volume.namesIn(FOLDER).stream().filter(MARK.asMatchPredicate()).toList();
         if (marks.isEmpty()
                 ? hasAnothersHead(federationId)
                 : marks.stream().anyMatch(mark -> !mark.startsWith(prefix))) {

@@ -129,7 +129,8 @@ final class DatasetHashing {
             earlier.recall();
         }
         return surveyOf(request)
-                .thenCompose(surveyed -> whenDurable(surveyed, earlier.knows(surveyed)).thenApplyAsync(written -> surveyed, syncing));
+                .thenCompose(surveyed ->
+                        whenDurable(surveyed, earlier.knows(surveyed)).thenApplyAsync(written -> surveyed, syncing));
     }
 
     /** The wait begins with the first call, so files that were prepared early need none when they are adopted. */

@@ -51,8 +51,10 @@ final class EarlierHashing {
         try {
             return worker.manifests().withRoom(maxBytes -> {
                 List<StoredFile> files = worker.store().inputs().listDelivered(root, maxBytes);
-                return StoredFile.digestOf(files).equals(surveyed.getListingDigest()) && digestWithStamps(files).equals(stamps)
-                        ? known : Known.NOT_ALL;
+                return StoredFile.digestOf(files).equals(surveyed.getListingDigest())
+                                && digestWithStamps(files).equals(stamps)
+                        ? known
+                        : Known.NOT_ALL;
             });
         } catch (IOException | RuntimeException failure) {
             LOG.debug("could not list {} again: {}", root, failure.toString());

@@ -13,11 +13,10 @@ import io.quorate.protocol.wire.SaveDecisions;
 import io.quorate.protocol.wire.Scrub;
 import io.quorate.protocol.wire.StoreCommand;
 import io.quorate.protocol.wire.Tidy;
+import io.quorate.protocol.wire.WritePiece;
 import io.quorate.store.Outputs;
 import io.quorate.store.Store;
 import io.quorate.store.StoreKey;
-import io.quorate.protocol.wire.WritePiece;
-import org.junit.jupiter.api.Test;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -90,7 +90,8 @@ class ForeignStoreTest {
     @ValueSource(strings = {".MARK.crc", ".MARK.Xy12ab", "MARK._COPYING_", ".DS_Store", "@eaDir", "2027-01-09"})
     void whatToolsLeaveBesideTheMarkIsNoMark(String name) throws IOException {
         assertThat(errorsOfCommandsBy(NEW)).containsOnly("");
-        Files.createFile(site.resolve("store/quorate-register/owner/" + name.replace("MARK", Digests.hex(NEW) + "-north")));
+        Files.createFile(
+                site.resolve("store/quorate-register/owner/" + name.replace("MARK", Digests.hex(NEW) + "-north")));
 
         assertThat(errorsOfCommandsBy(NEW)).containsOnly("");
         assertThat(errorsOfCommandsBy(NEW, "west")).allMatch(error -> error.contains("belongs to site north"));
@@ -98,14 +99,17 @@ class ForeignStoreTest {
 
     @Test
     void whatAPeerSendsIsNotWrittenToAnothersStore() throws IOException {
-        StoreCommand.Builder command = StoreCommand.newBuilder().setFederationId(NEW).setSite("west");
+        StoreCommand.Builder command =
+                StoreCommand.newBuilder().setFederationId(NEW).setSite("west");
         WritePiece.Builder first = WritePiece.newBuilder().setData(OLD);
         first.getItemBuilder().setBlob(Digests.sha256(OLD));
-        assertThat(commands.perform(command.setWrite(first).build()).getIntact()).isTrue();
+        assertThat(commands.perform(command.setWrite(first).build()).getIntact())
+                .isTrue();
         store.owner().mark(NEW, "south");
 
         for (WritePiece.Builder piece : List.of(WritePiece.newBuilder().setLast(true), first)) {
-            assertThat(commands.perform(command.setWrite(piece).build()).getError()).contains("belongs to site south");
+            assertThat(commands.perform(command.setWrite(piece).build()).getError())
+                    .contains("belongs to site south");
         }
         assertThat(store.blobs().exists(Digests.sha256(OLD))).isFalse();
         assertThat(site.resolve("store/quorate-register/canary")).doesNotExist();

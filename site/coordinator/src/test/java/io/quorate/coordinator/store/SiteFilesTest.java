@@ -56,12 +56,12 @@ import io.quorate.transport.wire.PartOfJob;
 import io.quorate.transport.wire.SurveyReply;
 import io.quorate.transport.wire.SurveyRequest;
 import io.quorate.transport.wire.UploadPiece;
-import java.nio.file.StandardCopyOption;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
@@ -393,7 +393,9 @@ class SiteFilesTest implements SiteFiles.Host {
         List<ThrowingCallable> calls = List.of(
                 begun::get,
                 () -> upload(List.of(UploadPiece.newBuilder().setBlob(digest).setData(KEY))),
-                () -> blocking().missingBlobs(BlobDigests.newBuilder().addDigests(digest).build()),
+                () -> blocking()
+                        .missingBlobs(
+                                BlobDigests.newBuilder().addDigests(digest).build()),
                 () -> blocking().survey(request));
         for (ThrowingCallable call : calls) {
             assertThatThrownBy(call).hasMessageContaining("belongs to site south");
@@ -404,12 +406,19 @@ class SiteFilesTest implements SiteFiles.Host {
 
     @Test
     void filesCountAsHashedBeforeOnlyWhileTheyKeepTheirStamps() throws Exception {
-        Path file = Files.writeString(Files.createDirectories(folder.resolve("inbox")).resolve("bank"), "bank");
+        Path file = Files.writeString(
+                Files.createDirectories(folder.resolve("inbox")).resolve("bank"), "bank");
         List<StoredFile> listing = store.inputs().list("inbox");
-        Surveyed surveyed = Surveyed.newBuilder().setListingDigest(StoredFile.digestOf(listing)).build();
+        Surveyed surveyed = Surveyed.newBuilder()
+                .setListingDigest(StoredFile.digestOf(listing))
+                .build();
         EarlierHashing earlier = new EarlierHashing(worker, "inbox");
         earlier.recall();
-        store.hashMemory().remember("inbox", Manifests.of(List.of(fileOf("bank"))), Map.of("bank", listing.get(0).stamp()));
+        store.hashMemory()
+                .remember(
+                        "inbox",
+                        Manifests.of(List.of(fileOf("bank"))),
+                        Map.of("bank", listing.get(0).stamp()));
         assertThat(earlier.knows(surveyed)).isEqualTo(Writeback.Known.NOT_ALL);
         earlier.recall();
         assertThat(earlier.knows(surveyed)).isEqualTo(Writeback.Known.LATELY);
