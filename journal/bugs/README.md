@@ -218,6 +218,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A maze of links hung every listing](maze-of-links.md)
 - [A streaming key that lacked a field was sorted as zero](missing-key-field-sorted-as-zero.md)
 - [Moving unexplained output away hides journals that came from a backup](moved-output-hid-old-journals.md)
+- [A store that was moved with Hadoop's tools was called another federation's](moved-store-was-called-foreign.md)
 - [A command went on without a file whose name it had computed](name-computed-by-a-command.md)
 - [A store refused the names of uploaded files](names-that-a-store-refused.md)
 - [A new key voided a site's copies](new-key-voided-every-copy.md)
@@ -274,12 +275,14 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [`refill` called a damaged correction intact](refill-called-a-rotten-correction-intact.md)
 - [Refill called a whole copy lacking](refill-called-a-whole-copy-lacking.md)
 - [`dataset refill` skipped datasets that the site had lost](refill-skipped-lost-datasets.md)
+- [On a default HDFS, a refill waited 45 s for every intact dataset](refill-waited-for-every-old-dataset.md)
 - [A site forgot what a failed refill had found](refills-findings-were-not-kept.md)
 - [A `hadoop` command that was refused had bound its input](refused-driver-bound-its-input.md)
 - [A refused job could be bound later](refused-job-offered-again.md)
 - [A refused priority exited as if there were no answer](refused-priority-exited-as-no-answer.md)
 - [A refused removal was offered again](refused-removal-offered-again.md)
 - [A refused `output rm` had removed some outputs](refused-removal-removed-some.md)
+- [A site wrote to a store that it had refused, and signed for datasets in it](refused-store-was-still-signed-for.md)
 - [A command hid a refused write that no trial met](refused-write-of-a-command.md)
 - [A remainder beside two spellings of a cast is refused](remainder-beside-two-spellings-of-a-cast.md)
 - [A remainder by a decimal zero was NaN](remainder-by-zero-is-nan.md)
