@@ -96,7 +96,7 @@ class ReplicaWatchTest {
 
     private void check(boolean trusted) {
         worker.perform(StoreCommand.newBuilder()
-                .setFederationId(ByteString.fromHex("01"))
+                .setFederationId(ByteString.fromHex("01".repeat(32)))
                 .setSite("a")
                 .setCheckParts(Scrub.newBuilder()
                         .setJobId("job")
@@ -131,7 +131,7 @@ class ReplicaWatchTest {
         /** Only the store's owner is looked up in this way. */
         @Override
         public RemoteIterator<FileStatus> listStatusIterator(Path folder) {
-            return RemoteIterators.remoteIteratorFromSingleton(getFileStatus(new Path(folder, "01-a")));
+            return RemoteIterators.remoteIteratorFromSingleton(getFileStatus(new Path(folder, "01".repeat(32) + "-a")));
         }
 
         @Override
