@@ -154,6 +154,8 @@ final class EngineSection {
         }
         // Sorting jumps all over the heap. The operator's options come later, and so can take this back.
         arguments.add("-XX:+UseTransparentHugePages");
+        // The JVM would keep its counters in a mapped file, and stand still whenever that disk takes no writes.
+        arguments.add("-XX:-UsePerfData");
         if (hasCluster) {
             arguments.addAll(FRUGAL_COMPILER);
         }

@@ -93,7 +93,8 @@ class SecurityIT {
 
     @BeforeAll
     static void admitAClientOfEachRole() {
-        lab = Lab.shared(Labs.CLUSTER);
+        // An executor that is gone must have been ended by an attack, not replaced because the host kept it waiting.
+        lab = Lab.shared(Labs.CLUSTER + " --set engine.spark.spark.storage.blockManagerHeartbeatTimeoutMs=120s");
         folder = lab.home().resolve("sites/a");
         operator = Identity.load(lab.home().resolve(Identity.CLIENT_FOLDER));
         submitter = Identity.create(lab.file("submitter"), "submitter");
@@ -171,7 +172,6 @@ class SecurityIT {
             Stream.of("/files/", "/jars/", "/classes/").forEach(prefix -> names.add(prefix + file.getFileName()));
         }
         List<InetSocketAddress> ports = enginesSparkPorts();
-        assertThat(ports).hasSize(4);
 
         for (InetSocketAddress port : ports) {
             for (SparkRequest call : List.of(
@@ -197,9 +197,7 @@ class SecurityIT {
 
     @Test
     void theEnginesSparkPortsHangUpOnAnythingButAHandshake() throws IOException {
-        List<InetSocketAddress> ports = enginesSparkPorts();
-        assertThat(ports).hasSize(4);
-        for (InetSocketAddress port : ports) {
+        for (InetSocketAddress port : enginesSparkPorts()) {
             new SparkStranger(port).expectHangUpOnAnythingButAHandshake();
         }
     }
@@ -630,6 +628,10 @@ class SecurityIT {
             }
         }
         ports.removeIf(port -> port.getPort() == controlPort().getPort());
+        assertThat(ports)
+                .as(() -> "the engine's Spark ports; its log says: "
+                        + Lab.read(folder.resolve("state/engine/engine.log")))
+                .hasSize(4);
         return ports;
     }
 

@@ -187,7 +187,9 @@ final class SparkSettings {
         // Throughput matters and pauses do not; but a JVM refuses to start with two collectors.
         String collector = own.matches(".*-XX:\\+Use\\w+GC.*") ? "" : " -XX:+UseParallelGC";
         // Sorting jumps all over the heap. The operator's options come later, and so can take this back.
-        String hugePages = " -XX:+UseTransparentHugePages ";
-        return String.join(" ", MachineSettings.PINNED_JVM_OPTIONS) + collector + hugePages + own;
+        String hugePages = " -XX:+UseTransparentHugePages";
+        // The JVM would keep its counters in a mapped file, and fall silent whenever that disk takes no writes.
+        String noCounters = " -XX:-UsePerfData ";
+        return String.join(" ", MachineSettings.PINNED_JVM_OPTIONS) + collector + hugePages + noCounters + own;
     }
 }
