@@ -175,6 +175,9 @@ final class EndedJobs {
 
         /** Forgets that the output was ever scrubbed. One that rests is woken only when its turn comes. */
         void scrubAnew() {
+            if (!hasOutput) {
+                return;
+            }
             if (awake.containsKey(this)) {
                 output().ifPresent(StoredOutput::forgetScrubs);
             } else {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.wire.FailureKind;
 import io.quorate.protocol.wire.JobView;
 import io.quorate.protocol.wire.PeerMessage;
 import java.util.ArrayList;
@@ -142,6 +143,29 @@ class ManyJobsScenarioTest {
         assertThat(wiped.core().decidedNames("")).hasSize(2 * JOBS + 1);
         assertThat(jobs).allMatch(job -> scenario.view("a", job).getEnded());
         assertThat(scenario.fewestCopies()).isGreaterThanOrEqualTo(2);
+    }
+
+    @Test
+    void aDatasetCanBeRemovedHoweverItsOldJobsHaveEnded() {
+        FakeJob removedWhileRecent = scenario.job("recent");
+        scenario.run(removedWhileRecent);
+        scenario.world.client().removeOutput(removedWhileRecent.id());
+        scenario.pass(5_000);
+        scenario.world.client().removeOutput(jobs.get(0).id());
+        FakeJob failed = scenario.submit(scenario.job("failed").failingAt(0, FailureKind.FAILURE_KIND_EXCEPTION));
+        FakeJob cancelled = scenario.submit(scenario.job("cancelled").taking(600_000));
+        scenario.world.client().cancel(cancelled.id(), false);
+        scenario.await(() -> scenario.hasEnded(failed) && scenario.hasEnded(cancelled));
+        runJobs();
+
+        scenario.world.client().remove(scenario.dataset);
+        scenario.pass(40_000);
+
+        assertThat(scenario.world.nodes())
+                .allMatch(node -> node.isReady()
+                        && node.core()
+                                .decision(Names.REMOVAL + scenario.dataset.name())
+                                .isPresent());
     }
 
     private void runJobs() {

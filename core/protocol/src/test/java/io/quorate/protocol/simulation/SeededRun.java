@@ -220,6 +220,19 @@ final class SeededRun {
             demandRemoval(living);
         }
         world.oracle().resources().checkWhatIsKept();
+        demandRemovalOf(workload.dataset(), living);
+    }
+
+    /** As every night's input goes in the end, however its jobs have ended, and whether they are awake or at rest. */
+    private void demandRemovalOf(FakeDataset dataset, List<Node> living) {
+        world.client().remove(dataset);
+        String removal = Names.REMOVAL + dataset.name();
+        demand(
+                COMPLETION,
+                "a dataset cannot be removed",
+                () -> living.stream()
+                        .allMatch(node ->
+                                node.isUp() && node.core().decision(removal).isPresent()));
     }
 
     private void demandRemoval(List<Node> living) {
