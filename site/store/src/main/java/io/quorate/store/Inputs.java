@@ -89,10 +89,14 @@ public final class Inputs {
         return found;
     }
 
-    /** The files that a derived dataset has under a base's root, as far as they are there, whatever was put beside them. */
+    /**
+     * The files that a derived dataset has under a base's root, as far as they are there, whatever was put beside them.
+     * Those with repairs are left out, since their own bytes say nothing of what a job would read.
+     */
     public List<StoredFile> listInherited(String root, Manifest derived, long maxBytes) throws IOException {
+        Set<ByteString> repaired = repairedFiles(derived);
         List<ManifestFile> files = derived.getFilesList().stream()
-                .filter(file -> file.getRoot().equals(root))
+                .filter(file -> file.getRoot().equals(root) && !repaired.contains(file.getDigest()))
                 .toList();
         Map<String, StoredFile> found = new HashMap<>();
         listBound(root, files, maxBytes, false).forEach(file -> found.put(file.path(), file));

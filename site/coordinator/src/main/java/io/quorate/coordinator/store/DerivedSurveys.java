@@ -22,6 +22,8 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +33,7 @@ import java.util.stream.Collectors;
  * Signs that this site holds a derived dataset, whose files lie under several roots. Each root gets a survey,
  * which must find the manifest's files there. The dataset's own root is read whole, as after a {@code put}. Under its
  * base's roots the request says whether unchanged files are read again. Of a delivered file that has grown, the bound
- * bytes count, as they do for jobs. Thread-safe.
+ * bytes count, and an inherited file with repairs is read through them, as for jobs. Thread-safe.
  */
 final class DerivedSurveys {
     private static final int MAX_NAMED_FILES = 10;
@@ -57,7 +59,12 @@ final class DerivedSurveys {
             Manifest manifest = worker.manifests().read(digest, maxBytes);
             checkArgument(
                     RequestRules.fitBaseRoots(Manifests.baseRoots(manifest)), "the manifest names too many roots");
-            return List.copyOf(NeededFiles.byRoot(manifest, ownRoot).keySet());
+            Set<ByteString> repaired = worker.store().inputs().repairedFiles(manifest);
+            return NeededFiles.byRoot(manifest, ownRoot).entrySet().stream()
+                    .filter(files -> files.getKey().equals(ownRoot)
+                            || !files.getValue().stream().allMatch(file -> repaired.contains(file.getDigest())))
+                    .map(Map.Entry::getKey)
+                    .toList();
         });
         SortedMap<String, CompletableFuture<SurveyReply>> replies = new TreeMap<>();
         for (String root : roots) {
@@ -116,27 +123,29 @@ final class DerivedSurveys {
         String ownRoot = request.getRoot();
         long readBytes = 0;
         List<ChecksumFiles> unread = new ArrayList<>();
+        Set<ByteString> repaired = worker.store().inputs().repairedFiles(manifest);
         for (var files : NeededFiles.byRoot(manifest, ownRoot).entrySet()) {
-            SurveyReply reply = replies.get(files.getKey()).join();
-            ByteString found = HoldingStatement.parseFrom(reply.getStatement().getPayload())
-                    .getManifestDigest();
-            Map<String, ManifestFile> held =
-                    Maps.uniqueIndex(worker.manifests().read(found, maxBytes).getFilesList(), ManifestFile::getPath);
+            Optional<SurveyReply> reply =
+                    Optional.ofNullable(replies.get(files.getKey())).map(CompletableFuture::join);
+            Map<String, ManifestFile> held = reply.isPresent() ? filesFound(reply.get(), maxBytes) : Map.of();
+            boolean isInherited = !files.getKey().equals(ownRoot);
             boolean isDelivered = !RequestRules.isUploadRoot(files.getKey());
-            Map<Boolean, List<ManifestFile>> byGrowth = files.getValue().stream()
+            Map<Boolean, List<ManifestFile>> mayReadAsBound = files.getValue().stream()
                     .filter(file -> !file.toBuilder().clearRoot().build().equals(held.get(file.getPath())))
-                    .collect(Collectors.partitioningBy(file -> isDelivered
-                            && held.getOrDefault(file.getPath(), file).getLengthBytes() > file.getLengthBytes()));
+                    .collect(Collectors.partitioningBy(file -> (isInherited && repaired.contains(file.getDigest()))
+                            || (isDelivered
+                                    && held.getOrDefault(file.getPath(), file).getLengthBytes()
+                                            > file.getLengthBytes())));
             // A base's survey goes by stamps, which rot does not change.
-            boolean readsAll = !request.getOnlyNewFiles() && !files.getKey().equals(ownRoot);
-            for (List<ManifestFile> batch :
-                    Lists.partition(readsAll ? files.getValue() : byGrowth.get(true), Limits.MAX_CHECKSUMMED_FILES)) {
+            boolean readsAll = !request.getOnlyNewFiles() && isInherited;
+            for (List<ManifestFile> batch : Lists.partition(
+                    readsAll ? files.getValue() : mayReadAsBound.get(true), Limits.MAX_CHECKSUMMED_FILES)) {
                 unread.add(ChecksumFiles.newBuilder()
                         .setRoot(files.getKey())
                         .addAllFiles(batch)
                         .build());
             }
-            List<String> wrong = byGrowth.get(false).stream()
+            List<String> wrong = mayReadAsBound.get(false).stream()
                     .map(ManifestFile::getPath)
                     .limit(MAX_NAMED_FILES)
                     .toList();
@@ -149,7 +158,7 @@ final class DerivedSurveys {
                                         ? "; refill the base first, by delivering those files there as they were"
                                         : "; refill the base first"));
             }
-            readBytes += reply.getReadBytes();
+            readBytes += reply.map(SurveyReply::getReadBytes).orElse(0L);
         }
         HoldingStatement statement = HoldingStatement.newBuilder()
                 .setRoot(ownRoot)
@@ -163,5 +172,11 @@ final class DerivedSurveys {
                         .sum())
                 .setReadBytes(readBytes);
         return new Compared(statement, reply, unread);
+    }
+
+    private Map<String, ManifestFile> filesFound(SurveyReply reply, long maxBytes) throws IOException {
+        ByteString found =
+                HoldingStatement.parseFrom(reply.getStatement().getPayload()).getManifestDigest();
+        return Maps.uniqueIndex(worker.manifests().read(found, maxBytes).getFilesList(), ManifestFile::getPath);
     }
 }

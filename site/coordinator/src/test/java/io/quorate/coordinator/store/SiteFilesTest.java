@@ -41,6 +41,7 @@ import io.quorate.protocol.wire.StoredPart;
 import io.quorate.protocol.wire.SurveyFiles;
 import io.quorate.protocol.wire.Surveyed;
 import io.quorate.protocol.wire.WritePiece;
+import io.quorate.store.InputFile;
 import io.quorate.store.Outputs;
 import io.quorate.store.Store;
 import io.quorate.store.StoreKey;
@@ -210,7 +211,10 @@ class SiteFilesTest implements SiteFiles.Host {
     })
     void aCorrectionIsSignedForOnceTheBoundBytesOfItsBaseAreRead(String content, boolean onlyNewFiles, String error)
             throws Exception {
-        Future<SurveyReply> reply = surveyCorrection(content, onlyNewFiles);
+        assertSignedOnceRead(surveyCorrection(content, onlyNewFiles), error);
+    }
+
+    private void assertSignedOnceRead(Future<SurveyReply> reply, String error) throws Exception {
         CompletableFuture<EngineEvent> reading = preparations.poll(10, TimeUnit.SECONDS);
         assertThat(reading).isNotNull();
         assertThat(reply).isNotDone();
@@ -232,29 +236,45 @@ class SiteFilesTest implements SiteFiles.Host {
         assertThat(preparations).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"xx,''", "f,''", "xx,f0 is damaged elsewhere too"})
+    void aRepairedFileOfTheBaseCountsIfItReadsAsBound(String content, String error) throws Exception {
+        try (InputFile file = store.inputs().open("inbox", fileOf("f0"))) {
+            file.repair(0, ByteString.copyFromUtf8("f0"));
+        }
+
+        Future<SurveyReply> reply = askAboutCorrection(content, true);
+
+        assertSignedOnceRead(reply, error);
+    }
+
     /** The survey finds this content in the base's one file. */
     private Future<SurveyReply> surveyCorrection(String content, boolean onlyNewFiles) throws Exception {
-        Files.writeString(Files.createDirectories(folder.resolve("inbox")).resolve("f0"), content);
-        ByteString derived = store.blobs()
-                .put(Manifests.of(List.of(
-                                fileOf("f0").toBuilder().setRoot("inbox").build()))
-                        .toByteString());
         ByteString found = store.blobs()
                 .put(Manifests.of(List.of(
                                 fileOf(content).toBuilder().setPath("f0").build()))
                         .toByteString());
-        Future<SurveyReply> reply = FileServiceGrpc.newFutureStub(channel)
-                .survey(SurveyRequest.newBuilder()
-                        .setRoot(StorePaths.uploadRoot(derived))
-                        .setDerived(true)
-                        .setOnlyNewFiles(onlyNewFiles)
-                        .build());
+        Future<SurveyReply> reply = askAboutCorrection(content, onlyNewFiles);
         surveys.take()
                 .complete(Surveyed.newBuilder()
                         .setRoot("inbox")
                         .setManifestDigest(found)
                         .build());
         return reply;
+    }
+
+    private Future<SurveyReply> askAboutCorrection(String content, boolean onlyNewFiles) throws Exception {
+        Files.writeString(Files.createDirectories(folder.resolve("inbox")).resolve("f0"), content);
+        ByteString derived = store.blobs()
+                .put(Manifests.of(List.of(
+                                fileOf("f0").toBuilder().setRoot("inbox").build()))
+                        .toByteString());
+        return FileServiceGrpc.newFutureStub(channel)
+                .survey(SurveyRequest.newBuilder()
+                        .setRoot(StorePaths.uploadRoot(derived))
+                        .setDerived(true)
+                        .setOnlyNewFiles(onlyNewFiles)
+                        .build());
     }
 
     private static UploadPiece.Builder boundPiece(int file, String content) {
