@@ -13,7 +13,7 @@ The seeded simulation removed outputs, and let jobs rest, but never removed thei
 
 ## The fix
 
-`Entry.scrubAnew` does nothing for a job without output, so no caller has to know. Every seeded run now ends with the removal of its dataset.
+`Entry.scrubAnew` serves a job without output too, so no caller has to know. Every seeded run now ends with the removal of its dataset.
 
 ## The test
 

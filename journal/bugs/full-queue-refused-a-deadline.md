@@ -21,3 +21,8 @@ Leaving all of them out would let a client make the queue as long as it likes, a
 ## What it costs
 
 A site may hold 32 more jobs. The limits on their specifications' bytes and on their tasks are unchanged, and hold for jobs with a deadline too.
+
+## A second hole
+
+Another model that recorded clients' requests had a `high` job overfill the queue, and the first job with a deadline was refused again: it took no place, but the places of the others were still compared with the limit.
+Now a job that needs no place is not compared at all. The test is `HousekeepingScenarioTest.itAlsoDoesIfAHighJobHasOverfilledTheQueue`.

@@ -52,7 +52,7 @@ public final class StorePaths {
         return root;
     }
 
-    static String checkRelative(String path) {
+    public static String checkRelative(String path) {
         for (String name : Splitter.on('/').split(path)) {
             checkArgument(
                     !name.isEmpty() && !name.equals(".") && !name.equals("..") && name.indexOf('\0') < 0,

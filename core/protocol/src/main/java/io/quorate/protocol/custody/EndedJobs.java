@@ -107,8 +107,12 @@ final class EndedJobs {
         return permanentBytes;
     }
 
+    Stream<Entry> all() {
+        return byId.values().stream();
+    }
+
     Stream<Entry> withOutput() {
-        return byId.values().stream().filter(entry -> entry.hasOutput);
+        return all().filter(entry -> entry.hasOutput);
     }
 
     /** True until the jobs that are woken from now on add up to the most that one step may wake. */
@@ -175,12 +179,9 @@ final class EndedJobs {
 
         /** Forgets that the output was ever scrubbed. One that rests is woken only when its turn comes. */
         void scrubAnew() {
-            if (!hasOutput) {
-                return;
-            }
             if (awake.containsKey(this)) {
                 output().ifPresent(StoredOutput::forgetScrubs);
-            } else {
+            } else if (hasOutput) {
                 resting = parseResting().toBuilder().setScrubbed(false).build().toByteArray();
             }
             scrubs.start(false);

@@ -98,12 +98,10 @@ final class OutputKeeper {
                 shortage -> shortOutputs.compute(job.id(), (id, last) -> shortage.orElse(null)));
     }
 
-    /** The site is not ready until it has read each job's output in the new store. */
+    /** The site is not ready until it has read each job's output in the new store, which may also hold parts that were deleted. */
     void storeReplaced() {
-        jobs.withOutput().forEach(job -> {
-            readiness.report(job.id(), LossState.UNCHECKED);
-            job.scrubAnew();
-        });
+        jobs.withOutput().forEach(job -> readiness.report(job.id(), LossState.UNCHECKED));
+        jobs.all().forEach(EndedJobs.Entry::scrubAnew);
     }
 
     boolean isRemoved(String jobId) {

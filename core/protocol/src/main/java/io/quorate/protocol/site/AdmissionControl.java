@@ -85,7 +85,7 @@ final class AdmissionControl {
                 .removeIf(held -> nowMillis > held.getValue().untilMillis() || register.isDecided(held.getKey()));
         Hold hold = new Hold(
                 nowMillis + HOLD_MILLIS, Requests.heapBytesOf(job.getSpecification()), job.getDeadlineMillis() != 0);
-        if (!holds.containsKey(name) && placesTakenWith(hold) > limitFor(job, limits.capacity())) {
+        if (!holds.containsKey(name) && lacksAPlace(job)) {
             return queueIsFull(limits.capacity() + " jobs that have not ended");
         }
         long othersBytes = holds.entrySet().stream()
@@ -100,11 +100,12 @@ final class AdmissionControl {
         return Optional.empty();
     }
 
-    private long placesTakenWith(Hold next) {
+    private boolean lacksAPlace(SubmitJob job) {
         long withDeadline = jobs.countWithDeadline()
-                + holds.values().stream().filter(Hold::hasDeadline).count()
-                + (next.hasDeadline() ? 1 : 0);
-        return jobs.count() + holds.size() + 1L - Math.min(withDeadline, MAX_JOBS_WITHOUT_A_PLACE);
+                + holds.values().stream().filter(Hold::hasDeadline).count();
+        boolean needsAPlace = job.getDeadlineMillis() == 0 || withDeadline >= MAX_JOBS_WITHOUT_A_PLACE;
+        long placesTaken = jobs.count() + holds.size() - Math.min(withDeadline, MAX_JOBS_WITHOUT_A_PLACE);
+        return needsAPlace && placesTaken >= limitFor(job, limits.capacity());
     }
 
     /** A high priority has an eighth more, so that lower jobs cannot keep it out by filling the queue. */

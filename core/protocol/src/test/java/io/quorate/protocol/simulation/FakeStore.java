@@ -148,6 +148,10 @@ final class FakeStore {
         parts.clear();
     }
 
+    Set<StoredPart> parts() {
+        return Set.copyOf(parts);
+    }
+
     void wipe() {
         input.wipe();
         decisions.wipe();

@@ -126,6 +126,19 @@ class HousekeepingScenarioTest {
     }
 
     @Test
+    void itAlsoDoesIfAHighJobHasOverfilledTheQueue() {
+        limit(scenario, 1, 1);
+        scenario.submit(scenario.job("first").taking(100_000));
+        scenario.submit(scenario.job("second").taking(100_000));
+        scenario.pass(1_000);
+        scenario.submit(scenario.job("night").withPriority(Priority.HIGH).taking(100_000));
+        scenario.pass(1_000);
+
+        assertThat(scenario.world.oracle().valueOf(Names.JOB + "night")).isPresent();
+        assertThat(offer(scenario.job("urgent").withDeadline(30_000))).isInstanceOf(SiteCore.Taken.class);
+    }
+
+    @Test
     void jobsWithADeadlineHaveABoundAndKeepNoHighJobOut() {
         limit(scenario, 1, 1);
         scenario.world.nodes().forEach(Node::detachEngine);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.protocol.wire.RegisterHead;
 import io.quorate.protocol.wire.StoreEvent;
+import io.quorate.protocol.wire.StoredPart;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -65,6 +66,20 @@ class ReplacedStoreScenarioTest {
 
         assertThat(files.headBesideLastDecision).isEqualTo(RegisterHead.getDefaultInstance());
         assertThat(files.readHead().getRegisterHead().getSaved()).isPositive().isEqualTo(files.byName.size());
+    }
+
+    @Test
+    void removedOutputThatComesBackWithAnOlderStoreIsDeletedAgain() {
+        Set<StoredPart> backup = a.store().parts();
+        scenario.world.client().removeOutput("night");
+        scenario.pass(scenario.world.timing().scrubMillis() + FIVE_MINUTES);
+        backup.forEach(a.store()::write);
+        assertThat(a.store().partsOf("night")).isPositive();
+
+        a.fromStore(StoreEvent.newBuilder().setReplaced(true).build());
+        scenario.pass(5_000);
+
+        assertThat(a.store().partsOf("night")).isZero();
     }
 
     private void replaceStore() {

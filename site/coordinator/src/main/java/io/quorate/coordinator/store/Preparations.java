@@ -79,10 +79,9 @@ final class Preparations {
     CompletableFuture<StripesCut> cut(CutStripes request) throws IOException {
         checkArgument(
                 request.getFilesCount() <= Limits.MAX_SAMPLED_FILES
-                        && request.getFilesList().stream()
-                                .allMatch(
-                                        file -> RequestRules.isSaneRoot(file.getPath()) && file.getLengthBytes() >= 0),
+                        && request.getFilesList().stream().allMatch(file -> file.getLengthBytes() >= 0),
                 "the files to sample are malformed, or too many");
+        request.getFilesList().forEach(file -> StorePaths.checkRelative(file.getPath()));
         return run(
                         request.getRoot(),
                         request.getSpecification(),

@@ -23,6 +23,7 @@ import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.SignatureVerifier;
 import io.quorate.protocol.wire.BindDataset;
+import io.quorate.protocol.wire.CutStripes;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.EngineEvent;
@@ -598,6 +599,26 @@ class SiteFilesTest implements SiteFiles.Host {
                                 .survey(SurveyRequest.newBuilder().setRoot(root).build()),
                         code));
         assertThat(surveys).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"BK02-2027-01-05T00:30:00.csv,true", "a\\b,true", "'a\tb',true", "../a,false", "/a,false"})
+    void stripesAreCutFromAnyFileThatADeliveryMayHold(String path, boolean isAccepted) throws Exception {
+        CutStripes.Builder request = CutStripes.newBuilder().setRoot("inbox");
+        request.addFilesBuilder().setPath(path).setLengthBytes(1);
+        request.getSpecificationBuilder()
+                .setCodeDigest(store.blobs().put(ByteString.copyFromUtf8("jar")))
+                .setClassName("Job")
+                .setSplitBytes(1)
+                .addPartitions(1);
+
+        if (isAccepted) {
+            Future<?> reply = FileServiceGrpc.newFutureStub(channel).cut(request.build());
+            assertThat(preparations.poll(10, TimeUnit.SECONDS)).isNotNull();
+            assertThat(reply).isNotDone();
+        } else {
+            assertFails(() -> blocking().cut(request.build()), Status.Code.INVALID_ARGUMENT);
+        }
     }
 
     @Test
