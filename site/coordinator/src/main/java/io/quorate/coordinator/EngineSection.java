@@ -3,8 +3,10 @@ package io.quorate.coordinator;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
+import com.google.protobuf.ByteString;
 import io.quorate.coordinator.engine.EngineSettings;
 import io.quorate.coordinator.engine.Sandbox;
+import io.quorate.protocol.model.Digests;
 import io.quorate.store.StoreKey;
 import io.quorate.transport.TomlSettings;
 import io.quorate.transport.Units;
@@ -65,12 +67,21 @@ final class EngineSection {
     private EngineSection() {}
 
     static EngineSettings read(
-            TomlSettings engine, Path state, Path keys, URI store, Map<String, String> hadoop, StoreKey storeKey) {
+            TomlSettings engine,
+            Path state,
+            Path keys,
+            URI store,
+            Map<String, String> hadoop,
+            StoreKey storeKey,
+            ByteString federationId,
+            String site) {
         Path folder = StateFolder.engineIn(state);
         Path scratch = engine.optional("scratch", engine::resolve).orElse(folder.resolve("scratch"));
         SortedMap<String, String> properties = properties(engine);
         properties.put("store", store.toString());
         properties.put("store.key", storeKey.toHex());
+        properties.put("store.federation", Digests.hex(federationId));
+        properties.put("store.site", site);
         properties.put("work", scratch.toString());
         hadoop.forEach((key, value) -> properties.put("hadoop." + key, value));
         SortedMap<String, String> environment =

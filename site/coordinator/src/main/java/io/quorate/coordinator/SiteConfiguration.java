@@ -109,7 +109,15 @@ record SiteConfiguration(
                 storeUri,
                 store.optional("reserve", Units::bytes).orElse(DEFAULT_RESERVE_BYTES),
                 hadoop,
-                EngineSection.read(site.table("engine"), state, identityFolder, storeUri, hadoop, storeKeyOf(identity)),
+                EngineSection.read(
+                        site.table("engine"),
+                        state,
+                        identityFolder,
+                        storeUri,
+                        hadoop,
+                        storeKeyOf(identity),
+                        federation.federation().id(),
+                        name),
                 timing(site.table("timing")),
                 queue(site.table("jobs"), federation.federation()));
     }

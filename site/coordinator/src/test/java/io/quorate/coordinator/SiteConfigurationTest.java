@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.net.HostAndPort;
 import io.quorate.coordinator.engine.EngineSettings;
+import io.quorate.protocol.model.Digests;
 import io.quorate.transport.ConfigurationException;
 import io.quorate.transport.FederationFile;
 import io.quorate.transport.Identity;
@@ -66,6 +67,10 @@ class SiteConfigurationTest {
         assertThat(site.engine().javaArguments()).contains("-Xmx2g", folder + "/engine.jar:" + folder + "/lib/*");
         assertThat(site.engine().properties())
                 .containsEntry("cores", "4")
+                .containsEntry("store.site", "a")
+                .containsEntry(
+                        "store.federation",
+                        Digests.hex(site.federation().federation().id()))
                 .containsEntry("hadoop.dfs.replication", "2")
                 .containsEntry("spark.driver.host", "a0");
         assertThat(site.engine().toString()).doesNotContain("keys-a");

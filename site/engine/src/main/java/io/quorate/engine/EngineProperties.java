@@ -3,6 +3,7 @@ package io.quorate.engine;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
 import io.quorate.engine.plan.MapOutputCache;
 import io.quorate.engine.plan.Planner;
 import io.quorate.engine.task.KeyProbe;
@@ -51,6 +52,8 @@ public record EngineProperties(
     private static final Set<String> KEYS = Set.of(
             "store",
             "store.key",
+            "store.federation",
+            "store.site",
             "work",
             "private.file",
             "sandboxed",
@@ -106,6 +109,9 @@ public record EngineProperties(
                         absolute(required(properties, "store")),
                         hadoop,
                         required(properties, "store.key"),
+                        new MachineSettings.Owner(
+                                ByteString.fromHex(required(properties, "store.federation")),
+                                required(properties, "store.site")),
                         positive(properties, "task.limit.seconds", DEFAULT_TASK_LIMIT_SECONDS),
                         compression(properties)));
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.wire.Attempt;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -40,6 +41,24 @@ class EmbeddedFaultsTest {
         job.run(job.round(1));
 
         assertThat(job.attempts()).noneMatch(Attempt::hasTrouble);
+        job.run(job.all());
+        job.assertRightAndNeverFailed();
+    }
+
+    @Test
+    void addsNothingToAnotherSitesStoreAndGoesOnWithItsOwn() throws Exception {
+        rig.store.owner().mark(Rig.FEDERATION, Rig.SITE);
+        TestJob job = new TestJob(rig, "mounted", 1, TestJob.ordinaryFiles(1));
+        int last = job.layout.tasks() - 1;
+        job.run(List.of(0, 1));
+        Path mark = rig.files(Digests.hex(Rig.FEDERATION) + "-" + Rig.SITE).get(0);
+        Path anothers = Files.move(mark, mark.resolveSibling(mark.getFileName() + "-other"));
+
+        assertThat(job.run(last, false).getTrouble().getDescription()).contains("belongs to site a-other");
+        assertThat(rig.store.outputs().jobs()).isEmpty();
+
+        Files.move(anothers, mark);
+        rig.forgetEvents();
         job.run(job.all());
         job.assertRightAndNeverFailed();
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.quorate.engine.task.MachineSettings;
 import io.quorate.prerequisites.Prerequisites;
+import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.EngineEvent;
 import io.quorate.protocol.wire.SurveyFiles;
@@ -40,6 +41,9 @@ final class Rig implements Closeable {
     // Only ever reached by a test that fails.
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 
+    static final ByteString FEDERATION = Digests.sha256(ByteString.EMPTY);
+    static final String SITE = "a";
+
     static final ChildSandbox.Best BEST_SANDBOX = ChildSandbox.ofThisHost();
     static final boolean HAS_SANDBOX = BEST_SANDBOX.sandbox() == ChildSandbox.WHOLE;
 
@@ -71,6 +75,7 @@ final class Rig implements Closeable {
         Files.writeString(
                 folder.resolve("engine.properties"),
                 "store=" + folder.resolve("store") + "\nstore.key=" + key.toHex() + "\nwork=" + folder.resolve("work")
+                        + "\nstore.federation=" + Digests.hex(FEDERATION) + "\nstore.site=" + SITE
                         + "\nrehearsal.scenes=0\nexecutor.java.options=" + faultsOption() + "\n"
                         + String.join("\n", properties));
     }

@@ -98,6 +98,11 @@ public final class Store implements Closeable {
         return new Store(volume, key, Optional.of(new User(federationId, site)));
     }
 
+    /** Takes this one's place, and adds no file while the store is another site's. That costs two listings for each file. */
+    public Store writtenOnlyIfOwnedBy(ByteString federationId, String site) {
+        return new Store(OwnedVolume.of(volume, federationId, site), key);
+    }
+
     /** Throws if the store is {@linkplain #usedBy used by} one site and belongs to another. That can change at any moment. */
     public void requireOwn() throws IOException {
         if (user.isPresent()) {

@@ -1,5 +1,6 @@
 package io.quorate.engine.task;
 
+import com.google.protobuf.ByteString;
 import io.quorate.store.Store;
 import io.quorate.store.StoreKey;
 import java.io.IOException;
@@ -17,8 +18,16 @@ import java.util.TimeZone;
  * @param compression of segments and spills, which changes no digest
  */
 public record MachineSettings(
-        String store, Map<String, String> hadoop, String storeKeyHex, long taskLimitSeconds, Compression compression)
+        String store,
+        Map<String, String> hadoop,
+        String storeKeyHex,
+        Owner owner,
+        long taskLimitSeconds,
+        Compression compression)
         implements Serializable {
+
+    /** Whose the store should be. */
+    public record Owner(ByteString federationId, String site) implements Serializable {}
 
     /** {@code AUTO} is LZ4 for the tasks that start while input is read more slowly than it is mapped. */
     public enum Compression {
@@ -53,7 +62,8 @@ public record MachineSettings(
     }
 
     public Store openStore() throws IOException {
-        return Store.open(store, hadoop, StoreKey.fromHex(storeKeyHex));
+        return Store.open(store, hadoop, StoreKey.fromHex(storeKeyHex))
+                .writtenOnlyIfOwnedBy(owner.federationId(), owner.site());
     }
 
     public boolean hasLocalStore() {

@@ -2,6 +2,7 @@ package io.quorate.engine.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.quorate.engine.EngineProperties;
 import io.quorate.engine.plan.MapOutputCache;
 import io.quorate.engine.task.KeyProbe;
@@ -29,7 +30,13 @@ class SparkSettingsTest {
                 Map.of("spark.executor.cores", cores),
                 MapOutputCache.Settings.DEFAULT,
                 KeyProbe.NONE,
-                new MachineSettings("/store", Map.of(), "", 1, MachineSettings.Compression.NONE));
+                new MachineSettings(
+                        "/store",
+                        Map.of(),
+                        "",
+                        new MachineSettings.Owner(ByteString.EMPTY, "a"),
+                        1,
+                        MachineSettings.Compression.NONE));
 
         assertThat(SparkSettings.of(settings, Path.of("scratch")).getSizeAsMb("spark.executor.memoryOverhead", "384m"))
                 .isGreaterThan(childHeapsMib + 384);
