@@ -29,6 +29,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -201,8 +202,7 @@ public final class JobStages {
 
     /** While few machines are slow, only their runs give tasks up, so that the others keep their large batches. */
     private void relieve(BatchAttempt slow) {
-        if (batching.isTooSlow(
-                slow.machine.name(), executors.names().size(), stages.all().size())) {
+        if (batching.isTooSlow(slow.machine.name(), executors.names().size(), stages.countMade())) {
             shrinkBatches(slow.stage, 1);
             return;
         }
@@ -325,7 +325,17 @@ public final class JobStages {
 
     /** A preparation's shuffles are left to the {@link MapOutputCache}. */
     List<ShuffleId> takeStaleShuffles() {
-        return ticks % RETRY_TICKS != 0 || job.preparing() ? List.of() : stages.takeStaleShuffles(runs.values());
+        List<TaskSet> stale = ticks % RETRY_TICKS != 0 || job.preparing() ? List.of() : stages.takeStale(runs.values());
+        if (!stale.isEmpty()) {
+            Predicate<BatchId> isForgotten = batch -> !stages.has(batch.stage());
+            latestRuns.keySet().removeIf(isForgotten);
+            placement.forget(isForgotten);
+            stale.forEach(reuse::forget);
+        }
+        return stale.stream()
+                .filter(TaskSet::writesShuffle)
+                .map(TaskSet::shuffle)
+                .toList();
     }
 
     boolean hasPendingTask() {
@@ -381,10 +391,13 @@ public final class JobStages {
         Optional<MachineInfo> machine = executors.find(executor);
         BatchId batchId = new BatchId(stageNumber, sparkTask);
         // Without an unfinished stage, Spark waits for no run, and would not try this one again if it failed.
-        if (machine.isEmpty() || !stages.hasUnfinished() || latestRuns.getOrDefault(batchId, -1L) > runId) {
+        if (machine.isEmpty()
+                || !stages.hasUnfinished()
+                || !stages.has(stageNumber)
+                || latestRuns.getOrDefault(batchId, -1L) > runId) {
             return Optional.empty();
         }
-        TaskSet stage = stages.all().get(stageNumber);
+        TaskSet stage = stages.get(stageNumber);
         stages.started(stage, sparkTask);
         List<Integer> batches = stages.queueOf(stage).batchesOf(sparkTask, machine.get());
         Optional<Long> earlier = Optional.ofNullable(latestRuns.put(batchId, runId));
@@ -766,7 +779,7 @@ public final class JobStages {
      * no different.
      */
     public void stageEnded(int stageNumber, Optional<String> error) {
-        TaskSet stage = stages.all().get(stageNumber);
+        TaskSet stage = stages.get(stageNumber);
         stages.ended(stage);
         boolean troubled = error.isPresent() && stages.inputIsCurrent(stage) && !placement.isTooWide(stage);
         runs.values().stream()

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * The machines that one job's stages may use, and whether a submitted stage still names the right ones.
@@ -66,6 +67,10 @@ final class Placement {
         } else if (machine.equals(failures.put(run.batch, machine))) {
             avoid(machine);
         }
+    }
+
+    void forget(Predicate<BatchAttempt.BatchId> neverRunsAgain) {
+        failures.keySet().removeIf(neverRunsAgain);
     }
 
     /** If too many machines seem slow, those with the longest times left are avoided. */

@@ -198,7 +198,7 @@ public final class Reuse {
 
     /** Notes what a run has computed. */
     RoundState.Output outputOf(BatchAttempt run, int task, TaskReport.Computed computed) {
-        ShuffleId shuffle = new ShuffleId(job.serial(), run.stage.number());
+        ShuffleId shuffle = run.stage.shuffle();
         computed.attempts()
                 .forEach(each -> writtenBytes.merge(shuffle, each.getResult().getOutputBytes(), Long::sum));
         MapBasis basis = computed.basis();
@@ -219,6 +219,10 @@ public final class Reuse {
                 computed.fingerprints(),
                 run.inputFingerprint,
                 starts.intern(Optional.of(basis.stripeStarts()).filter(any -> basis.reusable())));
+    }
+
+    void forget(TaskSet stale) {
+        writtenBytes.remove(stale.shuffle());
     }
 
     List<Mapped> takeMapped() {

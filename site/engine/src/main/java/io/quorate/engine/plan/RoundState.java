@@ -88,7 +88,7 @@ final class RoundState {
     private final SortedSetMultimap<Long, Integer> tasksByRun = TreeMultimap.create();
     private final Multiset<ShuffleId> outputsByShuffle = LinkedHashMultiset.create();
 
-    /** Nothing is removed from it. */
+    /** A run may still be listed under itself after another has written its output. */
     private final SortedSetMultimap<Long, Long> runsByWriter = TreeMultimap.create();
 
     /** The runs whose output waits in memory for another run to write it. */
@@ -336,6 +336,10 @@ final class RoundState {
         if (old != null) {
             fingerprints.add(old.fingerprints(), -1);
             tasksByRun.remove(old.run(), task);
+            if (!tasksByRun.containsKey(old.run())) {
+                runsByWriter.remove(old.place().writer(), old.run());
+                runsByWriter.remove(old.run(), old.run());
+            }
             outputsByShuffle.remove(old.place().shuffle());
         }
         asInputByStripe.clear();

@@ -6,11 +6,11 @@ import io.quorate.engine.model.MachineInfo;
 import io.quorate.engine.model.ShuffleId;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -18,6 +18,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /**
  * Makes stages of one job's waiting tasks, and knows which of them Spark has not finished.
@@ -42,16 +43,13 @@ final class StageTable {
     private final SetAsideTable setAside;
     private final DeferredMaps deferred;
 
-    private final List<TaskSet> stages = new ArrayList<>();
+    private record Entry(TaskSet stage, BatchQueue queue, RoundState round) {}
 
-    private final List<BatchQueue> batchQueues = new ArrayList<>();
+    /** By number, those that Spark may still run a task of. */
+    private final NavigableMap<Integer, Entry> entries = new TreeMap<>();
 
-    /** By stage number. */
-    private final List<RoundState> roundsOfStages = new ArrayList<>();
-
+    private int stagesMade;
     private final Set<Integer> unfinishedStages = new HashSet<>();
-
-    private final Set<Integer> staleStages = new HashSet<>();
 
     /** The unfinished stages that name their machines, until they are withdrawn. */
     private final Set<Integer> restrictedStages = new TreeSet<>();
@@ -83,9 +81,21 @@ final class StageTable {
         this.reporter = reporter;
     }
 
-    /** In the order of their numbers. */
+    /** Those that have not been {@linkplain #takeStale forgotten}, in the order of their numbers. */
     List<TaskSet> all() {
-        return Collections.unmodifiableList(stages);
+        return entries.values().stream().map(Entry::stage).toList();
+    }
+
+    boolean has(int number) {
+        return entries.containsKey(number);
+    }
+
+    TaskSet get(int number) {
+        return entries.get(number).stage();
+    }
+
+    int countMade() {
+        return stagesMade;
     }
 
     boolean hasUnfinished() {
@@ -94,7 +104,7 @@ final class StageTable {
 
     /** The unfinished stages that name their machines, and have not been withdrawn. */
     List<TaskSet> restricted() {
-        return restrictedStages.stream().map(stages::get).toList();
+        return restrictedStages.stream().map(this::get).toList();
     }
 
     /** Spark has started a task of this stage. */
@@ -104,13 +114,13 @@ final class StageTable {
     }
 
     BatchQueue queueOf(TaskSet stage) {
-        return batchQueues.get(stage.number());
+        return entries.get(stage.number()).queue();
     }
 
     /** Those that Spark has not wholly started. */
     long countAwaitingCores() {
         return unfinishedStages.stream()
-                .map(batchQueues::get)
+                .map(number -> entries.get(number).queue())
                 .filter(BatchQueue::awaitsCores)
                 .count();
     }
@@ -119,7 +129,7 @@ final class StageTable {
     List<MachineInfo> awaitedMachines() {
         boolean onlyRetries = countAwaitingCores() == 0;
         return unfinishedStages.stream()
-                .map(stages::get)
+                .map(this::get)
                 .filter(stage -> onlyRetries || queueOf(stage).awaitsCores())
                 .flatMap(stage -> awaitedBy(stage).stream())
                 .distinct()
@@ -149,7 +159,7 @@ final class StageTable {
         runs.stream().filter(run -> executors.isAlive(run.machine)).forEach(run -> idle.remove(run.stage.number()));
         idle.removeIf(number -> !destinations.get(number).onlyStrandedAreLeft(executors));
         destinations.keySet().removeAll(idle);
-        return idle.stream().map(stages::get).toList();
+        return idle.stream().map(this::get).toList();
     }
 
     void ended(TaskSet stage) {
@@ -160,26 +170,31 @@ final class StageTable {
     }
 
     /**
-     * The job's shuffles that nothing will read again, each only once. A shuffle is needed while its stage runs or it holds a
-     * wanted output. So are those that it was made from, since Spark may have to make it again.
+     * Forgets the stages that nothing will run or read again, and returns them. A stage is needed while it has a task or a run, or its shuffle
+     * holds a wanted output. So are those that it was made from, since Spark may have to make it again.
      */
-    List<ShuffleId> takeStaleShuffles(Collection<BatchAttempt> runs) {
+    List<TaskSet> takeStale(Collection<BatchAttempt> runs) {
         Set<ShuffleId> needed = new HashSet<>();
         rounds.all().stream()
                 .filter(round -> round.round() < job.layout().lastRound())
                 .forEach(round -> needed.addAll(round.shuffles()));
         unfinishedStages.forEach(number -> needed.add(new ShuffleId(job.serial(), number)));
-        runs.forEach(run -> needed.add(new ShuffleId(job.serial(), run.stage.number())));
-        List<ShuffleId> stale = new ArrayList<>();
-        for (TaskSet stage : Lists.reverse(stages)) {
-            ShuffleId shuffle = new ShuffleId(job.serial(), stage.number());
-            if (needed.contains(shuffle)) {
+        runs.forEach(run -> needed.add(run.stage.shuffle()));
+        List<TaskSet> stale = new ArrayList<>();
+        for (TaskSet stage : Lists.reverse(all())) {
+            if (needed.contains(stage.shuffle()) || hasAssignedTask(stage)) {
                 needed.addAll(stage.input().shuffles());
-            } else if (stage.writesShuffle() && staleStages.add(stage.number())) {
-                stale.add(shuffle);
+            } else {
+                stale.add(stage);
+                entries.remove(stage.number());
             }
         }
         return stale;
+    }
+
+    private boolean hasAssignedTask(TaskSet stage) {
+        return IntStream.range(0, stage.batches().size())
+                .anyMatch(batch -> !assignedTasks(stage, batch).isEmpty());
     }
 
     void step() {
@@ -278,7 +293,7 @@ final class StageTable {
         int scan = rounds.of(0, state.stripes().get(0)).stripes().get(0);
         TaskSet stage = new TaskSet(
                 job,
-                stages.size(),
+                stagesMade++,
                 state.round(),
                 state.stripes(),
                 scan,
@@ -288,12 +303,10 @@ final class StageTable {
                 machines,
                 pairs,
                 readsSetAside);
-        stages.add(stage);
-        roundsOfStages.add(state);
+        entries.put(stage.number(), new Entry(stage, new BatchQueue(batches, batching::hostsOf), state));
         if (state.round() == 1 && rounds.before(state).stripes().size() > 1) {
             stageInFront = OptionalInt.of(stage.number());
         }
-        batchQueues.add(new BatchQueue(batches, batching::hostsOf));
         unfinishedStages.add(stage.number());
         if (!machines.isEmpty() && !readsSetAside) {
             restrictedStages.add(stage.number());
@@ -325,7 +338,7 @@ final class StageTable {
     }
 
     RoundState roundOf(TaskSet stage) {
-        return roundsOfStages.get(stage.number());
+        return entries.get(stage.number()).round();
     }
 
     boolean inputIsCurrent(TaskSet stage) {

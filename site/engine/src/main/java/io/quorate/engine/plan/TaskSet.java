@@ -2,6 +2,7 @@ package io.quorate.engine.plan;
 
 import io.quorate.engine.model.JobHandle;
 import io.quorate.engine.model.MachineInfo;
+import io.quorate.engine.model.ShuffleId;
 import java.util.List;
 import java.util.Set;
 
@@ -54,5 +55,10 @@ public record TaskSet(
 
     public boolean writesShuffle() {
         return round < job.layout().lastRound();
+    }
+
+    /** The one that it writes, if it {@linkplain #writesShuffle writes one}. */
+    ShuffleId shuffle() {
+        return new ShuffleId(job.serial(), number);
     }
 }

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.engine.model.AttemptOutcome;
 import io.quorate.protocol.wire.Attempt;
+import io.quorate.protocol.wire.RunTasks;
+import io.quorate.protocol.wire.Specification;
+import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -121,5 +124,30 @@ class EndlessRetriesTest {
         });
 
         assertThat(troubles().get(0)).contains("executor");
+    }
+
+    @Test
+    void anOpenJobKeepsNoRecordOfStagesThatWereReplaced() {
+        PaperSite site =
+                new PaperSite(1, 1, Specification.newBuilder().setMaps(1).addPartitions(1));
+        for (int retry = 0; retry < 100; retry++) {
+            site.ask(RunTasks.newBuilder().addTasks(retry % 2).setAgain(true));
+            site.finishAll();
+        }
+        List<WeakReference<TaskSet>> stages =
+                site.stages.stream().map(WeakReference::new).toList();
+        site.stages.clear();
+
+        for (int tick = 0; tick < 10; tick++) {
+            site.tick();
+            var unused = site.planner.takeStaleShuffles();
+        }
+        System.gc();
+
+        assertThat(stages).hasSize(100).filteredOn(stage -> stage.get() != null).hasSize(1);
+        site.reported.clear();
+        site.ask(RunTasks.newBuilder().addTasks(1).setAgain(true));
+        site.finishAll();
+        assertThat(site.reported).containsOnlyKeys(1);
     }
 }

@@ -385,6 +385,9 @@ final class FakeSpark {
                 running.forEach(task -> task.heardOfStop |= stopped.contains(task.id));
             }
             planner.tick();
+            for (ShuffleId stale : planner.takeStaleShuffles()) {
+                stored.keySet().removeIf(batch -> batch.stage() == stale.stage());
+            }
             step();
         }
     }
