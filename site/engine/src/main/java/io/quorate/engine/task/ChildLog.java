@@ -2,16 +2,20 @@ package io.quorate.engine.task;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 
-/** Copies what one job's child JVMs print to this machine's log, up to a limit. Spark never cuts an executor's log. Thread-safe. */
+/** Copies what one job's child JVMs print to this machine's log, up to a limit. Thread-safe. */
 final class ChildLog {
     /** Thousands of stack traces, and a small part of any disk. */
     private static final int LIMIT_BYTES = 4 << 20;
 
     private final String jobId;
+    private final MachineLog log;
     private long printedBytes;
 
-    ChildLog(String jobId) {
+    ChildLog(String jobId, MachineLog log) {
+        this.log = log;
         this.jobId = jobId;
     }
 
@@ -37,11 +41,12 @@ final class ChildLog {
         if (printedBytes > LIMIT_BYTES) {
             return;
         }
-        System.err.write(chunk, 0, (int) Math.min(length, LIMIT_BYTES - printedBytes));
+        log.print(Arrays.copyOf(chunk, (int) Math.min(length, LIMIT_BYTES - printedBytes)));
         printedBytes += length;
         if (printedBytes > LIMIT_BYTES) {
-            System.err.printf(
-                    "%nJob %s has printed %d MiB on this machine. The rest is left out.%n", jobId, LIMIT_BYTES >> 20);
+            log.print("%nJob %s has printed %d MiB on this machine. The rest is left out.%n"
+                    .formatted(jobId, LIMIT_BYTES >> 20)
+                    .getBytes(StandardCharsets.UTF_8));
         }
     }
 }

@@ -78,6 +78,7 @@ final class LocalJobs {
     private final BlobSource blobs;
     private final Path scratch;
     private final Path downloads;
+    private final MachineLog machineLog;
     private final Map<Integer, LocalJob> jobs = new ConcurrentHashMap<>();
     /** Least recently used first. */
     private final Map<Program, JobClassLoader> loaders = new LinkedHashMap<>(KEPT_LOADERS, 0.75f, true);
@@ -91,6 +92,7 @@ final class LocalJobs {
         this.blobs = blobs;
         this.scratch = scratch;
         this.downloads = downloads;
+        this.machineLog = new MachineLog(scratch);
     }
 
     Path downloads() {
@@ -210,7 +212,7 @@ final class LocalJobs {
 
         private LocalJob(JobHandle job) {
             this.job = job;
-            this.log = new ChildLog(job.id());
+            this.log = new ChildLog(job.id(), machineLog);
             this.specification = job.specification();
             this.folder = scratch.resolve("job-" + job.serial());
             this.downloadFolder = downloads.resolve("job-" + job.serial());
