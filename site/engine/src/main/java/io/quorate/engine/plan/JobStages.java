@@ -75,6 +75,7 @@ public final class JobStages {
     private int groupSize;
 
     private long ticks;
+    private long firstFullDiskTick = Long.MAX_VALUE;
     private boolean windingDown;
     private boolean paused;
     private boolean makingWay;
@@ -760,6 +761,13 @@ public final class JobStages {
         lastFailureWasFullDisk = isFull;
         if (!run.tasks.isEmpty() && placement.avoid(run.machine.name())) {
             reporter.diskFailed(run, description, isFull);
+        }
+        if (isFull) {
+            firstFullDiskTick = Math.min(firstFullDiskTick, ticks);
+            // Computing the reused maps is the last resort: first the outputs that no job uses make way.
+            if (ticks - firstFullDiskTick >= RETRY_TICKS && placement.hasOnlyFailingMachines()) {
+                stages.abandon(reuse.giveUpWasteful());
+            }
         }
         return Optional.of(run.machine);
     }

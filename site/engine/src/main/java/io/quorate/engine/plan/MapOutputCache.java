@@ -269,9 +269,17 @@ public final class MapOutputCache {
 
     /** Spark deletes only whole shuffles, so all of those go that have a file on this machine. */
     void freeDisk(String machine) {
-        Set<ShuffleId> there = shufflesOf(outputs(any -> true)
-                .filter(output -> output.place().holder().name().equals(machine)));
-        dropIf(output -> there.contains(output.place().shuffle()));
+        drop(shufflesOf(outputs(any -> true)
+                .filter(output -> output.place().holder().name().equals(machine))));
+    }
+
+    void drop(Set<ShuffleId> shuffles) {
+        dropIf(output -> shuffles.contains(output.place().shuffle()));
+    }
+
+    /** An open job no longer reads some shuffle, which may so be deleted. */
+    void wasReleased() {
+        changed = true;
     }
 
     private void dropIf(Predicate<Output> unwanted) {
@@ -286,7 +294,7 @@ public final class MapOutputCache {
                         > settings.age().toMillis());
     }
 
-    /** Whether anything has been kept or dropped since this was last asked. */
+    /** Whether anything has been kept, dropped or released since this was last asked. */
     boolean takeChange() {
         boolean was = changed;
         changed = false;

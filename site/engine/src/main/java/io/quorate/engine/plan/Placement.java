@@ -86,6 +86,11 @@ final class Placement {
         return failing.put(machine, ticks + FAILING_TICKS) == null;
     }
 
+    /** Whether only machines that have failed the job are left for it. */
+    boolean hasOnlyFailingMachines() {
+        return acceptable(TaskSet.Request.PLAIN).stream().allMatch(machine -> failing.containsKey(machine.name()));
+    }
+
     void forgiveSoon() {
         failing.replaceAll((machine, until) -> Math.min(until, ticks + DELETING_TICKS));
     }

@@ -20,7 +20,6 @@ import io.quorate.protocol.wire.Specification;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -47,8 +46,8 @@ public final class Reuse {
     private final Predicate<MapOutputCache.Key> usable;
     private final SegmentSums unknownSums;
 
-    /** The kept shuffles that the job's reduces may read, which must stay until it is closed. */
-    private final Set<ShuffleId> inUse = new HashSet<>();
+    /** The kept shuffles that the job's reduces may read, each with all of its bytes. */
+    private final Map<ShuffleId, Long> inUse = new HashMap<>();
 
     private final Map<ShuffleId, Long> writtenBytes = new HashMap<>();
     private final Interner<Optional<List<ByteString>>> starts = Interners.newStrongInterner();
@@ -90,7 +89,30 @@ public final class Reuse {
     }
 
     Set<ShuffleId> inUse() {
-        return inUse;
+        return inUse.keySet();
+    }
+
+    /** The job will read no other kept shuffle again, unless it takes another output. */
+    void useOnly(Set<ShuffleId> needed) {
+        if (inUse.keySet().retainAll(needed)) {
+            kept.wasReleased();
+        }
+    }
+
+    /** The kept shuffles in use that take more room than the job's own outputs would. No job gets an output of them again. */
+    Set<ShuffleId> giveUpWasteful() {
+        Map<ShuffleId, Long> unwantedBytes = new HashMap<>(inUse);
+        for (RoundState scan : rounds.scans()) {
+            for (RoundState.Output output : scan.outputs()) {
+                long wantedBytes = output.attempts().stream()
+                        .mapToLong(each -> each.withoutCounters().getResult().getOutputBytes())
+                        .sum();
+                unwantedBytes.computeIfPresent(output.place().shuffle(), (shuffle, bytes) -> bytes - wantedBytes);
+            }
+        }
+        unwantedBytes.values().removeIf(bytes -> bytes <= 0);
+        kept.drop(unwantedBytes.keySet());
+        return unwantedBytes.keySet();
     }
 
     /** Whether the manifest should be read, because the job could reuse outputs or is to leave some. */
@@ -182,7 +204,7 @@ public final class Reuse {
                             .get(output.stripes().indexOf(stripe))
                             .reusedAs(job.id(), map))
                     .toList();
-            inUse.add(output.place().shuffle());
+            inUse.merge(output.place().shuffle(), output.shuffleBytes(), Math::max);
             scan.put(map, new RoundState.Output(attempts, output.place(), unknownSums, 0, Optional.empty()));
         });
         return found.isPresent();

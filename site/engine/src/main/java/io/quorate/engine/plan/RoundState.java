@@ -3,6 +3,7 @@ package io.quorate.engine.plan;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
@@ -238,6 +239,19 @@ final class RoundState {
 
     Optional<Output> output(int task) {
         return Optional.ofNullable(outputs.get(task));
+    }
+
+    Collection<Output> outputs() {
+        return outputs.values();
+    }
+
+    /** They are made again once the next round waits for them. */
+    void discardOutputsIn(Set<ShuffleId> shuffles) {
+        List.copyOf(Maps.filterValues(
+                                outputs,
+                                output -> shuffles.contains(output.place().shuffle()))
+                        .keySet())
+                .forEach(this::discard);
     }
 
     /** The tasks whose wanted outputs this run computed. */

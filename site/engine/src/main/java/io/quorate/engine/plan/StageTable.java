@@ -6,6 +6,7 @@ import io.quorate.engine.model.MachineInfo;
 import io.quorate.engine.model.ShuffleId;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -189,7 +190,20 @@ final class StageTable {
                 entries.remove(stage.number());
             }
         }
+        reuse.useOnly(needed);
         return stale;
+    }
+
+    /** Discards all intermediate outputs that lie in these shuffles or were made from them, since any of them keeps the shuffles needed. */
+    void abandon(Set<ShuffleId> shuffles) {
+        Set<ShuffleId> abandoned = new HashSet<>(shuffles);
+        for (TaskSet stage : all()) {
+            if (stage.writesShuffle()
+                    && !Collections.disjoint(abandoned, stage.input().shuffles())) {
+                abandoned.add(stage.shuffle());
+            }
+        }
+        rounds.all().forEach(round -> round.discardOutputsIn(abandoned));
     }
 
     private boolean hasAssignedTask(TaskSet stage) {
