@@ -37,7 +37,7 @@ public final class Planner {
      */
     public static final int MACHINES_PER_SPECULATION = 10;
 
-    /** Half a minute for a dead executor to be replaced, and five for a cluster to provide the first. */
+    /** Half a minute for a dead executor to be replaced, and five for a cluster to provide the first. Under dynamic allocation each may be the first. */
     private static final int DESERTED_AFTER_TICKS = 60;
 
     private static final int FIRST_EXECUTOR_TICKS = 600;
@@ -414,7 +414,8 @@ public final class Planner {
 
     /** To be called every {@link DriverStatus#HEARTBEAT_MILLIS}, and never in bursts to catch up. */
     public void tick() {
-        patienceTicks = announcedMachines.getNamesCount() == 0 ? Math.max(0, patienceTicks - 1) : DESERTED_AFTER_TICKS;
+        int fullPatienceTicks = demand.isPresent() ? FIRST_EXECUTOR_TICKS : DESERTED_AFTER_TICKS;
+        patienceTicks = announcedMachines.getNamesCount() == 0 ? Math.max(0, patienceTicks - 1) : fullPatienceTicks;
         health.tick();
         boolean hasStage = jobs.values().stream().anyMatch(JobStages::hasUnfinishedStage);
         if (hasStage) {

@@ -193,4 +193,17 @@ class ChangingExecutorsTest {
         assertThat(stages).extracting(TaskSet::round).containsExactly(0, 0, 1);
         assertThat(stages.get(2).input().shuffles()).map(ShuffleId::stage).containsExactly(0);
     }
+
+    @Test
+    void aClusterThatHasRunShortGetsAsLongToProvideAnExecutorAsForTheFirst() {
+        join("a1");
+        tick(1);
+        planner.executorRemoved("a1");
+
+        tick(599);
+        assertThat(planner.isDeserted()).isFalse();
+
+        tick(1);
+        assertThat(planner.isDeserted()).isTrue();
+    }
 }
