@@ -92,7 +92,8 @@ final class Rig implements Closeable {
         // Like a lab's processes, each gets a session, and so as large a share of a busy host.
         List<String> command = new ArrayList<>(List.of("setsid"));
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.add("-XX:+UseParallelGC");
+        // As in service: a JVM stands still while the disk with its counters takes no write.
+        command.addAll(List.of("-XX:+UseParallelGC", "-XX:-UsePerfData"));
         Stream.of("java.lang", "java.lang.invoke", "java.nio", "java.util", "sun.nio.ch")
                 .forEach(opened -> command.add("--add-opens=java.base/" + opened + "=ALL-UNNAMED"));
         command.addAll(MachineSettings.PINNED_JVM_OPTIONS);
@@ -276,10 +277,13 @@ final class Rig implements Closeable {
         }
     }
 
+    /** The descendants of a process that has ended are those of whichever stranger has its number now. */
     static void kill(ProcessHandle victim) {
         List<ProcessHandle> descendants = victim.descendants().toList();
-        victim.destroyForcibly();
-        descendants.forEach(ProcessHandle::destroyForcibly);
+        if (victim.isAlive()) {
+            victim.destroyForcibly();
+            descendants.forEach(ProcessHandle::destroyForcibly);
+        }
     }
 
     @Override

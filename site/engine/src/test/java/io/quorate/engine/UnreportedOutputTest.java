@@ -1,8 +1,12 @@
 package io.quorate.engine;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.locks.LockSupport;
+import org.apache.spark.TaskContext;
 import org.apache.spark.api.plugin.DriverPlugin;
 import org.apache.spark.api.plugin.ExecutorPlugin;
 import org.apache.spark.api.plugin.SparkPlugin;
@@ -11,7 +15,12 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** An executor beside a shuffle service dies after it has told the engine of an output, and before it has told Spark. */
 class UnreportedOutputTest {
-    /** Spark calls this just before it reports a task's success. A file named {@code mute-<pid>} holds one task there. */
+    private static final String JOB = "unreported";
+
+    /**
+     * A file named {@code mute} marks the next task of the job that starts, which is held just before it reports its success to Spark.
+     * The empty task that ends a stage is never the first partition.
+     */
     public static final class Mute implements SparkPlugin {
         @Override
         public DriverPlugin driverPlugin() {
@@ -21,10 +30,20 @@ class UnreportedOutputTest {
         @Override
         public ExecutorPlugin executorPlugin() {
             return new ExecutorPlugin() {
+                private final ThreadLocal<Boolean> isMarked = new ThreadLocal<>();
+
+                @Override
+                public void onTaskStart() {
+                    TaskContext task = TaskContext.get();
+                    isMarked.set(JOB.equals(task.getLocalProperty("spark.jobGroup.id"))
+                            && task.partitionId() == 0
+                            && faultFile("mute").delete());
+                }
+
                 @Override
                 public void onTaskSucceeded() {
-                    Path faults = Path.of(System.getProperty(FaultFiles.FOLDER_PROPERTY));
-                    if (muteFile(faults, ProcessHandle.current()).toFile().delete()) {
+                    if (isMarked.get()) {
+                        boolean unused = faultFile("muted").mkdir();
                         while (true) {
                             LockSupport.park();
                         }
@@ -41,18 +60,20 @@ class UnreportedOutputTest {
             String plugin = "spark.plugins=" + Mute.class.getName();
             try (Rig rig = cluster.startEngine(folder, "spark.shuffle.service.enabled=true", plugin)) {
                 rig.awaitMachines("a1", "a2");
-                TestJob job = new TestJob(rig, "unreported", 4, TestJob.ordinaryFiles(4));
+                TestJob job = new TestJob(rig, JOB, 4, TestJob.ordinaryFiles(4));
                 for (int round = 0; round < 2; round++) {
-                    ProcessHandle executor = cluster.executorOf("a1");
-                    Path mute = Files.createFile(muteFile(rig.folder.resolve("faults"), executor));
-                    job.run(job.layout.first(round), false, "a2");
-                    Rig.eventually(() -> !Files.exists(mute));
-                    executor.destroyForcibly();
+                    Path faults = rig.folder.resolve("faults");
+                    Files.createFile(faults.resolve("mute"));
+                    assertThat(job.run(job.layout.first(round), false, "a2").getMachine())
+                            .isEqualTo("a1");
+                    Rig.eventually(() -> Files.deleteIfExists(faults.resolve("muted")));
+                    cluster.executorOf("a1").destroyForcibly();
                     rig.awaitMachines("a2");
                     rig.awaitMachines("a1", "a2");
                     job.run(job.round(round));
+                    // A reduce shows that Spark has ended this round's tasks, so none of them meets the next fault.
+                    job.run(job.layout.end(round + 1) - 1, false, "a1");
                 }
-                job.run(job.round(2));
                 job.run(job.all());
 
                 job.assertRightAndNeverFailed();
@@ -60,7 +81,7 @@ class UnreportedOutputTest {
         }
     }
 
-    private static Path muteFile(Path faults, ProcessHandle executor) {
-        return faults.resolve("mute-" + executor.pid());
+    private static File faultFile(String name) {
+        return new File(System.getProperty(FaultFiles.FOLDER_PROPERTY), name);
     }
 }
