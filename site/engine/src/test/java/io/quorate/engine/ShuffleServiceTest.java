@@ -2,7 +2,9 @@ package io.quorate.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Streams;
 import io.quorate.protocol.wire.EngineCommand;
+import io.quorate.protocol.wire.EngineEvent;
 import io.quorate.protocol.wire.Machines;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -151,7 +153,7 @@ class ShuffleServiceTest {
         cluster.startWorker("a1");
     }
 
-    /** Each fetch from the service must time out first, which takes over a minute in all. */
+    /** Each fetch from the service must time out first, which takes over a minute in all. The machine is reported until its service answers. */
     @Test
     void aSilentServiceBesideALiveExecutorCostsOnlyTime() throws Exception {
         signal("STOP");
@@ -159,9 +161,24 @@ class ShuffleServiceTest {
             job.ask(job.round(1), false, "a1");
             job.await(job.round(1));
             finish();
+            if (rig.events.stream().noneMatch(ShuffleServiceTest::reportsTheServiceOfA1)) {
+                rig.await(ShuffleServiceTest::reportsTheServiceOfA1);
+            }
         } finally {
             signal("CONT");
         }
+        // If the master has meanwhile given the worker up, the problem has gone with the executor.
+        if (Streams.findLast(rig.events.stream().filter(EngineEvent::hasMachineProblems))
+                        .orElseThrow()
+                        .getMachineProblems()
+                        .getByNameCount()
+                > 0) {
+            rig.awaitProblems();
+        }
+    }
+
+    private static boolean reportsTheServiceOfA1(EngineEvent event) {
+        return event.getMachineProblems().getByNameOrDefault("a1", "").contains("shuffle service");
     }
 
     private static void signal(String signal) throws Exception {

@@ -69,6 +69,27 @@ class SilentMachineTest {
         }
     }
 
+    /** Spark cannot remove it then, and would only give it no task. */
+    @Test
+    void anExecutorThatIsGivenUpWhileTheMasterIsDownEndsWhenItWakes(@TempDir Path folder) throws Exception {
+        try (StandaloneCluster cluster = new StandaloneCluster(folder.resolve("spark"))) {
+            cluster.start(1, "a1");
+            try (Rig rig = cluster.startEngine(folder)) {
+                rig.awaitMachines("a1");
+                ProcessHandle executor = cluster.executorOf("a1");
+                Rig.kill(cluster.master());
+
+                signal("STOP", executor);
+                Rig.eventually(
+                        () -> Files.readString(folder.resolve("engine.log")).contains("is given up"));
+                signal("CONT", executor);
+
+                Rig.eventually(() -> !executor.isAlive());
+                rig.awaitMachines();
+            }
+        }
+    }
+
     private static void signal(String name, ProcessHandle process) throws Exception {
         String kill = "kill -%s %d".formatted(name, process.pid());
         assertThat(new ProcessBuilder("sh", "-c", kill).start().waitFor()).isZero();

@@ -133,6 +133,10 @@ final class StandaloneCluster implements Closeable {
         return new Rig(folder, List.of("-Xmx512m"), all.toArray(String[]::new)).start();
     }
 
+    ProcessHandle master() {
+        return processes.get(0).toHandle();
+    }
+
     ProcessHandle workerOf(String machine) {
         return workers.get(machine).toHandle();
     }

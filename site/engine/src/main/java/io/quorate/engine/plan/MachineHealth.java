@@ -85,8 +85,11 @@ public final class MachineHealth {
                     "its store does not answer, or it is overloaded: writing a file there and running a test job have taken over "
                             + UNANSWERED_SECONDS + " s");
         }
-        // A new executor could not start without its scratch folder, and the cause would no longer be reported.
-        boolean restartMayHelp = state.finding != Finding.SCRATCH_UNWRITABLE && state.finding != Finding.SCRATCH_FULL;
+        // A new executor could not start without its scratch folder or its shuffle service, and the cause would no
+        // longer be reported.
+        boolean restartMayHelp = state.finding != Finding.SCRATCH_UNWRITABLE
+                && state.finding != Finding.SCRATCH_FULL
+                && state.finding != Finding.SERVICE_SILENT;
         if (state.stalledHeartbeats >= RESTART_HEARTBEATS
                 && restartMayHelp
                 && ticksUntilRestart == 0

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.apache.spark.SparkContext;
 import org.apache.spark.api.plugin.DriverPlugin;
@@ -35,6 +36,7 @@ final class DriverEndpoint extends SparkListener implements DriverPlugin {
     private final Predicate<ShuffleId> isKept;
     private final ShuffleRegistry registry;
     private volatile long executorHeapBytes;
+    private volatile long expiryMillis;
     private volatile long shareBytes = 256 << 20;
 
     DriverEndpoint(
@@ -63,6 +65,7 @@ final class DriverEndpoint extends SparkListener implements DriverPlugin {
     @Override
     public Map<String, String> init(SparkContext starting, PluginContext unused) {
         executorHeapBytes = starting.getConf().getSizeAsMb("spark.executor.memory") << 20;
+        expiryMillis = SparkSettings.expiryMillis(starting.getConf());
         starting.addSparkListener(this);
         SparkPorts.guardCalls();
         return Map.of();
@@ -85,7 +88,12 @@ final class DriverEndpoint extends SparkListener implements DriverPlugin {
     /** Spark's own heartbeat, which does not queue behind the messages of runs. */
     @Override
     public void onExecutorMetricsUpdate(SparkListenerExecutorMetricsUpdate heartbeat) {
-        silent.heardFrom(heartbeat.execId());
+        heardFrom(heartbeat.execId());
+    }
+
+    private void heardFrom(String executor) {
+        silent.heardFrom(executor);
+        silent.heardAt(executor, TimeUnit.NANOSECONDS.toMillis(System.nanoTime()), expiryMillis);
     }
 
     @Override
@@ -184,7 +192,10 @@ final class DriverEndpoint extends SparkListener implements DriverPlugin {
             return planner.awaitsExecutor();
         }
         if (message instanceof Heartbeat beat) {
-            silent.heardFrom(beat.machine().executor());
+            heardFrom(beat.machine().executor());
+            if (silent.isGivenUp(beat.machine().executor())) {
+                return new Messages.GivenUp();
+            }
             // An executor that Spark has given up may wake once more.
             return executors.containsKey(beat.machine().executor())
                     ? new Messages.HeartbeatAnswer(planner.heartbeat(beat), registry.deletions())

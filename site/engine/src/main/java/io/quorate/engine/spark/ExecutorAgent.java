@@ -104,7 +104,7 @@ final class ExecutorAgent implements ExecutorPlugin {
     @Override
     public void init(PluginContext driver, Map<String, String> unused) {
         // With the shuffle service, finished maps outlive their executor: none of four ran again after a kill. The time
-        // that this saves was not measured. It is off since the provider must run the service, and no probe tests it.
+        // that this saves was not measured. It is off since the provider must run the service.
         // Turn it on with dynamic allocation, or where executors are often killed. See journal/shuffle-service.md.
         sweeper = new ScratchSweeper(folders, driver.conf().getBoolean("spark.shuffle.service.enabled", false));
         // The embedded executor has the driver's block manager.
@@ -139,6 +139,7 @@ final class ExecutorAgent implements ExecutorPlugin {
                 .get(SparkSettings.MACHINE_NAME, System.getenv().getOrDefault("QUORATE_MACHINE", welcome.host()));
         MachineInfo machine = new MachineInfo(driver.executorID(), name, welcome.host(), welcome.cores());
         TaskRunner taskRunner = new TaskRunner(welcome.settings(), scratch);
+        Optional<ShuffleServiceProbe> shuffleService = ShuffleServiceProbe.of(driver.conf(), welcome.host());
         List<Path> outlastingTasks = Stream.concat(
                         shuffleFolders.folders().stream(), Stream.of(TaskRunner.setAsideIn(scratch)))
                 .toList();
@@ -155,7 +156,9 @@ final class ExecutorAgent implements ExecutorPlugin {
                 new AtomicInteger(),
                 new AtomicReference<>(List.of()));
         while (!stopped && !taskRunner.needsRestart()) {
-            if (heartbeat(services) instanceof Messages.HeartbeatAnswer orders) {
+            answer = heartbeat(services);
+            checkState(!(answer instanceof Messages.GivenUp), "it was silent for too long, and has been given up");
+            if (answer instanceof Messages.HeartbeatAnswer orders) {
                 Heartbeat.Reply reply = orders.reply();
                 if (reply.restart()) {
                     return;
@@ -169,7 +172,7 @@ final class ExecutorAgent implements ExecutorPlugin {
                         runs -> ((Messages.ObsoleteRuns) services.ask(new Messages.FilesFound(runs))).runs(),
                         threads);
                 if (reply.probe()) {
-                    threads.execute(() -> probes.add(welcome.keyProbe().before(() -> probe(services))));
+                    threads.execute(() -> probes.add(welcome.keyProbe().before(() -> probe(services, shuffleService))));
                 }
                 if (reply.admitted() && SERVICES.complete(services)) {
                     threads.execute(() -> warmUp(taskRunner, machine, welcome.warmUpJobs()));
@@ -197,9 +200,12 @@ final class ExecutorAgent implements ExecutorPlugin {
         }
     }
 
-    private ProbeResult probe(Services services) {
+    private ProbeResult probe(Services services, Optional<ShuffleServiceProbe> shuffleService) {
         try {
-            return shuffleFolders.probe().orElseGet(() -> services.taskRunner().probe(services.machine()));
+            return shuffleFolders
+                    .probe()
+                    .or(() -> shuffleService.flatMap(ShuffleServiceProbe::probe))
+                    .orElseGet(() -> services.taskRunner().probe(services.machine()));
         } catch (RuntimeException | Error e) {
             LOG.warn("A probe broke down", e);
             return new ProbeResult(ProbeResult.Finding.FAILED, "a test job broke down; see the executor's log");

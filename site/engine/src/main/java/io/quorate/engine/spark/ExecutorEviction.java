@@ -17,12 +17,16 @@ final class ExecutorEviction {
 
     /** Waits for the cluster's manager. */
     static void evict(SparkContext spark, String executor) {
+        LOG.info("Executor {} is given up", executor);
         try {
             spark.killAndReplaceExecutor(executor);
             ((CoarseGrainedSchedulerBackend) spark.schedulerBackend())
                     .removeExecutor(executor, new ExecutorLossReason("it has been silent for too long"));
         } catch (Exception | LinkageError e) {
-            LOG.warn("Executor {} is silent, but Spark keeps it until spark.network.timeout has passed", executor, e);
+            LOG.warn(
+                    "Executor {} is silent, but Spark keeps it until it wakes, or spark.network.timeout has passed",
+                    executor,
+                    e);
         }
     }
 }

@@ -83,4 +83,7 @@ final class Messages {
     record IsExecutorAwaited() implements Serializable {}
 
     record Refused() implements Serializable {}
+
+    /** In answer to a heartbeat: the executor must end. */
+    record GivenUp() implements Serializable {}
 }

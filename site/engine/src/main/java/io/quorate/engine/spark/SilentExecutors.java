@@ -2,6 +2,7 @@ package io.quorate.engine.spark;
 
 import com.google.common.collect.Maps;
 import io.quorate.engine.model.DriverStatus;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import java.util.TreeMap;
 final class SilentExecutors {
     private final Map<String, Long> silentMillis = new TreeMap<>();
 
+    private final Map<String, Long> heardMillis = new HashMap<>();
     /** Until Spark has removed them. */
     private final Set<String> givenUp = new HashSet<>();
 
@@ -26,7 +28,21 @@ final class SilentExecutors {
         silentMillis.replace(executor, 0L);
     }
 
+    /** Spark gives an executor up after so long by the clock, even if it was the driver that stood still. */
+    synchronized void heardAt(String executor, long nowMillis, long expiryMillis) {
+        Long before = silentMillis.containsKey(executor) ? heardMillis.put(executor, nowMillis) : null;
+        if (before != null && nowMillis - before > expiryMillis) {
+            givenUp.add(executor);
+        }
+    }
+
+    /** Without the cluster's master, Spark cannot remove such an executor, and only gives it no task. */
+    synchronized boolean isGivenUp(String executor) {
+        return givenUp.contains(executor);
+    }
+
     synchronized void remove(String executor) {
+        heardMillis.remove(executor);
         silentMillis.remove(executor);
         givenUp.remove(executor);
     }

@@ -1,5 +1,6 @@
 package io.quorate.engine.spark;
 
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.quorate.engine.EngineProperties;
 import io.quorate.engine.task.MachineSettings;
@@ -18,6 +19,8 @@ final class SparkSettings {
 
     /** Time for a long collection of garbage. The executor is then ended, and its outputs are made again. */
     private static final String SILENCE = "8s";
+
+    private static final String HEARTBEAT_TIMEOUT = "spark.storage.blockManagerHeartbeatTimeoutMs";
 
     private SparkSettings() {}
 
@@ -47,7 +50,18 @@ final class SparkSettings {
 
     /** For {@link SilentExecutors}. An operator who sets Spark's own limit means this one too. */
     static long silenceMillis(SparkConf conf) {
-        return conf.getTimeAsMs("spark.storage.blockManagerHeartbeatTimeoutMs", SILENCE);
+        return conf.getTimeAsMs(HEARTBEAT_TIMEOUT, SILENCE);
+    }
+
+    /** After so long by the clock, Spark itself gives an executor up. */
+    static long expiryMillis(SparkConf conf) {
+        return conf.contains(HEARTBEAT_TIMEOUT)
+                ? conf.getTimeAsMs(HEARTBEAT_TIMEOUT)
+                : conf.getTimeAsSeconds("spark.network.timeout") * 1_000;
+    }
+
+    static int fetchTimeoutMillis(SparkConf conf) {
+        return Ints.saturatedCast(conf.getTimeAsSeconds("spark.shuffle.io.connectionTimeout", SILENCE) * 1_000);
     }
 
     static boolean showsStages(SparkConf conf) {
@@ -61,7 +75,7 @@ final class SparkSettings {
             conf.setMaster("local[" + settings.cores() + ",4]");
             settings.machine().ifPresent(name -> conf.set(MACHINE_NAME, name));
             // In local mode Spark cannot take back an executor that it has given up, as it would after a long pause.
-            conf.set("spark.storage.blockManagerHeartbeatTimeoutMs", "3650d");
+            conf.set(HEARTBEAT_TIMEOUT, "3650d");
         }
         // Jobs share the cores, and a task that is run again goes first.
         conf.set("spark.scheduler.mode", "FAIR");

@@ -24,4 +24,20 @@ class SilentExecutorsTest {
         assertThat(givenUpByTick).isEqualTo(Map.of(9, List.of("replaced"), 17, List.of("needed")));
         assertThat(silent.silentForOver(2_000)).containsExactlyInAnyOrder("needed", "replaced");
     }
+
+    @Test
+    void afterAPauseOfTheDriverOnlyThoseThatSparksClockHasGivenUpMustEnd() {
+        SilentExecutors paused = new SilentExecutors();
+        for (String executor : List.of("early", "late")) {
+            paused.add(executor);
+            paused.heardAt(executor, 500_000, 120_000);
+        }
+
+        paused.heardAt("early", 620_000, 120_000);
+        paused.heardAt("late", 620_001, 120_000);
+        paused.heardAt("late", 620_500, 120_000);
+
+        assertThat(paused.isGivenUp("early")).isFalse();
+        assertThat(paused.isGivenUp("late")).isTrue();
+    }
 }
