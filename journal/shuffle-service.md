@@ -22,4 +22,4 @@ the ended ones' folders, notes which jobs are open, and deletes the folders when
 Two things in Spark shaped the code. The service deletes all but the shuffle files in an ended executor's folder, so our lock now lies beside the folder.
 And it listens on every address, with no setting for one. So each of a lab's workers gets its own port, which its executors inherit through `JAVA_TOOL_OPTIONS`.
 
-Not solved: executors that start at the same moment on one machine cannot tell whose folder is whose, and leave theirs to Spark. A probe does not test the service.
+Not solved: executors that start at the same moment on one machine cannot tell whose folder is whose, and leave theirs to Spark. [A probe tests the service](bugs/shuffle-service-is-never-probed.md).

@@ -19,12 +19,4 @@ A model that searched the journal listed these. A model that mended the engine g
 | A refused `submit` [printed gRPC's stack trace](bugs/closing-a-client-logged-a-panic.md) | The fix is unconfirmed, since the race never recurred even without it. Not tried again |
 | An `adopt` of very many files [was stopped after eight minutes](ten-times-the-night.md), where later ones took under four | A busy disk is a guess. Not tried again |
 | With one site dead, [nothing was acknowledged for twelve minutes](outside-check.md) (seed 61207) | A bug of the lab was mended. The seed was not run again, so the fix is unconfirmed |
-
-## Found by reading
-
-Neither is fixed, and neither has a test.
-
-**A correction may stall on full scratch disks.** This [doubt](bugs/jobs-filled-the-scratch-disks-together.md) looks real. `Reuse.inUse` holds the whole shuffle of each reused map until the job closes.
-`MapOutputCache.freeDisk` drops only the cache's claim on a shuffle, and `Planner.announceKept` still keeps those that are in use. That this caused the one stall that was seen is not shown.
-
-**The records of retries grow.** `StageTable` appends a stage, its queue and its round to three lists whenever tasks are submitted again, and removes none until the job closes. The growth was not measured.
+| CI refused commit c6108da7 for an unnamed error in the engine's tier 2 | [Two tests that end so on a starved host](bugs/a-test-held-the-wrong-task.md) were reproduced and mended. That either was CI's is not shown |

@@ -21,4 +21,9 @@ Code that can print never runs in the executor's own JVM.
 
 ## What it costs
 
-A job's later messages are lost. The log still grows by up to 4 MiB a job, so a worker's folder must still be pruned.
+A job's later messages are lost.
+
+## Many jobs together
+
+A model that tested the fix showed that 300 jobs still wrote 1.2 GB. Spark's settings for rolling logs belong to the worker, and so cannot be the engine's. A limit for all jobs would silence an executor for the rest of its months.
+So `MachineLog` passes 256 MiB to the log, and the rest to two rotating files of 32 MiB in the scratch folder. Those go with their executor. `ChildLogTest.manyJobsTogetherCannotFillTheLog` shows it.

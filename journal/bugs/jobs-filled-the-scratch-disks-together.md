@@ -33,4 +33,4 @@ A tester showed on running processes that a job can forge the report of a full d
 `ScratchScenarioTest.norDoesAJobThatOnlySaysThatTheDisksAreFull` showed it, and passes since there is one queue.
 
 Striped jobs needed [one more rule](takeovers-outgrew-a-turn.md). A tester suspects that a lone correction can stall because the few maps that it reuses keep their whole shuffle on the disk.
-That was not shown: the control, without reuse, stalled too.
+That was [shown and mended later](reused-shuffle-filled-the-disks.md).

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A driver that wakes from a pause while Spark's master is down may set its executors aside, and never remove them. They
@@ -122,6 +123,17 @@ class IdleSchedulerTest {
 
         assertThat(reportedProblems()).containsOnlyKeys("a3");
         assertThat(spark.planner.isDeserted()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a task at any executor ends the doubt about all", withExceptions = AssertionError.class)
+    void oneExecutorThatGetsNoTaskBesideABusyOneIsReported() {
+        askOfASchedulerThatStartsNothing();
+        spark.startNext();
+
+        spark.tick(HALF_AN_HOUR);
+
+        assertThat(reportedProblems()).containsOnlyKeys("a2");
     }
 
     private void askOfASchedulerThatStartsNothing() {
