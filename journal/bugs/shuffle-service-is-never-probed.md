@@ -17,7 +17,7 @@ A first attempt built the address in `ExecutorAgent.init`, where `PluginContext.
 
 ## The test
 
-`ShuffleServiceTest.aSilentServiceBesideALiveExecutorCostsOnlyTime` now also awaits the report, and its end.
+`SilentMachineTest.aSilentShuffleServiceIsReportedBeforeAnyFetchUntilItAnswers`. The older test of a job beside a silent service now runs last in its class, since its machine may still be avoided when it ends.
 
 ## What it costs
 

@@ -90,6 +90,25 @@ class SilentMachineTest {
         }
     }
 
+    @Test
+    void aSilentShuffleServiceIsReportedBeforeAnyFetchUntilItAnswers(@TempDir Path folder) throws Exception {
+        try (StandaloneCluster cluster = new StandaloneCluster(folder.resolve("spark"))
+                .withShuffleServices()
+                .withPatientMaster()) {
+            cluster.start(1, "a1");
+            try (Rig rig = cluster.startEngine(folder, "spark.shuffle.service.enabled=true")) {
+                rig.awaitMachines("a1");
+
+                signal("STOP", cluster.workerOf("a1"));
+                rig.await(event ->
+                        event.getMachineProblems().getByNameOrDefault("a1", "").contains("shuffle service"));
+                signal("CONT", cluster.workerOf("a1"));
+
+                assertThat(rig.awaitProblems()).isEmpty();
+            }
+        }
+    }
+
     private static void signal(String name, ProcessHandle process) throws Exception {
         String kill = "kill -%s %d".formatted(name, process.pid());
         assertThat(new ProcessBuilder("sh", "-c", kill).start().waitFor()).isZero();

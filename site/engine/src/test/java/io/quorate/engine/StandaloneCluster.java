@@ -27,6 +27,7 @@ final class StandaloneCluster implements Closeable {
     private String url;
     private int coresEach;
     private boolean hasShuffleServices;
+    private int workerTimeoutSeconds = 60;
 
     StandaloneCluster(Path home) {
         this.home = home;
@@ -61,6 +62,12 @@ final class StandaloneCluster implements Closeable {
         return this;
     }
 
+    /** The master never gives a paused worker up. */
+    StandaloneCluster withPatientMaster() {
+        workerTimeoutSeconds = 3_600;
+        return this;
+    }
+
     void startWorker(String machine) throws IOException {
         String work = home.resolve(machine).toString();
         workers.put(
@@ -78,6 +85,7 @@ final class StandaloneCluster implements Closeable {
                 "-Xmx256m",
                 "-XX:TieredStopAtLevel=1",
                 "-Dspark.master.rest.enabled=false",
+                "-Dspark.worker.timeout=" + workerTimeoutSeconds,
                 "-Dspark.authenticate=true",
                 "-Dspark.authenticate.secret=" + SECRET);
         ProcessBuilder builder = Rig.java(options, home.resolve(name + ".log"), command.toArray(String[]::new));

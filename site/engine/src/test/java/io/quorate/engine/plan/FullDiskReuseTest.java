@@ -89,7 +89,7 @@ class FullDiskReuseTest {
 
     private void failTheReduceOn(MachineInfo machine) {
         TaskSet stage = stages.get(stages.size() - 1);
-        job.start(stage.number(), 0, ++lastRun, machine.executor()).orElseThrow();
+        assertThat(job.start(stage.number(), 0, ++lastRun, machine.executor())).isPresent();
         planner.diskFailed(job.job().serial(), lastRun, "No space left on device", true);
         job.runEnded(lastRun, false);
         job.stageEnded(stage.number(), Optional.empty());
