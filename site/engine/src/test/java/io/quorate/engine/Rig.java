@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.quorate.engine.task.MachineSettings;
 import io.quorate.prerequisites.Prerequisites;
+import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.EngineEvent;
 import io.quorate.protocol.wire.SurveyFiles;
@@ -40,6 +41,9 @@ final class Rig implements Closeable {
     // Only ever reached by a test that fails.
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 
+    static final ByteString FEDERATION = Digests.sha256(ByteString.EMPTY);
+    static final String SITE = "a";
+
     static final ChildSandbox.Best BEST_SANDBOX = ChildSandbox.ofThisHost();
     static final boolean HAS_SANDBOX = BEST_SANDBOX.sandbox() == ChildSandbox.WHOLE;
 
@@ -71,6 +75,7 @@ final class Rig implements Closeable {
         Files.writeString(
                 folder.resolve("engine.properties"),
                 "store=" + folder.resolve("store") + "\nstore.key=" + key.toHex() + "\nwork=" + folder.resolve("work")
+                        + "\nstore.federation=" + Digests.hex(FEDERATION) + "\nstore.site=" + SITE
                         + "\nrehearsal.scenes=0\nexecutor.java.options=" + faultsOption() + "\n"
                         + String.join("\n", properties));
     }
@@ -87,7 +92,8 @@ final class Rig implements Closeable {
         // Like a lab's processes, each gets a session, and so as large a share of a busy host.
         List<String> command = new ArrayList<>(List.of("setsid"));
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.add("-XX:+UseParallelGC");
+        // As in service: a JVM stands still while the disk with its counters takes no write.
+        command.addAll(List.of("-XX:+UseParallelGC", "-XX:-UsePerfData"));
         Stream.of("java.lang", "java.lang.invoke", "java.nio", "java.util", "sun.nio.ch")
                 .forEach(opened -> command.add("--add-opens=java.base/" + opened + "=ALL-UNNAMED"));
         command.addAll(MachineSettings.PINNED_JVM_OPTIONS);
@@ -271,10 +277,13 @@ final class Rig implements Closeable {
         }
     }
 
+    /** The descendants of a process that has ended are those of whichever stranger has its number now. */
     static void kill(ProcessHandle victim) {
         List<ProcessHandle> descendants = victim.descendants().toList();
-        victim.destroyForcibly();
-        descendants.forEach(ProcessHandle::destroyForcibly);
+        if (victim.isAlive()) {
+            victim.destroyForcibly();
+            descendants.forEach(ProcessHandle::destroyForcibly);
+        }
     }
 
     @Override

@@ -13,11 +13,15 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Spark's external shuffle service in real workers, with authentication. Each test begins with four maps done on a1. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ShuffleServiceTest {
     private static StandaloneCluster cluster;
     private static Rig rig;
@@ -151,8 +155,9 @@ class ShuffleServiceTest {
         cluster.startWorker("a1");
     }
 
-    /** Each fetch from the service must time out first, which takes over a minute in all. */
+    /** Each fetch from the service must time out first, which takes over a minute in all. It comes last, since a1 may be avoided or replaced afterwards. */
     @Test
+    @Order(Order.DEFAULT + 1)
     void aSilentServiceBesideALiveExecutorCostsOnlyTime() throws Exception {
         signal("STOP");
         try {

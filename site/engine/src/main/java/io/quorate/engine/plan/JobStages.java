@@ -29,6 +29,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -74,6 +75,7 @@ public final class JobStages {
     private int groupSize;
 
     private long ticks;
+    private long firstFullDiskTick = Long.MAX_VALUE;
     private boolean windingDown;
     private boolean paused;
     private boolean makingWay;
@@ -201,8 +203,7 @@ public final class JobStages {
 
     /** While few machines are slow, only their runs give tasks up, so that the others keep their large batches. */
     private void relieve(BatchAttempt slow) {
-        if (batching.isTooSlow(
-                slow.machine.name(), executors.names().size(), stages.all().size())) {
+        if (batching.isTooSlow(slow.machine.name(), executors.names().size(), stages.countMade())) {
             shrinkBatches(slow.stage, 1);
             return;
         }
@@ -325,7 +326,17 @@ public final class JobStages {
 
     /** A preparation's shuffles are left to the {@link MapOutputCache}. */
     List<ShuffleId> takeStaleShuffles() {
-        return ticks % RETRY_TICKS != 0 || job.preparing() ? List.of() : stages.takeStaleShuffles(runs.values());
+        List<TaskSet> stale = ticks % RETRY_TICKS != 0 || job.preparing() ? List.of() : stages.takeStale(runs.values());
+        if (!stale.isEmpty()) {
+            Predicate<BatchId> isForgotten = batch -> !stages.has(batch.stage());
+            latestRuns.keySet().removeIf(isForgotten);
+            placement.forget(isForgotten);
+            stale.forEach(reuse::forget);
+        }
+        return stale.stream()
+                .filter(TaskSet::writesShuffle)
+                .map(TaskSet::shuffle)
+                .toList();
     }
 
     boolean hasPendingTask() {
@@ -381,10 +392,13 @@ public final class JobStages {
         Optional<MachineInfo> machine = executors.find(executor);
         BatchId batchId = new BatchId(stageNumber, sparkTask);
         // Without an unfinished stage, Spark waits for no run, and would not try this one again if it failed.
-        if (machine.isEmpty() || !stages.hasUnfinished() || latestRuns.getOrDefault(batchId, -1L) > runId) {
+        if (machine.isEmpty()
+                || !stages.hasUnfinished()
+                || !stages.has(stageNumber)
+                || latestRuns.getOrDefault(batchId, -1L) > runId) {
             return Optional.empty();
         }
-        TaskSet stage = stages.all().get(stageNumber);
+        TaskSet stage = stages.get(stageNumber);
         stages.started(stage, sparkTask);
         List<Integer> batches = stages.queueOf(stage).batchesOf(sparkTask, machine.get());
         Optional<Long> earlier = Optional.ofNullable(latestRuns.put(batchId, runId));
@@ -748,6 +762,13 @@ public final class JobStages {
         if (!run.tasks.isEmpty() && placement.avoid(run.machine.name())) {
             reporter.diskFailed(run, description, isFull);
         }
+        if (isFull) {
+            firstFullDiskTick = Math.min(firstFullDiskTick, ticks);
+            // Computing the reused maps is the last resort: first the outputs that no job uses make way.
+            if (ticks - firstFullDiskTick >= RETRY_TICKS && placement.hasOnlyFailingMachines()) {
+                stages.abandon(reuse.giveUpWasteful());
+            }
+        }
         return Optional.of(run.machine);
     }
 
@@ -766,7 +787,7 @@ public final class JobStages {
      * no different.
      */
     public void stageEnded(int stageNumber, Optional<String> error) {
-        TaskSet stage = stages.all().get(stageNumber);
+        TaskSet stage = stages.get(stageNumber);
         stages.ended(stage);
         boolean troubled = error.isPresent() && stages.inputIsCurrent(stage) && !placement.isTooWide(stage);
         runs.values().stream()

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * The machines that one job's stages may use, and whether a submitted stage still names the right ones.
@@ -68,6 +69,10 @@ final class Placement {
         }
     }
 
+    void forget(Predicate<BatchAttempt.BatchId> neverRunsAgain) {
+        failures.keySet().removeIf(neverRunsAgain);
+    }
+
     /** If too many machines seem slow, those with the longest times left are avoided. */
     void avoidAsSlow(String machine, long durationTicks) {
         slow.merge(machine, ticks + durationTicks, Math::max);
@@ -79,6 +84,11 @@ final class Placement {
     /** Returns whether the machine was not avoided before. */
     boolean avoid(String machine) {
         return failing.put(machine, ticks + FAILING_TICKS) == null;
+    }
+
+    /** Whether only machines that have failed the job are left for it. */
+    boolean hasOnlyFailingMachines() {
+        return acceptable(TaskSet.Request.PLAIN).stream().allMatch(machine -> failing.containsKey(machine.name()));
     }
 
     void forgiveSoon() {

@@ -3,6 +3,7 @@ package io.quorate.engine.plan;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
@@ -88,7 +89,7 @@ final class RoundState {
     private final SortedSetMultimap<Long, Integer> tasksByRun = TreeMultimap.create();
     private final Multiset<ShuffleId> outputsByShuffle = LinkedHashMultiset.create();
 
-    /** Nothing is removed from it. */
+    /** A run may still be listed under itself after another has written its output. */
     private final SortedSetMultimap<Long, Long> runsByWriter = TreeMultimap.create();
 
     /** The runs whose output waits in memory for another run to write it. */
@@ -240,6 +241,19 @@ final class RoundState {
         return Optional.ofNullable(outputs.get(task));
     }
 
+    Collection<Output> outputs() {
+        return outputs.values();
+    }
+
+    /** They are made again once the next round waits for them. */
+    void discardOutputsIn(Set<ShuffleId> shuffles) {
+        List.copyOf(Maps.filterValues(
+                                outputs,
+                                output -> shuffles.contains(output.place().shuffle()))
+                        .keySet())
+                .forEach(this::discard);
+    }
+
     /** The tasks whose wanted outputs this run computed. */
     List<Integer> tasksOf(long run) {
         return List.copyOf(tasksByRun.get(run));
@@ -336,6 +350,10 @@ final class RoundState {
         if (old != null) {
             fingerprints.add(old.fingerprints(), -1);
             tasksByRun.remove(old.run(), task);
+            if (!tasksByRun.containsKey(old.run())) {
+                runsByWriter.remove(old.place().writer(), old.run());
+                runsByWriter.remove(old.run(), old.run());
+            }
             outputsByShuffle.remove(old.place().shuffle());
         }
         asInputByStripe.clear();
