@@ -194,9 +194,7 @@ final class BoundJobs {
                 .setSpecificationDigest(
                         Digests.of(Requests.submitOf(binding.value().getJob()).getSpecification()));
         DestructiveRequest request = new DestructiveRequest(
-                Names.OUTCOME + id,
                 Request.newBuilder().setCancelJob(cancel).build(),
-                Proposal.Builder::setCancelled,
                 Optional.of(binding.value().getJob().getRequest().getSigner()),
                 "the cancellation of job " + id);
         return Outcome.of(sites.verifier(), binding, request.send(sites, register, signer, deadline));
@@ -217,12 +215,7 @@ final class BoundJobs {
         Request request = Request.newBuilder()
                 .setRemoveOutput(RemoveOutput.newBuilder().setJobId(id))
                 .build();
-        new DestructiveRequest(
-                        Names.OUTPUT_REMOVAL + id,
-                        request,
-                        Proposal.Builder::setOutputRemoval,
-                        Optional.empty(),
-                        "the removal of the output of job " + id)
+        new DestructiveRequest(request, Optional.empty(), "the removal of the output of job " + id)
                 .send(sites, register, signer, deadline);
     }
 

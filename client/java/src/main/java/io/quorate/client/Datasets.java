@@ -10,7 +10,6 @@ import io.quorate.protocol.evidence.Receipts;
 import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.Digests;
-import io.quorate.protocol.model.Expiries;
 import io.quorate.protocol.model.FileNames;
 import io.quorate.protocol.model.JobInputs;
 import io.quorate.protocol.model.Manifests;
@@ -345,12 +344,7 @@ final class Datasets {
         Request request = Request.newBuilder()
                 .setRemoveDataset(RemoveDataset.newBuilder().setName(name))
                 .build();
-        new DestructiveRequest(
-                        Names.REMOVAL + name,
-                        request,
-                        Proposal.Builder::setRemoval,
-                        Optional.empty(),
-                        "the removal of dataset " + name)
+        new DestructiveRequest(request, Optional.empty(), "the removal of dataset " + name)
                 .send(sites, register, signer, deadline);
     }
 
@@ -364,11 +358,7 @@ final class Datasets {
                 .build();
         String subject = "the removal of dataset " + name;
         Proposal verdict = new DestructiveRequest(
-                        Expiries.nameOf(removal),
-                        Request.newBuilder().setRemoveDataset(removal).build(),
-                        Proposal.Builder::setExpired,
-                        Optional.empty(),
-                        subject)
+                        Request.newBuilder().setRemoveDataset(removal).build(), Optional.empty(), subject)
                 .send(sites, register, signer, Patience.after(sites.patience().answer()))
                 .value();
         if (verdict.hasExpired()) {

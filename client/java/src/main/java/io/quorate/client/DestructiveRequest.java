@@ -2,38 +2,38 @@ package io.quorate.client;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.Deadline;
+import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.ClientRole;
+import io.quorate.protocol.model.Expiries;
 import io.quorate.protocol.model.Signer;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Request;
 import io.quorate.protocol.wire.Signed;
+import io.quorate.protocol.wire.SiteMoment;
+import io.quorate.protocol.wire.SiteView;
 import java.util.Optional;
-import java.util.function.BiFunction;
 
 /**
- * A removal or a cancellation. A signed request never expires, and a lying site can offer it again after the client has
- * gained a role. So it is sent only once a quorum has confirmed the client's role, and is never called refused after that.
+ * A removal or a cancellation. A lying site can keep a signed request, and offer it again much later, or after the client has
+ * gained a role. So it is signed only once a quorum has confirmed the client's role, together with the moments that the sites
+ * then showed, and is never called refused after that.
  *
- * @param name the register's name that it binds
- * @param field sets the proposal's field that takes the signed request
  * @param owner the client that may ask for it without the role {@code operate}
  */
-record DestructiveRequest(
-        String name,
-        Request request,
-        BiFunction<Proposal.Builder, Signed, Proposal.Builder> field,
-        Optional<String> owner,
-        String subject) {
+record DestructiveRequest(Request request, Optional<String> owner, String subject) {
 
-    /** Returns whatever the name is bound to. The deadline is for reaching a quorum, which then gets its time to decide. */
+    /**
+     * Returns whatever the request's name is bound to. The deadline is for reaching a quorum, which then gets its time to decide.
+     */
     @CanIgnoreReturnValue
     RegisterClient.Proof send(Sites sites, RegisterClient register, Signer signer, Deadline deadline) {
         Signed plain = signer.sign(request);
+        String name = Requests.effectOf(plain).orElseThrow().getName();
         boolean own = owner.equals(Optional.of(plain.getSigner()));
         ClientRole needed = own ? ClientRole.SUBMIT : ClientRole.OPERATE;
         int quorum = sites.federation().quorum();
         int witnesses = sites.federation().witnesses();
-        Replies<ClientRole> replies = RoleCheck.ask(sites, plain.getSigner(), needed, subject, deadline);
+        Replies<SiteView> replies = RoleCheck.askAll(sites, plain.getSigner(), needed, subject, deadline);
         if (replies.answers().size() < quorum) {
             // One site is enough to show that there is nothing left to ask for.
             return Optional.of(name)
@@ -42,15 +42,52 @@ record DestructiveRequest(
                             register.await(name, Patience.after(sites.patience().report())))
                     .orElseThrow(() -> replies.shortfall(subject, quorum, sites.federation()));
         }
-        Signed signed = own
-                ? plain
-                : signer.sign(request.toBuilder().setAsOperator(true).build());
-        Proposal proposal =
-                field.apply(Proposal.newBuilder().setName(name), signed).build();
+        Deadline deciding = Patience.after(sites.patience().decision());
+        if (register.peek(name, Patience.after(sites.patience().report())).isPresent()) {
+            return register.awaitSaved(name, deciding);
+        }
+        Signed signed = sign(signer, own, replies);
+        while (!isTimely(signed, sites, register, deciding)) {
+            Replies<SiteView> again = RoleCheck.askAll(sites, plain.getSigner(), needed, subject, deciding);
+            if (again.answers().size() < quorum) {
+                throw again.shortfall(subject, quorum, sites.federation());
+            }
+            signed = sign(signer, own, again);
+        }
         return register.offer(
-                proposal,
+                Requests.effectOf(signed).orElseThrow(),
                 sites.federation().sites(),
                 subject,
                 Patience.after(sites.patience().decision()));
+    }
+
+    /** The moments are copied field by field, since an unknown one from a liar would make the request invalid. */
+    private Signed sign(Signer signer, boolean own, Replies<SiteView> views) {
+        Request.Builder completed = request.toBuilder().setAsOperator(!own);
+        views.answers().forEach((site, view) -> {
+            if (view.hasMoment()) {
+                completed.putMoments(
+                        site,
+                        SiteMoment.newBuilder()
+                                .setIncarnation(view.getMoment().getIncarnation())
+                                .setMillis(view.getMoment().getMillis())
+                                .build());
+            }
+        });
+        return signer.sign(completed.build());
+    }
+
+    /** False if the sites have turned the request down for good, as they do if some were restarted meanwhile. */
+    private boolean isTimely(Signed signed, Sites sites, RegisterClient register, Deadline deadline) {
+        if (Requests.momentsOf(signed).isEmpty()) {
+            return true;
+        }
+        Proposal timely = Proposal.newBuilder()
+                .setName(Expiries.nameOf(signed))
+                .setTimely(signed)
+                .build();
+        return register.offer(timely, sites.federation().sites(), subject, deadline)
+                .value()
+                .hasTimely();
     }
 }

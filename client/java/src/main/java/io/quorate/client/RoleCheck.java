@@ -3,6 +3,7 @@ package io.quorate.client;
 import io.grpc.Deadline;
 import io.grpc.Status;
 import io.quorate.protocol.model.ClientRole;
+import io.quorate.protocol.wire.SiteView;
 import io.quorate.transport.wire.Nothing;
 import java.util.Arrays;
 
@@ -11,20 +12,34 @@ final class RoleCheck {
     private RoleCheck() {}
 
     /** Returns once a quorum has confirmed the role or f+1 sites have denied it, or at the deadline. */
-    static Replies<ClientRole> ask(Sites sites, String client, ClientRole needed, String subject, Deadline deadline) {
-        try (QuorumCall<ClientRole> roles = sites.quorumCall(site -> requireRole(site, client, needed));
+    static Replies<SiteView> ask(Sites sites, String client, ClientRole needed, String subject, Deadline deadline) {
+        return ask(sites, client, needed, subject, false, deadline);
+    }
+
+    /** The same, but the sites beyond the quorum get a grace to answer. */
+    static Replies<SiteView> askAll(Sites sites, String client, ClientRole needed, String subject, Deadline deadline) {
+        return ask(sites, client, needed, subject, true, deadline);
+    }
+
+    private static Replies<SiteView> ask(
+            Sites sites, String client, ClientRole needed, String subject, boolean hearsAll, Deadline deadline) {
+        try (QuorumCall<SiteView> roles = sites.quorumCall(site -> requireRole(site, client, needed));
                 WaitReporter unused = WaitReporter.start(sites, subject, roles, "is up, but has not answered yet")) {
-            return roles.await(
-                    so -> so.answers().size() >= sites.federation().quorum()
+            int quorum = sites.federation().quorum();
+            Replies<SiteView> replies = roles.await(
+                    so -> so.answers().size() >= quorum
                             || so.refusals().size() >= sites.federation().witnesses(),
                     deadline);
+            return hearsAll && replies.answers().size() >= quorum
+                    ? roles.await(Replies::allHeard, roles.grace())
+                    : replies;
         }
     }
 
-    private static ClientRole requireRole(SiteConnection site, String client, ClientRole needed) {
-        String said = site.ask().describeSite(Nothing.getDefaultInstance()).getCallerRole();
+    private static SiteView requireRole(SiteConnection site, String client, ClientRole needed) {
+        SiteView view = site.ask().describeSite(Nothing.getDefaultInstance());
         ClientRole role = Arrays.stream(ClientRole.values())
-                .filter(each -> each.toString().equals(said))
+                .filter(each -> each.toString().equals(view.getCallerRole()))
                 .findFirst()
                 .orElseThrow(() -> SiteConnection.trouble("names no role for this client"));
         if (!role.includes(needed)) {
@@ -32,6 +47,6 @@ final class RoleCheck {
                     .withDescription(role.refusal(client, needed))
                     .asRuntimeException();
         }
-        return role;
+        return view;
     }
 }

@@ -314,7 +314,7 @@ final class Submission {
                 .build();
         int quorum = sites.federation().quorum();
         if (asOperator) {
-            Replies<ClientRole> roles =
+            Replies<SiteView> roles =
                     RoleCheck.ask(sites, signed.getSigner(), ClientRole.OPERATE, "job " + request.id, deadline);
             if (roles.answers().size() < quorum) {
                 throw roles.shortfall("job " + request.id, quorum, sites.federation());

@@ -5,9 +5,12 @@ import static io.quorate.client.QuorateException.Kind.REFUSED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.Status;
+import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.ClientRole;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.wire.Proposal;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
@@ -51,6 +54,22 @@ class DestructiveRequestTest extends WithFakeSites {
         federation.sites.values().forEach(site -> site.offerFailure = Optional.of(Status.PERMISSION_DENIED));
         assertFails(
                 NO_ANSWER, "may still take effect", () -> federation.client().remove("night"));
+    }
+
+    @Test
+    void aRemovalThatCameTooLateIsSignedAgainWithNewMomentsAndItsRepeatBindsNothing() {
+        federation.sites.values().forEach(site -> site.firstTimelyMoment = 2);
+        federation.sites.values().forEach(site -> site.moments.set(0));
+        federation.client().remove("night");
+        Map<String, Proposal> bound = Map.copyOf(federation.register);
+
+        assertThat(bound.values()).anyMatch(Proposal::hasLate);
+        assertThat(Requests.momentsOf(bound.get("removal/night").getRemoval()).values())
+                .hasSizeGreaterThanOrEqualTo(3)
+                .allMatch(moment -> moment.getMillis() >= 2);
+
+        federation.client().remove("night");
+        assertThat(federation.register).isEqualTo(bound);
     }
 
     /** The liar goes on saying that the client may do anything, and has whatever it is offered bound. */

@@ -30,6 +30,7 @@ import io.quorate.protocol.wire.Kept;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.SiteMoment;
 import io.quorate.protocol.wire.SiteView;
 import io.quorate.transport.wire.BlobDigests;
 import io.quorate.transport.wire.BoundFile;
@@ -117,6 +118,11 @@ final class FakeSite {
     volatile Optional<Status> viewFailure = Optional.empty();
     volatile Kept kept = Kept.getDefaultInstance();
     volatile ClientRole role = ClientRole.OPERATE;
+
+    /** Its moments count from one, and it turns down a request that names an earlier one than this. */
+    volatile int firstTimelyMoment;
+
+    final AtomicInteger moments = new AtomicInteger();
     volatile Optional<Status> offerFailure = Optional.empty();
     /** What its clock shows. It dates every decision at {@link #DECIDED_AT}. */
     volatile Instant now = DECIDED_AT;
@@ -217,6 +223,11 @@ final class FakeSite {
                         .asException());
                 return;
             }
+            if (value.hasTimely()
+                    && Requests.momentsOf(value.getTimely()).values().stream()
+                            .anyMatch(moment -> moment.getMillis() < firstTimelyMoment)) {
+                value.setLate(value.getTimely());
+            }
             federation.register.putIfAbsent(value.getName(), value.build());
             lookup(LookupRequest.newBuilder().setName(value.getName()).build(), out);
         }
@@ -264,6 +275,7 @@ final class FakeSite {
                             .setJavaVersion(javaVersion)
                             .setKept(kept)
                             .setCallerRole(role.toString())
+                            .setMoment(SiteMoment.newBuilder().setMillis(moments.incrementAndGet()))
                             .build()),
                     out);
         }

@@ -365,7 +365,7 @@ public final class Custody {
             case DATASET -> inputs.bound(proposal, !started, ledgersLost);
             case REMOVAL -> removeDataset(subject);
             case OUTPUT_REMOVAL -> outputs.remove(subject);
-            case EXPIRED, KEPT -> {} // Files go only with the removal that follows an expiry.
+            case EXPIRED, KEPT, TIMELY, LATE -> {} // Files go only with the removal that follows.
             case JOB -> open(subject, proposal.getJob());
             case COMMITTED, FAILED, CANCELLED -> end(subject, proposal);
             case VALUE_NOT_SET -> throw new IllegalStateException(proposal.getName() + " was decided without a value");

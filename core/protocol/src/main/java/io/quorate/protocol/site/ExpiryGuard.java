@@ -18,9 +18,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.function.Predicate;
 
 /**
  * Keeps a dataset from expiring once a job is bound on it that the pruning client has not seen, and a job from being bound on a
@@ -33,6 +30,7 @@ import java.util.function.Predicate;
 final class ExpiryGuard {
     private final Register register;
     private final Evidence evidence;
+    private final DueOffers dueOffers;
     /** For each dataset, the checksum of the jobs that are bound on it. */
     private final Map<String, ByteString> readers = new HashMap<>();
     /** The datasets of the jobs that this site has supported, by their names in the register, until they are among the readers. */
@@ -41,10 +39,10 @@ final class ExpiryGuard {
     private final Map<String, Proposal> supportedExpiries = new HashMap<>();
 
     private final Set<String> expiredDatasets = new HashSet<>();
-    private final SortedMap<String, Proposal> dueOffers = new TreeMap<>();
     private boolean knowsAllReaders;
 
-    ExpiryGuard(Register register, Evidence evidence) {
+    ExpiryGuard(Register register, Evidence evidence, DueOffers dueOffers) {
+        this.dueOffers = dueOffers;
         this.register = register;
         this.evidence = evidence;
         register.undecidedValues().forEach(this::noteSupport);
@@ -71,12 +69,10 @@ final class ExpiryGuard {
             // The sites finish the removal themselves, since the client may be gone.
             String removal = Names.REMOVAL + datasetOf(value);
             if (!register.isDecided(removal)) {
-                dueOffers.put(
-                        removal,
-                        Proposal.newBuilder()
-                                .setName(removal)
-                                .setRemoval(value.getExpired())
-                                .build());
+                dueOffers.add(Proposal.newBuilder()
+                        .setName(removal)
+                        .setRemoval(value.getExpired())
+                        .build());
             }
             register.judgeAgain();
         }
@@ -104,15 +100,6 @@ final class ExpiryGuard {
         return verdict;
     }
 
-    /** Hands over the values that this site proposes of its own accord, again and again until {@code offer} says true. */
-    void offerDue(Predicate<Proposal> offer) {
-        for (Proposal value : List.copyOf(dueOffers.values())) {
-            if (offer.test(value)) {
-                dueOffers.remove(value.getName());
-            }
-        }
-    }
-
     private Validity judgeJob(Proposal job) {
         if (rulesOut(job)) {
             return new Validity.Invalid("a dataset of the job was removed; put it again under a new name");
@@ -133,9 +120,7 @@ final class ExpiryGuard {
                 || supportedJobs.containsValue(request.getName())
                 || !readers.getOrDefault(request.getName(), Expiries.NO_READERS)
                         .equals(request.getCondition().getReadersChecksum())) {
-            dueOffers.put(
-                    expiry.getName(),
-                    expiry.toBuilder().setKept(expiry.getExpired()).build());
+            dueOffers.add(expiry.toBuilder().setKept(expiry.getExpired()).build());
             return new Validity.Invalid(
                     "the jobs on dataset " + request.getName() + " are not those that the client saw");
         }

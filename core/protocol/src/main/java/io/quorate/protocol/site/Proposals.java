@@ -37,6 +37,8 @@ final class Proposals {
     private final SiteOrder order;
     private final AdmissionControl admissionControl;
     private final ExpiryGuard expiries;
+    private final Timeliness timeliness;
+    private final DueOffers dueOffers;
     private final Evidence evidence;
     private final List<WaitingOffer> waiting = new ArrayList<>();
 
@@ -47,7 +49,11 @@ final class Proposals {
             Custody custody,
             SiteOrder order,
             AdmissionControl admissionControl,
-            ExpiryGuard expiries) {
+            ExpiryGuard expiries,
+            Timeliness timeliness,
+            DueOffers dueOffers) {
+        this.timeliness = timeliness;
+        this.dueOffers = dueOffers;
         this.expiries = expiries;
         this.mirror = mirror;
         this.admissionControl = admissionControl;
@@ -65,6 +71,11 @@ final class Proposals {
             return new Validity.Waiting(delay.get());
         }
         verdict = awaitCode(verdict, proposal, nowMillis);
+        return verdict instanceof Validity.Valid ? support(proposal) : verdict;
+    }
+
+    private Validity support(Proposal proposal) {
+        Validity verdict = timeliness.support(proposal);
         return verdict instanceof Validity.Valid ? expiries.support(proposal) : verdict;
     }
 
@@ -172,13 +183,15 @@ final class Proposals {
     }
 
     private SiteCore.Answer propose(Proposal proposal, long nowMillis) {
-        Validity verdict = expiries.support(proposal);
+        Validity verdict = support(proposal);
         if (verdict instanceof Validity.Waiting delay) {
             return new SiteCore.NotYet(delay.reason());
         }
         if (verdict instanceof Validity.Invalid invalid) {
-            // The client of an expiry gets its answer from the register, where this site proposes to keep the dataset.
-            return proposal.hasExpired() ? new SiteCore.Taken() : new SiteCore.Refused(invalid.reason());
+            // Such a client gets its answer from the register, where this site proposes to turn the request down.
+            return proposal.hasExpired() || proposal.hasTimely()
+                    ? new SiteCore.Taken()
+                    : new SiteCore.Refused(invalid.reason());
         }
         register.offer(proposal, nowMillis);
         return new SiteCore.Taken();
@@ -190,6 +203,7 @@ final class Proposals {
                     && !(propose(offer.proposal(), nowMillis) instanceof SiteCore.NotYet);
             return isAnswered || nowMillis > offer.untilMillis();
         });
-        expiries.offerDue(value -> !(offer(value, nowMillis) instanceof SiteCore.NotYet));
+        timeliness.advance();
+        dueOffers.offer(value -> !(offer(value, nowMillis) instanceof SiteCore.NotYet));
     }
 }

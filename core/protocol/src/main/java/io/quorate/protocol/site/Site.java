@@ -65,6 +65,7 @@ public final class Site implements SiteCore {
     private final Custody custody;
     private final JobManager jobs;
     private final ExpiryGuard expiries;
+    private final Timeliness timeliness;
     private final Proposals proposals;
     private final DecisionQueue decisions;
     private final Corrections corrections = new Corrections();
@@ -85,7 +86,9 @@ public final class Site implements SiteCore {
         mirror = new StoreMirror(register, journal);
         custody = new Custody(context, wiring, recentJobs, journal, nowMillis);
         jobs = new JobManager(context, detector, trust, wiring, limits, journal);
-        expiries = new ExpiryGuard(register, new Evidence(context.verifier()));
+        DueOffers dueOffers = new DueOffers();
+        timeliness = new Timeliness(context, register, dueOffers, nowMillis);
+        expiries = new ExpiryGuard(register, new Evidence(context.verifier()), dueOffers);
         proposals = new Proposals(
                 context,
                 register,
@@ -93,7 +96,9 @@ public final class Site implements SiteCore {
                 custody,
                 new SiteOrder(context.federation(), detector, trust),
                 new AdmissionControl(limits, jobs, custody, register),
-                expiries);
+                expiries,
+                timeliness,
+                dueOffers);
         decisions = new DecisionQueue(register);
     }
 
@@ -203,6 +208,7 @@ public final class Site implements SiteCore {
 
     private void setTime(long nowMillis) {
         clock.advanceTo(nowMillis);
+        timeliness.advanceTo(nowMillis);
         detector.advanceTo(clock.millis());
     }
 
@@ -369,6 +375,7 @@ public final class Site implements SiteCore {
         SiteView.Builder view = SiteView.newBuilder()
                 .setName(context.self())
                 .setCaughtUp(started)
+                .setMoment(timeliness.moment())
                 .setImpediment(impediment().orElse(""))
                 .addAllMachines(trust.machines())
                 .setRefusal(register.refusal().orElse(""))
@@ -486,6 +493,7 @@ public final class Site implements SiteCore {
         @Override
         public void decided(Proposal proposal) {
             decisions.add(proposal.getName());
+            timeliness.decided(proposal);
             expiries.decided(proposal);
         }
 

@@ -15,6 +15,7 @@ import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.model.ClientRole;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Ed25519;
+import io.quorate.protocol.model.Expiries;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.RetiredKeys;
@@ -28,15 +29,20 @@ import io.quorate.protocol.wire.Receipt;
 import io.quorate.protocol.wire.RemoveDataset;
 import io.quorate.protocol.wire.RemoveOutput;
 import io.quorate.protocol.wire.Request;
+import io.quorate.protocol.wire.Signed;
+import io.quorate.protocol.wire.SiteMoment;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What still counts once site b has replaced its key, or the client's role has changed. */
 class ChangedMembersTest {
@@ -149,6 +155,40 @@ class ChangedMembersTest {
         assertThat(Receipts.verify(
                         verifier, Receipts.of(receipt.getBinding(), papers.decide(cancelled, "a", "b", "c"))))
                 .isInstanceOf(Receipts.Proven.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPruningThatWasDecidedIsFinishedThoughItsClientIsRevoked(boolean namesMoments) {
+        Request.Builder request = Request.newBuilder().setAsOperator(true);
+        request.getRemoveDatasetBuilder().setName("night").getConditionBuilder().setNonce("1");
+        if (namesMoments) {
+            request.putMoments("a", SiteMoment.getDefaultInstance());
+        }
+        Signed signed = papers.sign("client", request.build());
+        Proposal timely = Proposal.newBuilder()
+                .setName(Expiries.nameOf(signed))
+                .setTimely(signed)
+                .build();
+        Proposal expired = Requests.effectOf(signed).orElseThrow();
+        Proposal.Builder removal =
+                Proposal.newBuilder().setName("removal/night").setRemoval(signed);
+        Map<String, Proposal> decided = new HashMap<>(Map.of(dataset.getName(), dataset));
+        Function<Proposal, Validity> judge = value ->
+                new Evidence(withRole(ClientRole.REVOKED)).check(value, name -> Optional.ofNullable(decided.get(name)));
+
+        assertThat(judge.apply(namesMoments ? timely : expired)).isInstanceOf(Validity.Invalid.class);
+        if (namesMoments) {
+            decided.put(timely.getName(), timely);
+            assertThat(judge.apply(expired)).isInstanceOf(Validity.Valid.class);
+        }
+        decided.put(expired.getName(), expired);
+        assertThat(judge.apply(removal.build())).isInstanceOf(Validity.Valid.class);
+
+        request.getRemoveDatasetBuilder().clearCondition();
+        assertThat(judge.apply(removal.setRemoval(papers.sign("client", request.build()))
+                        .build()))
+                .isNotInstanceOf(Validity.Valid.class);
     }
 
     private Proposal cancelledBy(String client) {

@@ -3,34 +3,177 @@ package io.quorate.protocol.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.protocol.core.Timing;
+import io.quorate.protocol.evidence.Requests;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Expiries;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.wire.CancelJob;
+import io.quorate.protocol.wire.ExpiryCondition;
+import io.quorate.protocol.wire.PeerMessage;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.RemoveDataset;
+import io.quorate.protocol.wire.RemoveOutput;
 import io.quorate.protocol.wire.Request;
+import io.quorate.protocol.wire.Signed;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A liar keeps a request on which its client has given up. */
 class OldRequestScenarioTest {
+    private static final List<String> SITES = List.of("a", "b", "c", "d");
+    private static final long OVER_A_LIFETIME_MILLIS = 125_000;
+
     private final Scenario scenario = new Scenario(new World.Shape(4, 1, 2, Timing.DEFAULT, 250), 2);
+    private final String removal = Names.REMOVAL + scenario.dataset.name();
+
+    enum Kind {
+        DATASET,
+        PRUNING,
+        OUTPUT,
+        CANCELLATION
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aRequestThatWasSignedLongAgoTakesNoEffect(Kind kind) {
+        Signed request = sign(requestOf(kind), SITES);
+        Proposal effect = Requests.effectOf(request).orElseThrow();
+        scenario.pass(OVER_A_LIFETIME_MILLIS);
+
+        for (Proposal value : List.of(effect, timely(request), effect)) {
+            offerAt(SITES, value);
+            scenario.pass(20_000);
+        }
+
+        assertThat(scenario.world.oracle().valueOf(effect.getName())).isEmpty();
+        assertThat(awaitValue(Expiries.nameOf(request)).hasLate()).isTrue();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void theSitesCarryOutARecentOneThoughItsClientAndOneOfThemAreGone(Kind kind) {
+        Signed request = sign(requestOf(kind), List.of("a", "b", "c"));
+        Proposal effect = Requests.effectOf(request).orElseThrow();
+        scenario.site("d").crash();
+
+        offerAt(List.of("a"), timely(request));
+
+        assertThat(awaitValue(effect.getName())).isEqualTo(effect);
+        if (kind == Kind.PRUNING) {
+            assertThat(awaitValue(removal).getRemoval()).isEqualTo(request);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void oneThatSitesTookInTimeButCouldNotDecideIsTurnedDownForGood(int takers) {
+        Signed request = sign(requestOf(Kind.DATASET), SITES);
+        scenario.world.network().lossByKind.put(PeerMessage.KindCase.REGISTER, 1.0);
+        offerAt(SITES.subList(0, takers), timely(request));
+        scenario.pass(OVER_A_LIFETIME_MILLIS);
+        scenario.world.network().lossByKind.clear();
+
+        assertThat(awaitValue(Expiries.nameOf(request)).hasLate()).isTrue();
+    }
 
     @Test
-    @ExpectedToFail(value = "a signed request has no end", withExceptions = AssertionError.class)
-    void aRemovalThatWasSignedHoursAgoTakesNoEffect() {
-        Request request = Request.newBuilder()
-                .setAsOperator(true)
-                .setRemoveDataset(RemoveDataset.newBuilder().setName(scenario.dataset.name()))
-                .build();
-        Proposal removal = Proposal.newBuilder()
-                .setName(Names.REMOVAL + scenario.dataset.name())
-                .setRemoval(scenario.world.keys().sign(Keys.CLIENT, request))
-                .build();
-        scenario.pass(2 * 3_600_000);
+    void aRequestAgesWhileTheSitesArePaused() {
+        Signed request = sign(requestOf(Kind.DATASET), SITES);
+        scenario.world.nodes().forEach(Node::pause);
+        scenario.pass(OVER_A_LIFETIME_MILLIS);
+        scenario.world.nodes().forEach(Node::resume);
+        offerAt(SITES, timely(request));
 
-        Node liar = scenario.site("d");
-        liar.core().offer(removal, liar.nowMillis());
-        scenario.pass(60_000);
+        assertThat(awaitValue(Expiries.nameOf(request)).hasLate()).isTrue();
+    }
 
-        assertThat(scenario.site("a").core().decidedNames(Names.REMOVAL)).isEmpty();
+    @Test
+    void aLiarCannotHaveARecentOneTurnedDown() {
+        Signed request = sign(requestOf(Kind.DATASET), SITES);
+        offerAt(SITES, timely(request).toBuilder().setLate(request).build());
+        scenario.pass(3_000);
+        offerAt(SITES, timely(request));
+
+        assertThat(awaitValue(removal).getRemoval()).isEqualTo(request);
+    }
+
+    @Test
+    void oneThatTooFewSitesCanJudgeIsTurnedDownWhileItsClientStillWaitsAndCanSignAgain() {
+        Signed request = sign(requestOf(Kind.DATASET), SITES);
+        scenario.site("c").crash();
+        scenario.site("c").start();
+        scenario.await(scenario.site("c")::isCaughtUp);
+        scenario.site("d").crash();
+        List<String> up = List.of("a", "b", "c");
+        long sentMillis = scenario.nowMillis();
+        offerAt(up, timely(request));
+
+        assertThat(awaitValue(Expiries.nameOf(request)).hasLate()).isTrue();
+        assertThat(scenario.nowMillis() - sentMillis).isLessThan(45_000);
+        offerAt(up, timely(sign(requestOf(Kind.DATASET), up)));
+        assertThat(awaitValue(removal).hasRemoval()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "only removals and cancellations name moments", withExceptions = AssertionError.class)
+    void aJobThatWasSignedLongAgoIsNotBound() {
+        FakeJob job = scenario.job("old");
+        scenario.world.define(job);
+        scenario.world.nodes().forEach(node -> node.upload(job.specification().getCodeDigest()));
+        Proposal binding = scenario.world.client().binding(job).build();
+        scenario.pass(OVER_A_LIFETIME_MILLIS);
+
+        offerAt(List.of("d"), binding);
+        scenario.pass(20_000);
+
+        assertThat(scenario.world.oracle().valueOf(binding.getName())).isEmpty();
+    }
+
+    private Request.Builder requestOf(Kind kind) {
+        Request.Builder request = Request.newBuilder().setAsOperator(true);
+        RemoveDataset.Builder dataset = RemoveDataset.newBuilder().setName(scenario.dataset.name());
+        return switch (kind) {
+            case DATASET -> request.setRemoveDataset(dataset);
+            case PRUNING ->
+                request.setRemoveDataset(
+                        dataset.setCondition(ExpiryCondition.newBuilder().setReadersChecksum(Expiries.NO_READERS)));
+            case OUTPUT -> {
+                scenario.run(scenario.job("done"));
+                yield request.setRemoveOutput(RemoveOutput.newBuilder().setJobId("done"));
+            }
+            case CANCELLATION -> {
+                FakeJob job = scenario.submit(scenario.job("long").taking(3_600_000));
+                var unused = awaitValue(Names.JOB + job.id());
+                scenario.pass(1_000);
+                yield request.setCancelJob(
+                        CancelJob.newBuilder().setId(job.id()).setSpecificationDigest(Digests.of(job.specification())));
+            }
+        };
+    }
+
+    private Signed sign(Request.Builder request, List<String> asked) {
+        asked.forEach(site ->
+                request.putMoments(site, scenario.site(site).core().view().getMoment()));
+        return scenario.world.keys().sign(Keys.CLIENT, request.build());
+    }
+
+    private static Proposal timely(Signed request) {
+        return Proposal.newBuilder()
+                .setName(Expiries.nameOf(request))
+                .setTimely(request)
+                .build();
+    }
+
+    private void offerAt(List<String> sites, Proposal value) {
+        sites.forEach(site -> scenario.site(site).offer(value));
+    }
+
+    private Proposal awaitValue(String name) {
+        scenario.await(() -> scenario.world.oracle().valueOf(name).isPresent());
+        return scenario.world.oracle().valueOf(name).orElseThrow();
     }
 }

@@ -336,6 +336,11 @@ final class Oracle {
                 Names.REMOVAL + requestIn(value.getRemoval()).getRemoveDataset().getName();
             case EXPIRED -> Expiries.nameOf(requestIn(value.getExpired()).getRemoveDataset());
             case KEPT -> Expiries.nameOf(requestIn(value.getKept()).getRemoveDataset());
+            case TIMELY, LATE -> {
+                Signed request = value.hasTimely() ? value.getTimely() : value.getLate();
+                var unused = requestIn(request);
+                yield Expiries.nameOf(request);
+            }
             case OUTPUT_REMOVAL ->
                 Names.OUTPUT_REMOVAL
                         + requestIn(value.getOutputRemoval()).getRemoveOutput().getJobId();

@@ -13,7 +13,7 @@ import java.util.function.Function;
  * Whether the client behind a value may ask for it now. Only sites that are asked to support a value check this:
  * a decision shows that q sites found it so, and outlives the client's role.
  *
- * <p>A signature never expires, and a lying site can keep any request that it has seen. So what takes the role
+ * <p>A signature outlives a change of role, and a lying site can keep any request that it has seen. So what takes the role
  * {@code operate} must also have been signed under that role.
  */
 public final class Authority {
@@ -27,6 +27,8 @@ public final class Authority {
             case OUTPUT_REMOVAL -> Optional.of(proposal.getOutputRemoval());
             case EXPIRED -> Optional.of(proposal.getExpired());
             case KEPT -> Optional.of(proposal.getKept());
+            case TIMELY -> Optional.of(proposal.getTimely());
+            case LATE -> Optional.of(proposal.getLate());
             case JOB -> Optional.of(proposal.getJob().getRequest());
             case CANCELLED -> Optional.of(proposal.getCancelled());
             case COMMITTED, FAILED, VALUE_NOT_SET -> Optional.empty();

@@ -56,21 +56,58 @@ public final class Evidence {
     public Validity check(Proposal proposal, Function<String, Optional<Proposal>> decided) {
         try {
             requireBounded(proposal);
-            Validity verdict = switch (proposal.getValueCase()) {
-                case DATASET -> checkDataset(proposal);
-                case REMOVAL -> checkRemoval(proposal, decided);
-                case OUTPUT_REMOVAL -> checkOutputRemoval(proposal, decided);
-                case EXPIRED, KEPT -> checkExpiry(proposal, decided);
-                case JOB -> checkJob(proposal, decided);
-                case COMMITTED, FAILED, CANCELLED -> checkOutcome(proposal, decided);
-                case VALUE_NOT_SET -> throw new Flaw("the proposal has no value");
-            };
-            return verdict instanceof Validity.Valid
-                    ? Authority.check(verifier.federation(), proposal, decided)
-                    : verdict;
+            Validity verdict = checkValue(proposal, decided);
+            return verdict instanceof Validity.Valid ? checkMandate(proposal, decided) : verdict;
         } catch (Flaw flaw) {
             return new Validity.Invalid(flaw.getMessage());
         }
+    }
+
+    private Validity checkValue(Proposal proposal, Function<String, Optional<Proposal>> decided) throws Flaw {
+        return switch (proposal.getValueCase()) {
+            case DATASET -> checkDataset(proposal);
+            case REMOVAL -> checkRemoval(proposal, decided);
+            case OUTPUT_REMOVAL -> checkOutputRemoval(proposal, decided);
+            case EXPIRED, KEPT -> checkExpiry(proposal, decided);
+            case TIMELY, LATE -> checkTimeliness(proposal, decided);
+            case JOB -> checkJob(proposal, decided);
+            case COMMITTED, FAILED, CANCELLED -> checkOutcome(proposal, decided);
+            case VALUE_NOT_SET -> throw new Flaw("the proposal has no value");
+        };
+    }
+
+    /** A client's role counts for the first decision on its request. What follows from that is carried out in any case. */
+    private Validity checkMandate(Proposal proposal, Function<String, Optional<Proposal>> decided) throws Flaw {
+        Optional<Signed> request = Authority.requestIn(proposal);
+        if (proposal.hasTimely() || proposal.hasLate()) {
+            return Authority.check(verifier.federation(), effectOf(request.orElseThrow()), decided);
+        }
+        if (request.isPresent() && !Requests.momentsOf(request.get()).isEmpty()) {
+            var unused = effectOf(request.get());
+            Optional<Proposal> timeliness = decided.apply(Expiries.nameOf(request.get()));
+            if (timeliness.isEmpty()) {
+                return new Validity.Needs(Expiries.nameOf(request.get()));
+            }
+            require(timeliness.get().hasTimely(), "the sites have decided that the request came too late");
+            return VALID;
+        }
+        boolean followsItsExpiry = proposal.hasRemoval()
+                && decided.apply(Expiries.nameOf(Requests.removalOf(proposal.getRemoval())))
+                        .filter(expiry -> expiry.getExpired().equals(proposal.getRemoval()))
+                        .isPresent();
+        return followsItsExpiry ? VALID : Authority.check(verifier.federation(), proposal, decided);
+    }
+
+    /** Which of the two values a site supports depends on its own moment, and is not a matter of evidence. */
+    private Validity checkTimeliness(Proposal proposal, Function<String, Optional<Proposal>> decided) throws Flaw {
+        Signed signed = Authority.requestIn(proposal).orElseThrow();
+        require(openRequest(verifier, signed).getMomentsCount() > 0, "the request names no moment");
+        requireName(proposal, Names.EXPIRY, Names.subjectOf(Expiries.nameOf(signed)));
+        return checkValue(effectOf(signed), decided);
+    }
+
+    private static Proposal effectOf(Signed request) throws Flaw {
+        return opened(Requests.effectOf(request), "only a removal or a cancellation may name moments");
     }
 
     private Validity checkDataset(Proposal proposal) throws Flaw {
@@ -202,11 +239,15 @@ public final class Evidence {
     }
 
     static Request openRequest(SignatureVerifier verifier, Signed signed, Request.KindCase kind) throws Flaw {
-        Request request = opened(
-                verifier.openFromClient(signed, Request.getDefaultInstance()),
-                "the request is not signed by a client of this federation");
+        Request request = openRequest(verifier, signed);
         require(request.getKindCase() == kind, "the client asked for something else");
         return request;
+    }
+
+    private static Request openRequest(SignatureVerifier verifier, Signed signed) throws Flaw {
+        return opened(
+                verifier.openFromClient(signed, Request.getDefaultInstance()),
+                "the request is not signed by a client of this federation");
     }
 
     private static void requireBounded(Proposal proposal) throws Flaw {

@@ -1,19 +1,25 @@
 package io.quorate.protocol.evidence;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.quorate.protocol.model.Expiries;
 import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.StripeOrders;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.wire.BindDataset;
 import io.quorate.protocol.wire.DatasetBinding;
 import io.quorate.protocol.wire.JobBinding;
+import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.RemoveDataset;
 import io.quorate.protocol.wire.Request;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.SiteAssignment;
+import io.quorate.protocol.wire.SiteMoment;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.SubmitJob;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Reads the client's request out of a value that was already checked, or decided. */
@@ -30,6 +36,39 @@ public final class Requests {
 
     public static RemoveDataset removalOf(Signed request) {
         return read(request).getRemoveDataset();
+    }
+
+    /** The value that carries out a removal or a cancellation. Empty for any other request. */
+    public static Optional<Proposal> effectOf(Signed signed) {
+        Request request = read(signed);
+        RemoveDataset removal = request.getRemoveDataset();
+        Proposal.Builder value = Proposal.newBuilder();
+        return switch (request.getKindCase()) {
+            case REMOVE_DATASET ->
+                Optional.of(
+                        removal.hasCondition()
+                                ? value.setName(Expiries.nameOf(removal))
+                                        .setExpired(signed)
+                                        .build()
+                                : value.setName(Names.REMOVAL + removal.getName())
+                                        .setRemoval(signed)
+                                        .build());
+            case REMOVE_OUTPUT ->
+                Optional.of(value.setName(
+                                Names.OUTPUT_REMOVAL + request.getRemoveOutput().getJobId())
+                        .setOutputRemoval(signed)
+                        .build());
+            case CANCEL_JOB ->
+                Optional.of(value.setName(Names.OUTCOME + request.getCancelJob().getId())
+                        .setCancelled(signed)
+                        .build());
+            case BIND_DATASET, SUBMIT_JOB, KIND_NOT_SET -> Optional.empty();
+        };
+    }
+
+    /** By site. */
+    public static Map<String, SiteMoment> momentsOf(Signed request) {
+        return read(request).getMomentsMap();
     }
 
     /** Every folder that holds files of the dataset. */

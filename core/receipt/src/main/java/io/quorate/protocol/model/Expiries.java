@@ -4,14 +4,15 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.wire.RemoveDataset;
+import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.SubmitJob;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /**
- * What clients and sites must compute alike to remove a dataset only if no new job reads it. Each such request has a name of
- * its own in the register, which is bound to "expired" or to "kept". docs/internals/register.md has the rules.
+ * What clients and sites must compute alike for a request that takes effect only on a condition: that it came in time, or that no
+ * new job reads its dataset. Each such question has a name of its own in the register. docs/internals/register.md has the rules.
  */
 public final class Expiries {
     /** The checksum of the readers of a dataset that no job has read. */
@@ -26,6 +27,15 @@ public final class Expiries {
                         .add(request.getName())
                         .add(request.getCondition().getReadersChecksum())
                         .add(request.getCondition().getNonce())
+                        .finish());
+    }
+
+    /** The register's name under which the sites decide whether a request with moments came in time. */
+    public static String nameOf(Signed request) {
+        return Names.EXPIRY
+                + Digests.hex(new Hasher("quorate timeliness")
+                        .add(request.getSigner())
+                        .add(request.getPayload())
                         .finish());
     }
 
