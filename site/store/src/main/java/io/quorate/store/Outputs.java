@@ -24,10 +24,17 @@ import java.util.regex.Pattern;
 public final class Outputs {
     private static final Pattern NAME = Pattern.compile("([0-9]{1,9})-([0-9a-f]{64})-[0-9a-f]+");
 
+    /** Earlier releases wrote a nonce of 32 digits. This one adds a digit, so that its own files can be told from theirs. */
+    private static final Pattern EARLIER_NONCE = Pattern.compile("-[0-9a-f]{32}$");
+
     /** One file that claims to be a part. */
     public record Copy(String path, int index, ByteString sha256, long lengthBytes) {
         public boolean claimsToBe(Part part) {
             return sha256.equals(part.getSha256());
+        }
+
+        public boolean isOfAnEarlierRelease() {
+            return EARLIER_NONCE.matcher(path).find();
         }
     }
 
@@ -191,7 +198,7 @@ public final class Outputs {
                     && !expected.equals(ByteString.copyFrom(sha256.get().digest()))) {
                 throw new WrongBytesException("the bytes written for " + prefix + " have another digest");
             }
-            String path = prefix + "-" + Digests.hex(expected) + "-" + draft.nonce();
+            String path = prefix + "-" + Digests.hex(expected) + "-0" + draft.nonce();
             draft.name(path);
             if (!VerifiedStream.isIntact(volume, path, expected)) {
                 volume.delete(path);

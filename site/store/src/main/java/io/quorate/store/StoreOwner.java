@@ -17,6 +17,7 @@ import java.util.regex.Pattern;
  */
 public final class StoreOwner {
     private static final String FOLDER = StorePaths.REGISTER + "/owner";
+    private static final String INHERITED = "inherited";
     private static final String REMEDY = "; mount the site's own, or correct store.uri";
 
     /** Tools leave other files beside it, such as Hadoop's {@code .NAME.crc}. */
@@ -39,6 +40,24 @@ public final class StoreOwner {
             Draft.write(volume, FOLDER + "/" + prefixOf(federationId) + site, new byte[0]);
             require(federationId, site);
         }
+    }
+
+    /** Whether earlier releases' output may be another federation's, since it was here before the store named any. */
+    public boolean mayHoldOthersOutput() throws IOException {
+        // In this order, since the note is written before the store is taken.
+        return isNobodys() || volume.namesIn(StorePaths.REGISTER).contains(INHERITED);
+    }
+
+    /** To be called before a head or a mark is written. */
+    public void noteInheritedOutput() throws IOException {
+        if (isNobodys() && !volume.namesIn(StorePaths.OUTPUTS).isEmpty()) {
+            Draft.write(volume, StorePaths.REGISTER + "/" + INHERITED, new byte[0]);
+        }
+    }
+
+    private boolean isNobodys() throws IOException {
+        return volume.namesIn(FOLDER).stream().noneMatch(MARK.asMatchPredicate())
+                && new DecisionFiles(volume).readHead(false).isEmpty();
     }
 
     private boolean isMarkedBy(ByteString federationId, String site) throws IOException {

@@ -2,12 +2,20 @@ package io.quorate.coordinator.store;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.evidence.JobOutput;
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.wire.Part;
+import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Scrub;
 import io.quorate.store.Outputs;
+import io.quorate.store.Store;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.slf4j.Logger;
@@ -22,15 +30,43 @@ final class OutputScrub {
     private OutputScrub() {}
 
     /** Returns the parts that have a good copy. */
-    static BitSet run(Outputs outputs, Scrub scrub) throws IOException {
+    static BitSet run(Store store, Scrub scrub) throws IOException {
         checkState(scrub.getFirstPart() == 0, "a scrub of one stripe would delete the parts of the others");
-        if (scrub.getPartsCount() == 0) {
-            outputs.deleteAll(scrub.getJobId());
-            return new BitSet();
-        }
+        Outputs outputs = store.outputs();
         Findings findings = examine(outputs, scrub);
-        findings.useless().forEach(copy -> deleteIfPossible(outputs, copy));
+        boolean sparesEarlier =
+                findings.useless().stream().anyMatch(Outputs.Copy::isOfAnEarlierRelease) && mayBeAnothers(store, scrub);
+        if (sparesEarlier) {
+            LOG.warn(
+                    "keeps an earlier release's output of job {}, which is not this federation's result; delete it by hand if nobody needs it",
+                    scrub.getJobId());
+        } else if (scrub.getPartsCount() == 0) {
+            outputs.deleteAll(scrub.getJobId());
+            return findings.intact();
+        }
+        findings.useless().stream()
+                .filter(copy -> !(sparesEarlier && copy.isOfAnEarlierRelease()))
+                .forEach(copy -> deleteIfPossible(outputs, copy));
         return findings.intact();
+    }
+
+    /** Release 0.1.0 named no federation in a store. What it wrote for a job is shown to be ours only if the result has it all. */
+    private static boolean mayBeAnothers(Store store, Scrub scrub) throws IOException {
+        if (!store.owner().mayHoldOthersOutput()) {
+            return false;
+        }
+        List<Part> parts = scrub.getPartsCount() > 0 ? scrub.getPartsList() : removedParts(store, scrub.getJobId());
+        return store.outputs().list(scrub.getJobId()).stream()
+                .filter(Outputs.Copy::isOfAnEarlierRelease)
+                .anyMatch(copy -> copy.index() >= parts.size() || !copy.claimsToBe(parts.get(copy.index())));
+    }
+
+    /** None for a job that was not committed, or until the store has its outcome. */
+    private static List<Part> removedParts(Store store, String jobId) throws IOException {
+        Optional<Decision> decision = store.decisions().read(Names.OUTCOME + jobId);
+        Proposal outcome =
+                Proposal.parseFrom(decision.map(Decision::getProposal).orElse(ByteString.EMPTY));
+        return outcome.hasCommitted() ? new JobOutput(outcome.getCommitted()).parts() : List.of();
     }
 
     /** The same, but deletes nothing: while a job runs, its engine may still be writing. */

@@ -80,7 +80,7 @@ final class StoreCommands {
                 case CHECK_INPUT -> event.setInputChecked(inputChecker.check(command.getCheckInput()));
                 case SCRUB ->
                     event.setIntactParts(ByteString.copyFrom(
-                            OutputScrub.run(store.outputs(), command.getScrub()).toByteArray()));
+                            OutputScrub.run(store, command.getScrub()).toByteArray()));
                 case CHECK_PARTS ->
                     event.setIntactParts(ByteString.copyFrom(OutputScrub.check(store.outputs(), command.getCheckParts())
                             .toByteArray()));
@@ -101,6 +101,9 @@ final class StoreCommands {
                 case LIST_DECISIONS -> event.setStoredNames(register.list(command.getListDecisions()));
                 case READ_DECISIONS -> event.setDecisions(register.read(command.getReadDecisions()));
                 case SAVE_DECISIONS -> {
+                    if (command.getSaveDecisions().hasHead()) {
+                        store.owner().noteInheritedOutput();
+                    }
                     register.save(command.getSaveDecisions());
                     if (command.getSaveDecisions().hasHead()) {
                         store.owner().mark(command.getFederationId(), command.getSite());

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.Part;
+import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Purge;
 import io.quorate.protocol.wire.ReadRegisterHead;
 import io.quorate.protocol.wire.RegisterHead;
@@ -29,7 +30,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ForeignStoreTest {
     private static final ByteString OLD = Digests.sha256(ByteString.copyFromUtf8("old"));
@@ -77,22 +77,86 @@ class ForeignStoreTest {
         assertThat(errorsOfCommandsBy(NEW)).containsOnly("");
     }
 
-    @Test
-    @ExpectedToFail(value = "nothing in it names a federation", withExceptions = AssertionError.class)
-    void soIsOneThatOnlyTheFirstReleaseHasUsed() throws IOException {
-        try (Outputs.PartWriter part = store.outputs().create("night", 0)) {
-            OLD.writeTo(part);
-            var unused = part.finish(Digests.sha256(OLD));
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soIsOneThatOnlyTheFirstReleaseHasUsed(boolean isTakenFirst) throws IOException {
+        Path[] others = {writeAsAnEarlierRelease(0, OLD), writeAsAnEarlierRelease(1, NEW)};
+        if (isTakenFirst) {
+            saveOutcome(NEW, NEW);
         }
-        Part.Builder own = Part.newBuilder().setSha256(Digests.sha256(NEW)).setLengthBytes(NEW.size());
+        try (Outputs.PartWriter wrong = store.outputs().create("night", 0)) {
+            OLD.writeTo(wrong);
+            var unused = wrong.finish(Digests.sha256(OLD));
+        }
 
-        var unused = commands.perform(StoreCommand.newBuilder()
-                .setScrub(Scrub.newBuilder().setJobId("night").addParts(own))
-                .setFederationId(NEW)
-                .setSite("north")
-                .build());
+        scrub(NEW, NEW);
+        scrub();
 
-        assertThat(store.outputs().list("night")).hasSize(1);
+        assertThat(store.outputs().list("night"))
+                .map(copy -> site.resolve("store").resolve(copy.path()))
+                .containsExactly(others);
+    }
+
+    @Test
+    void theFirstReleasesCopyOfThisFederationsResultCanBeRemoved() throws IOException {
+        var unused = List.of(writeAsAnEarlierRelease(0, OLD), writeAsAnEarlierRelease(1, NEW));
+        saveOutcome(OLD, NEW);
+
+        scrub();
+
+        assertThat(store.outputs().jobs()).isEmpty();
+    }
+
+    @Test
+    void aStoreThatNamedThisFederationBeforeIsScrubbedInFull() throws IOException {
+        store.decisions().saveHead(headOf(NEW));
+        Path wrong = writeAsAnEarlierRelease(0, OLD);
+        saveOutcome(NEW);
+
+        scrub(NEW);
+
+        assertThat(wrong).doesNotExist();
+    }
+
+    private Path writeAsAnEarlierRelease(int index, ByteString content) throws IOException {
+        return Files.write(
+                Files.createDirectories(site.resolve("store/outputs/night"))
+                        .resolve(index + "-" + Digests.hex(Digests.sha256(content)) + "-" + "5a".repeat(16)),
+                content.toByteArray());
+    }
+
+    private void saveOutcome(ByteString... parts) {
+        Proposal.Builder outcome = Proposal.newBuilder().setName("outcome/night");
+        outcome.getCommittedBuilder().addResultsBuilder().addAllParts(partsOf(parts));
+        perform(StoreCommand.newBuilder()
+                .setSaveDecisions(SaveDecisions.newBuilder()
+                        .setHead(headOf(NEW))
+                        .putByName(
+                                outcome.getName(),
+                                Decision.newBuilder()
+                                        .setProposal(outcome.build().toByteString())
+                                        .build())));
+    }
+
+    private void scrub(ByteString... parts) {
+        perform(StoreCommand.newBuilder()
+                .setScrub(Scrub.newBuilder().setJobId("night").addAllParts(partsOf(parts))));
+    }
+
+    private void perform(StoreCommand.Builder command) {
+        assertThat(commands.perform(
+                                command.setFederationId(NEW).setSite("north").build())
+                        .getError())
+                .isEmpty();
+    }
+
+    private static List<Part> partsOf(ByteString... contents) {
+        return Stream.of(contents)
+                .map(content -> Part.newBuilder()
+                        .setSha256(Digests.sha256(content))
+                        .setLengthBytes(content.size())
+                        .build())
+                .toList();
     }
 
     @ParameterizedTest
