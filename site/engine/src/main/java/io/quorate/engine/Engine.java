@@ -323,7 +323,7 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
         }
 
         boolean isPaused() {
-            return decide(unused -> planner.preemption().pauses(name, priority)).orElse(false);
+            return decide(unused -> planner.pausesHashing(name, priority)).orElse(false);
         }
 
         void end(EngineEvent.Builder answer) {

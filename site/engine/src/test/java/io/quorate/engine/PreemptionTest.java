@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Real engines with one core, which a task would never leave. */
+/** Real engines with few cores, which a task would never leave. */
 class PreemptionTest {
     @Test
     void aHighJobStopsATaskOfAnyRoundWhichThenRunsAgainAndNothingElseDoes(@TempDir Path folder) throws Exception {
@@ -58,9 +58,14 @@ class PreemptionTest {
     }
 
     @Test
-    void hashingStopsForAHigherPriorityAndThenFindsTheSameFiles(@TempDir Path folder) throws Exception {
-        try (Rig rig = startEmbedded(folder)) {
+    void hashingStopsWhileAHigherJobHasTasksHereAndThenFindsTheSameFiles(@TempDir Path folder) throws Exception {
+        try (Rig rig = startEmbedded(folder, 2)) {
             rig.awaitMachines("a1");
+            TestJob high = new TestJob(rig, "high", 1, TestJob.ordinaryFiles(1));
+            high.reopenAt(Priority.HIGH);
+            high.arm(0, "HOLD");
+            high.ask(List.of(0), false);
+            high.awaitHeld(0);
             Night night = new Night(rig, "paused").deliver("bank", Night.lines("paused", 9));
             SurveyFiles.Builder survey = SurveyFiles.newBuilder().setRoot(night.root);
             Path slowWrite = Files.createFile(rig.folder.resolve("faults/slow-store"));
@@ -73,7 +78,7 @@ class PreemptionTest {
             Surveyed first = rig.await(EngineEvent::hasSurveyed).getSurveyed();
             assertThat(first.getRequest()).isEqualTo(12);
 
-            rig.send(EngineCommand.newBuilder().setPauseBelow(Priority.LOW.number()));
+            Files.delete(high.fault(0, "HOLD"));
             Surveyed resumed = rig.await(EngineEvent::hasSurveyed).getSurveyed();
             assertThat(resumed.getRequest()).isEqualTo(11);
             assertThat(resumed.getFiles()).isEqualTo(1);
@@ -110,7 +115,11 @@ class PreemptionTest {
     }
 
     private static Rig startEmbedded(Path folder) throws Exception {
-        return new Rig(folder, List.of("-Xmx512m", "-XX:TieredStopAtLevel=1"), "cores=1", "machine=a1").start();
+        return startEmbedded(folder, 1);
+    }
+
+    private static Rig startEmbedded(Path folder, int cores) throws Exception {
+        return new Rig(folder, List.of("-Xmx512m", "-XX:TieredStopAtLevel=1"), "cores=" + cores, "machine=a1").start();
     }
 
     /** Its map heeds no interrupt. A survey has a higher priority, and needs its core. */

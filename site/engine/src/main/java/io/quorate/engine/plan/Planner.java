@@ -310,6 +310,11 @@ public final class Planner {
                 .collect(Collectors.toSet());
     }
 
+    public boolean pausesHashing(String name, Priority own) {
+        return preemption.pausesHashing(
+                name, own, jobs.values().stream().anyMatch(job -> job.hasPendingTask() && !job.isPaused()));
+    }
+
     /** Whether a dataset is being hashed, or any task is pending, even one that waits to be located. */
     public boolean hasWork() {
         return hashing || jobs.values().stream().anyMatch(JobStages::hasPendingTask);

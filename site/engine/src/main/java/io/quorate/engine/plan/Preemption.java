@@ -48,9 +48,18 @@ public final class Preemption {
 
     /** Work inherits the priority of whoever waits for it, or the two would wait for each other. */
     public boolean pauses(String name, Priority own) {
+        return pauses(name, own, ofJobs);
+    }
+
+    /** Hashing gives way to a job only while that has tasks here, so a standby can be refilled for it. */
+    boolean pausesHashing(String name, Priority own, boolean doesAJobRun) {
+        return pauses(name, own, doesAJobRun ? ofJobs : Priority.LOW);
+    }
+
+    private boolean pauses(String name, Priority own, Priority ofOthers) {
         Priority inherited = highest(ownWork.get(name));
         Priority priority = inherited.isAbove(own) ? inherited : own;
-        return ofJobs.isAbove(priority) || ofOwnWork().isAbove(priority);
+        return ofOthers.isAbove(priority) || ofOwnWork().isAbove(priority);
     }
 
     private Priority ofOwnWork() {
