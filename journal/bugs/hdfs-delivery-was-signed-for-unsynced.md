@@ -21,13 +21,16 @@ A default DataNode does not sync a block when it is closed, and the site signed 
 The site asks a few DataNodes for `dfs.datanode.synconclose` while it hashes. Unless they show it, it signs 45 s after it has hashed the files (`Writeback`). Files that were hashed or prepared earlier are not waited for again.
 The lab's DataNodes now sync, as the guide advises.
 
+Two faults of that exception were found by reading, by the model that built it. The age of a hashing was the site's time less the NameNode's date, so a NameNode whose clock was behind ended the wait early after a restart.
+Both are now the NameNode's. And a file counted as new after an upgrade or a change of owner or mode, since its stamp changes, so a refill waited 45 s for each dataset. Only its inode, time and last block count now.
+
 ## What remains
 
 The wait rests on Linux's default of 30 s for a dirty page, and on disks that keep up. No client of HDFS can see either, so only the setting is a guarantee. Not all DataNodes are asked.
 
 ## The test
 
-`WritebackTest`.
+`WritebackTest` and `HashedBlocksTest`.
 
 ## What it costs
 

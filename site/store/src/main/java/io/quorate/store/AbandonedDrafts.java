@@ -4,7 +4,6 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.OptionalLong;
-import java.util.UUID;
 
 /** One sweep of the drafts. The store dates its files by its own clock, so their age is told by that clock too. */
 final class AbandonedDrafts {
@@ -31,13 +30,9 @@ final class AbandonedDrafts {
         });
     }
 
-    /** The date that the store gives a new file. That is empty, so that a full disk takes it too. */
     private long storeEpochMillis() throws IOException {
         if (storeEpochMillis.isEmpty()) {
-            String path = StorePaths.DRAFTS + "/clock-" + UUID.randomUUID();
-            volume.create(path).close();
-            storeEpochMillis = OptionalLong.of(volume.modifiedEpochMillis(path));
-            volume.delete(path);
+            storeEpochMillis = OptionalLong.of(StoreClock.epochMillis(volume));
         }
         return storeEpochMillis.getAsLong();
     }

@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -70,10 +71,7 @@ public final class HashMemory {
 
     /** The same, also by stamps that are not trusted. That is enough to tell an operator which file differs, but never to bind one. */
     public Map<String, ManifestFile> lastSeen(String root, List<StoredFile> listing) throws IOException {
-        Map<String, HashedFile> remembered = new HashMap<>();
-        read(StorePaths.hashed(root))
-                .getFilesList()
-                .forEach(each -> remembered.put(each.getFile().getPath(), each));
+        Map<String, HashedFile> remembered = rememberedUnder(root);
         Map<String, ManifestFile> unchanged = new HashMap<>();
         for (StoredFile file : listing) {
             HashedFile then = remembered.get(file.path());
@@ -86,11 +84,32 @@ public final class HashMemory {
         return unchanged;
     }
 
-    /** Whether all the listed files had been hashed by then, and have not changed since. It goes by the store's clock. */
-    public boolean wereHashedBy(long epochMillis, String root, List<StoredFile> listing) throws IOException {
-        return !listing.isEmpty()
-                && recall(root, listing).size() == listing.size()
-                && volume.modifiedEpochMillis(StorePaths.hashed(root)) <= epochMillis;
+    /**
+     * How long ago, at least and by the store's clock, all the listed files of an HDFS were hashed. Empty unless they still have
+     * the blocks that they had then. Their owner and mode may have changed.
+     */
+    public Optional<Duration> sinceBlocksWereHashed(String root, List<StoredFile> listing) throws IOException {
+        Map<String, HashedFile> remembered = rememberedUnder(root);
+        boolean areAllKnown = listing.stream().allMatch(file -> {
+            HashedFile then = remembered.get(file.path());
+            return then != null
+                    && then.getFile().getLengthBytes() == file.lengthBytes()
+                    && (file.lengthBytes() == 0
+                            || Stamp.parse(file.stamp()).hasTheBlocksOf(Stamp.parse(then.getStamp())));
+        });
+        if (listing.isEmpty() || !areAllKnown) {
+            return Optional.empty();
+        }
+        long nowMillis = StoreClock.epochMillis(volume);
+        return Optional.of(Duration.ofMillis(nowMillis - volume.modifiedEpochMillis(StorePaths.hashed(root))));
+    }
+
+    private Map<String, HashedFile> rememberedUnder(String root) throws IOException {
+        Map<String, HashedFile> remembered = new HashMap<>();
+        read(StorePaths.hashed(root))
+                .getFilesList()
+                .forEach(each -> remembered.put(each.getFile().getPath(), each));
+        return remembered;
     }
 
     /** What each file was when it was last hashed, by path, whatever has happened to it since. */

@@ -28,15 +28,13 @@ final class EarlierHashing {
     /** To be called before the survey, which rewrites the hash memory. */
     void recall() {
         HashMemory memory = worker.store().hashMemory();
-        long longAgoMillis = System.currentTimeMillis() - Writeback.WAIT.toMillis();
         try {
             known = worker.manifests().withRoom(maxBytes -> {
                 List<StoredFile> files = worker.store().inputs().listDelivered(root, maxBytes);
                 stamps = digestWithStamps(files);
-                if (memory.wereHashedBy(longAgoMillis, root, files)) {
-                    return Known.FOR_LONG;
-                }
-                return memory.wereHashedBy(Long.MAX_VALUE, root, files) ? Known.LATELY : Known.NOT_ALL;
+                return memory.sinceBlocksWereHashed(root, files)
+                        .map(age -> age.compareTo(Writeback.WAIT) >= 0 ? Known.FOR_LONG : Known.LATELY)
+                        .orElse(Known.NOT_ALL);
             });
         } catch (IOException | RuntimeException failure) {
             LOG.debug("could not recall {}: {}", root, failure.toString());

@@ -33,7 +33,7 @@ final class Writeback {
 
     private static final Executor ASKING = StoreWorker.elasticPool("store-writeback");
 
-    /** Whether the hash memory had the files, with their present stamps, before this hashing. Long is more than the wait. */
+    /** Whether the hash memory had the files, with their present blocks, before this hashing. Long is more than the wait. */
     enum Known {
         NOT_ALL,
         LATELY,
@@ -76,7 +76,7 @@ final class Writeback {
         List<ByteString> digests = List.of(files.getManifestDigest(), files.getListingDigest());
         Seen seen = byRoot.getIfPresent(files.getRoot());
         boolean mayBeNew = known == Known.NOT_ALL && files.getRememberedBytes() < files.getTotalBytes();
-        // The store's clock may be behind, so it never ends a wait that has begun.
+        // The store's clock may jump, so it never ends a wait that has begun.
         if (seen == null && known == Known.FOR_LONG) {
             seen = new Seen(digests, CompletableFuture.completedFuture(null));
             byRoot.put(files.getRoot(), seen);
