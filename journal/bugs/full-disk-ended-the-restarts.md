@@ -8,6 +8,6 @@
 
 **The fix.** A start that fails on I/O with under 16 MiB free in the state folder says that the disk is full, and exits with 1. The error's text would not do, since SQLite has words of its own.
 
-**What is left.** A lack of inodes, or a quota that the free space does not show, still exits with 2.
+**Inodes and quotas** do not show in the free space, so at first they still exited with 2. A failed start now also tries to write 32 files of 16 MiB in all, and counts a refusal in a writable folder as a lack of room. The test has no quota, since it cannot set one.
 
 **Test.** `SiteCheckTest.aStartIsRefusedForGoodOnlyIfItHadRoom`.

@@ -186,7 +186,8 @@ public final class Main {
             if (!StateFolder.isFull(site.state())) {
                 throw e;
             }
-            System.err.println("quorate site: the disk of " + site.state() + " is full; free it: " + describe(e));
+            System.err.println("quorate site: the disk of " + site.state()
+                    + " is full, or lacks inodes or quota; free it: " + describe(e));
             Runtime.getRuntime().halt(EXIT_BROKEN);
         }
     }

@@ -13,7 +13,9 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A site's state folder, locked: two coordinators on one journal would sign contradicting votes. */
@@ -23,6 +25,9 @@ final class StateFolder implements AutoCloseable {
 
     /** More than a start writes, since a write that has failed may have given its room back. */
     private static final long LEAST_ROOM_BYTES = 16 << 20;
+
+    /** More than a start makes. */
+    private static final int LEAST_ROOM_FILES = 32;
 
     private final Path folder;
     private final FileChannel lock;
@@ -44,8 +49,30 @@ final class StateFolder implements AutoCloseable {
         return new StateFolder(folder, lock);
     }
 
+    /** A quota or a lack of inodes does not show in the free space, but only when a folder that may be written is tried. */
     static boolean isFull(Path folder) {
-        return Files.isDirectory(folder) && folder.toFile().getUsableSpace() < LEAST_ROOM_BYTES;
+        return Files.isDirectory(folder)
+                && (folder.toFile().getUsableSpace() < LEAST_ROOM_BYTES
+                        || (Files.isWritable(folder) && !takesTrialFiles(folder)));
+    }
+
+    private static boolean takesTrialFiles(Path folder) {
+        byte[] bytes = new byte[(int) (LEAST_ROOM_BYTES / LEAST_ROOM_FILES)];
+        List<Path> files = IntStream.range(0, LEAST_ROOM_FILES)
+                .mapToObj(index -> folder.resolve("trial-" + index))
+                .toList();
+        try {
+            for (Path file : files) {
+                Files.write(file, bytes);
+            }
+            return true;
+        } catch (IOException refused) {
+            return false;
+        } finally {
+            files.forEach(file -> {
+                var unused = file.toFile().delete();
+            });
+        }
     }
 
     /** Sends SIGTERM to the folder's coordinator, if it has one, and returns once that and its engine are gone. */

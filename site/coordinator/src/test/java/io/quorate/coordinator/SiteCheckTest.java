@@ -154,9 +154,14 @@ class SiteCheckTest {
         assertFails("the federation's file cannot follow from");
     }
 
-    /** The first has no room for the process ID, the second none for SQLite's library. systemd gives up after a 2. */
+    /** The first has no room for the process ID, the second none for SQLite's library, the last no inode. systemd gives up after a 2. */
     @ParameterizedTest
-    @CsvSource({"4k, filler, 1, No space left", "64k, filler, 1, journal.db", "64m, journal.db, 2, not a database"})
+    @CsvSource({
+        "4k, filler, 1, No space left",
+        "64k, filler, 1, journal.db",
+        "64m, journal.db, 2, not a database",
+        "'64m,nr_inodes=2', filler, 1, No space left"
+    })
     void aStartIsRefusedForGoodOnlyIfItHadRoom(String size, String file, int exitCode, String words) throws Exception {
         Files.createDirectories(site.state());
         Process trial = new ProcessBuilder("sh", "-c", "unshare -Urm true").start();
