@@ -19,6 +19,7 @@ Every check now opens the files whose stamps have changed, and a stamp on HDFS c
 ## What remains
 
 A file that turns unreadable while nothing uses it counts until the next look, an hour at most. Until then the site's inputs are those of a sound one, so a shorter period is all that could help, and `timing.scrub` sets it.
+`PassingOutageScenarioTest.inputThatTurnsUnreadableWhileNothingUsesItStopsCountingWithinAMinute` is expected to fail.
 An access list on HDFS, or a policy of an object store, changes no stamp.
 
 ## The tests

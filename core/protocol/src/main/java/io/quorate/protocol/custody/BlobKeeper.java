@@ -44,6 +44,7 @@ final class BlobKeeper {
         return missing == 0;
     }
 
+    /** Also calls back if the store fails, since no fetch could then end the wait. */
     void whenPresent(ByteString digest, Runnable then) {
         Blob blob = blobOf(digest);
         if (blob.require()) {
@@ -127,6 +128,9 @@ final class BlobKeeper {
                     // The client's own upload is probably under way.
                     seeking.within(round == 0 ? site.timing().heartbeatMillis() : retries.nextMillis());
                 }
+                if (event.hasError()) {
+                    endWaits();
+                }
             });
         }
 
@@ -170,6 +174,10 @@ final class BlobKeeper {
             seeking.cancel();
             errand.ifPresent(Fetcher.Errand::cancel);
             errand = Optional.empty();
+            endWaits();
+        }
+
+        private void endWaits() {
             List<Runnable> ready = List.copyOf(waiting);
             waiting.clear();
             ready.forEach(Runnable::run);

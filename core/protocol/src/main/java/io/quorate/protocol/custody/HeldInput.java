@@ -32,6 +32,8 @@ final class HeldInput {
     static final KnownDamage DELETED =
             KnownDamage.newBuilder().setLoss("its files were deleted").build();
 
+    private static final String STORE_FAILS = "its store fails (";
+
     // Each costs a read of up to 256 MiB. Damage beyond them is reported again when its tasks are retried.
     private static final int MAX_SUSPECTS = 64;
 
@@ -288,7 +290,7 @@ final class HeldInput {
         }
         rechecking.after(retries.nextMillis());
         if (++failedChecks >= FAILED_CHECKS_TO_GIVE_UP && loss.isEmpty()) {
-            lose("its store fails (" + error + ")");
+            lose(STORE_FAILS + error + ")");
         }
     }
 
@@ -312,6 +314,8 @@ final class HeldInput {
             gap = describeDoubt(found);
         } else if (!sound && loss.isEmpty()) {
             respondTo(found);
+        } else if (!sound && loss.startsWith(STORE_FAILS)) {
+            lose(describeDamage(found));
         }
         publish();
         if (checkAgain) {
@@ -331,11 +335,14 @@ final class HeldInput {
                 : "its copy of " + found.getUnprovenPath() + " has not been seen to have the bound bytes";
     }
 
-    private void respondTo(InputChecked found) {
+    private String describeDamage(InputChecked found) {
         String path = found.getDamagedCount() > 0 ? found.getDamaged(0).getPath() : found.getMissingPath();
-        String damage =
-                String.format(Locale.ROOT, "%,d bytes of input are changed or missing, in %s", damagedBytes, path)
-                        + (found.getDamagedCount() > 1 ? " and other files" : "");
+        return String.format(Locale.ROOT, "%,d bytes of input are changed or missing, in %s", damagedBytes, path)
+                + (found.getDamagedCount() > 1 ? " and other files" : "");
+    }
+
+    private void respondTo(InputChecked found) {
+        String damage = describeDamage(found);
         if (waiting.isEmpty() || found.getDamagedCount() == 0) {
             // No job has met this damage yet. The site stays a holder only if an ordinary job's budget could mend it.
             if (damagedBytes

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.quorate.protocol.wire.StoredPart;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A folder of a site's store is away for a moment, as a mount can be. */
 class PassingOutageScenarioTest {
@@ -47,5 +48,51 @@ class PassingOutageScenarioTest {
 
     private static boolean hasEnoughCopies(Node node) {
         return node.core().view().getCustody().getShortOutputsList().isEmpty();
+    }
+
+    @Test
+    void aSiteGivesUpItsCopyWhileItsStoreFailsAndBlamesTheStoreNoLonger() {
+        Scenario scenario = new Scenario();
+        Node site = scenario.site("a");
+        site.store().failing = true;
+        scenario.submit(scenario.job("night"));
+        scenario.await(() -> problemAt(site).contains("its store fails"));
+
+        site.store().input().wipe();
+        site.store().failing = false;
+        scenario.pass(120_000);
+
+        assertThat(problemAt(site)).contains("missing").doesNotContain("its store fails");
+    }
+
+    @Test
+    void itHoldsItsCopyAgainOnceTheStoreIsBackWithIt() {
+        Scenario scenario = new Scenario();
+        Node site = scenario.site("a");
+        site.store().failing = true;
+        scenario.submit(scenario.job("night"));
+        scenario.pass(60_000);
+        assertThat(site.core().view().getCustody().getDatasets(0).getHoldersList())
+                .doesNotContain("a");
+
+        site.store().failing = false;
+        scenario.pass(120_000);
+
+        assertThat(site.core().view().getCustody().getDatasets(0).getHoldersList())
+                .contains("a");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a site learns of it only by looking", withExceptions = AssertionError.class)
+    void inputThatTurnsUnreadableWhileNothingUsesItStopsCountingWithinAMinute() {
+        Scenario scenario = new Scenario();
+        scenario.site("a").store().failing = true;
+        scenario.pass(60_000);
+
+        assertThat(problemAt(scenario.site("a"))).isNotEmpty();
+    }
+
+    private static String problemAt(Node site) {
+        return site.core().view().getCustody().getDatasets(0).getProblem();
     }
 }
