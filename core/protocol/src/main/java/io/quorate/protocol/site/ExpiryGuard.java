@@ -34,7 +34,7 @@ final class ExpiryGuard {
     /** For each dataset, the checksum of the jobs that are bound on it. */
     private final Map<String, ByteString> readers = new HashMap<>();
     /** The datasets of the jobs that this site has supported, by their names in the register, until they are among the readers. */
-    private final SetMultimap<String, String> supportedJobs = HashMultimap.create();
+    private final SetMultimap<String, List<String>> supportedJobs = HashMultimap.create();
     /** The undecided expiries that this site has supported, by their names. */
     private final Map<String, Proposal> supportedExpiries = new HashMap<>();
 
@@ -117,7 +117,7 @@ final class ExpiryGuard {
     private Validity judgeExpiry(Proposal expiry) {
         RemoveDataset request = Requests.removalOf(expiry.getExpired());
         if (!knowsAllReaders
-                || supportedJobs.containsValue(request.getName())
+                || mayGetAReader(request.getName())
                 || !readers.getOrDefault(request.getName(), Expiries.NO_READERS)
                         .equals(request.getCondition().getReadersChecksum())) {
             dueOffers.add(expiry.toBuilder().setKept(expiry.getExpired()).build());
@@ -127,12 +127,17 @@ final class ExpiryGuard {
         return new Validity.Valid();
     }
 
+    private boolean mayGetAReader(String dataset) {
+        return supportedJobs.values().stream()
+                .anyMatch(inputs -> inputs.contains(dataset) && inputs.stream().noneMatch(this::hasExpired));
+    }
+
     private void noteSupport(Proposal value) {
         if (register.isDecided(value.getName())) {
             return;
         }
         if (value.hasJob()) {
-            supportedJobs.putAll(value.getName(), inputsOf(value));
+            supportedJobs.put(value.getName(), inputsOf(value));
         } else if (value.hasExpired()) {
             supportedExpiries.put(value.getName(), value);
         } else if (value.hasKept()) {

@@ -2,6 +2,9 @@ package io.quorate.protocol.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.wire.PeerMessage;
+import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Specification;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -37,6 +40,33 @@ class SeveralInputsScenarioTest {
         assertThat(List.of(scenario.dataset, RATES)).allMatch(input::isWhole);
         assertThat(scenario.attempts("c")).isEmpty();
         assertThat(scenario.attempts("d")).isEmpty();
+    }
+
+    @Test
+    void aJobThatCanNeverBeBoundSinceOneInputHasExpiredLetsTheOtherBePruned() {
+        adoptRates(SITES);
+        scenario.world.define(join);
+        scenario.world.nodes().forEach(node -> node.upload(join.specification().getCodeDigest()));
+        scenario.pass(1_000);
+        Node site = scenario.site("a");
+        scenario.world.network().lossByKind.put(PeerMessage.KindCase.REGISTER, 1.0);
+        site.offer(scenario.world.client().binding(join).build());
+        Proposal first = scenario.world.client().expiry(RATES, "first", List.of());
+        List.of("b", "c", "d").forEach(other -> scenario.site(other).offer(first));
+        scenario.pass(200);
+        site.crash();
+        scenario.world.network().lossByKind.clear();
+        scenario.await(() ->
+                scenario.world.oracle().valueOf(Names.REMOVAL + RATES.name()).isPresent());
+        site.start();
+        scenario.await(site::isCaughtUp);
+        scenario.site("d").crash();
+
+        Proposal second = scenario.world.client().expiry(scenario.dataset, "second", List.of());
+        List.of("a", "b", "c").forEach(each -> scenario.site(each).offer(second));
+
+        scenario.await(() -> scenario.world.oracle().valueOf(second.getName()).isPresent());
+        assertThat(scenario.world.oracle().valueOf(second.getName())).contains(second);
     }
 
     @Test
