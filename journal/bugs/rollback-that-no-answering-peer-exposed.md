@@ -14,9 +14,14 @@ A site that has no reason to distrust its journal hears 2f peers, and the only m
 A site whose [store looked like a copy](rebuild-from-backups.md) was made to hear all three peers, so that any correct peer's mark exposed its journal.
 That [stopped sound sites](hard-link-backup-stopped-a-restart.md), and was undone.
 
+## The fix for a journal that is restored alone
+
+A store's head had the serial number of the site's latest vote, but nothing compared it with the journal's. A start now does, and a site writes a head when a vote has waited two seconds for its decision.
+The vote does not wait for that write, so a full store stops none. A head that was copied is not compared, since it may be another site's.
+
 ## What stays open
 
-A site whose journal and store are put back together, from a backup or a snapshot, or that gets back only its journal from a time since the last decision, passes for one that was restarted.
+A site whose journal and store are put back together passes for one that was restarted. So does one that gets back only its journal, if its store could not be written or it stopped within two seconds of the vote.
 
 For a snapshot no rule for catching up can help. Take two runs. In one, a stops at some moment, and restarts while d is dark for good. In the other, a goes on to send a vote that only d receives, is put back to that moment, and d is slow.
 Sites a, b and c have the same disks and messages in both. In the first, a must vote, since one dark site may not stop the others; so it votes in the second too. Writing each vote to the store first would not help, since the snapshot has the store.
@@ -30,4 +35,4 @@ Sites a, b and c now have exactly the disks and messages of a run in which d was
 
 ## The tests
 
-`RebuildScenarioTest.aSiteThatWasRolledBackWaitsForTheOnlyPeerThatHasItsVote` is expected to fail.
+`RebuildScenarioTest.aSiteThatWasRolledBackWaitsForTheOnlyPeerThatHasItsVote` and `oneThatWasOnlyRestartedDoesNot`. `aSiteThatWasRolledBackTogetherWithItsStoreWaitsToo` is expected to fail: it asks the opposite of the second, of a site with the same disks.

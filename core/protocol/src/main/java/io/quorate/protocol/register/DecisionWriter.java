@@ -24,6 +24,11 @@ final class DecisionWriter {
     /** A batch ends with the decision that passes this. */
     private static final int BYTES_PER_BATCH = 1 << 20;
 
+    /** Most votes are followed by a decision, whose head covers them. So only those that wait this long cost a write. */
+    private static final long VOTE_PATIENCE_MILLIS = 2_000;
+
+    private static final long NEVER = Long.MAX_VALUE;
+
     private final RegisterContext site;
     private final Backoff retries = new Backoff(250, 8_000);
 
@@ -40,6 +45,7 @@ final class DecisionWriter {
     private Optional<RegisterHead> head = Optional.empty();
     private Optional<String> failure = Optional.empty();
     private long generation;
+    private long serialDueMillis = NEVER;
     private int queued;
     private boolean isListed;
 
@@ -99,9 +105,12 @@ final class DecisionWriter {
     }
 
     /** Only once the site has caught up: until then the store must stay as it is, for a rebuild to judge. */
-    void advance(long nowMillis) {
+    void advance(boolean isDeciding, long nowMillis) {
         queueArrivals();
         wasWhole |= isAllSaved();
+        boolean hasUnsavedVotes = isDeciding
+                && head.filter(it -> it.getSerial() < site.disk().serial()).isPresent();
+        serialDueMillis = hasUnsavedVotes ? Math.min(serialDueMillis, nowMillis + VOTE_PATIENCE_MILLIS) : NEVER;
         if (batch.isPresent() || !retries.isDue(nowMillis)) {
             return;
         }
@@ -116,7 +125,8 @@ final class DecisionWriter {
             bytes += decision.getSerializedSize();
         }
         // A store without a head has never been whole, and must not pass for it in a rebuild.
-        if ((wasWhole || head.isPresent()) && (save.getByNameCount() > 0 || isHeadBehind())) {
+        if ((wasWhole || head.isPresent())
+                && (save.getByNameCount() > 0 || isHeadBehind() || nowMillis >= serialDueMillis)) {
             save.setHead(newHead()).setFirstHead(head.isEmpty());
         }
         if (save.getByNameCount() > 0 || save.hasHead()) {
@@ -148,6 +158,7 @@ final class DecisionWriter {
         savedBesideListing.ifPresent(saved -> saved.addAll(names));
         if (done.hasHead()) {
             head = Optional.of(done.getHead());
+            serialDueMillis = NEVER;
             generation++;
         }
     }

@@ -41,6 +41,8 @@ public final class StoreMirror {
     /** Present from when the store may know of names that the journal lacks, until it is seen to know of none. */
     private static final String SUSPECT = "register/store-suspect";
 
+    private static final String STRAY = "register/stray/";
+
     /** With the largest values, that is 32 MiB. */
     private static final int NAMES_PER_READ = 16;
 
@@ -56,6 +58,10 @@ public final class StoreMirror {
     private final DecisionWriter writer;
     private final Backoff retries = new Backoff(250, 8_000);
     private final int decidedAtStart;
+    private final long serialAtStart;
+
+    /** Jobs whose output has had the journal suspected. Moving that away lets the site serve, but frees no ID. */
+    private final Set<String> strayJobs;
 
     /** Names of which the store has a trace, and the register no decision. */
     private final NavigableSet<String> unexplained = new TreeSet<>();
@@ -79,12 +85,14 @@ public final class StoreMirror {
     private boolean isReconciled;
     private boolean mustStartOver;
 
-    /** Reads the journal's key for itself. It must be made before the register takes a message. */
+    /** Reads the journal's keys for itself. It must be made before the register takes a message. */
     public StoreMirror(Register register, Recovered journal) {
         this.register = register;
         site = register.site();
         writer = new DecisionWriter(site);
         decidedAtStart = site.log().size();
+        serialAtStart = site.disk().serial();
+        strayJobs = new HashSet<>(journal.readAll(STRAY, Empty.parser()).keySet());
         isSuspect = journal.entries().containsKey(SUSPECT);
         mayHoldOtherValues = isSuspect;
     }
@@ -114,7 +122,7 @@ public final class StoreMirror {
             asked.ifPresent(site.context().outbox()::command);
         }
         if (isChecked && register.mayVote()) {
-            writer.advance(nowMillis);
+            writer.advance(register.isDeciding(), nowMillis);
         }
     }
 
@@ -187,7 +195,7 @@ public final class StoreMirror {
 
     /** Why the name can never be bound here: it was once, and no store has the decision. */
     public Optional<String> whySpent(String name) {
-        return isReconciled && unexplained.contains(name)
+        return (isReconciled && unexplained.contains(name)) || strayJobs.contains(name)
                 ? Optional.of(
                         "the store of site %s shows that %s was in use before the register was lost; take another name"
                                 .formatted(site.self(), name.replace('/', ' ')))
@@ -242,9 +250,14 @@ public final class StoreMirror {
         if (head.isEmpty()) {
             hasForgottenFiles = decidedAtStart > 0;
             suspect();
-        } else if (site.disk().isExposed() || head.get().getDecided() > decidedAtStart) {
+        } else if (site.disk().isExposed() || isAheadOfJournal(head.get())) {
             exposeJournal();
         }
+    }
+
+    /** A copy may be of another site's store, whose serials say nothing of this site's votes. */
+    private boolean isAheadOfJournal(RegisterHead found) {
+        return found.getDecided() > decidedAtStart || (!found.getCopied() && found.getSerial() > serialAtStart);
     }
 
     private void onListing(ListDecisions request, StoredNames names) {
@@ -264,6 +277,11 @@ public final class StoreMirror {
                 exposeJournal();
             } else if (!register.mayVote()) {
                 site.disk().suspectFor(List.copyOf(unexplained));
+                for (String name : unexplained) {
+                    if (strayJobs.add(name)) {
+                        site.context().outbox().save(STRAY + name, Empty.getDefaultInstance());
+                    }
+                }
             }
         }
         hasForgottenFiles |= !isReconciled && !unexplained.isEmpty();

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -533,21 +534,59 @@ class RebuildScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a site that was put back whole cannot be told from one that was restarted",
-            withExceptions = AssertionError.class)
     void aSiteThatWasRolledBackWaitsForTheOnlyPeerThatHasItsVote() {
+        assertThat(catchesUpAfterAVoteThatOnlyASilentPeerSaw(site -> site.replaceJournal(journalBackups.get(site))))
+                .isFalse();
+
+        scenario.site("d").start();
+        scenario.await(scenario.site("a")::isReady);
+    }
+
+    @Test
+    void oneThatWasOnlyRestartedDoesNot() {
+        assertThat(catchesUpAfterAVoteThatOnlyASilentPeerSaw(site -> {})).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "it has the disks of one that was restarted", withExceptions = AssertionError.class)
+    void aSiteThatWasRolledBackTogetherWithItsStoreWaitsToo() {
+        assertThat(catchesUpAfterAVoteThatOnlyASilentPeerSaw(site -> {
+                    site.replaceJournal(journalBackups.get(site));
+                    site.store().decisions.replaceWith(storeBackups.get(site));
+                }))
+                .isFalse();
+    }
+
+    private boolean catchesUpAfterAVoteThatOnlyASilentPeerSaw(Consumer<Node> whileDown) {
         Node site = scenario.site("a");
         backUp();
         sites("bc").forEach(Node::crash);
         scenario.submit(scenario.job("open"));
         scenario.pass(MINUTE);
         sites("ad").forEach(Node::crash);
-        site.replaceJournal(journalBackups.get(site));
+        whileDown.accept(site);
         sites("abc").forEach(Node::start);
         scenario.pass(MINUTE);
+        return site.isCaughtUp();
+    }
 
-        assertThat(site.isCaughtUp()).isFalse();
+    @Test
+    void aJobsIdStaysTakenAfterItsUnexplainedOutputIsMovedAway() {
+        outputThatNoJournalMentionsShowsTheJournalsOfAnEarlierReleaseToBeOld();
+        sites(ALL).forEach(node -> node.store().loseParts());
+        scenario.pass(MINUTE);
+        sites(ALL).forEach(Node::crash);
+        sites(ALL).forEach(Node::start);
+        scenario.await(() -> sites(ALL).stream().allMatch(Node::isCaughtUp));
+
+        FakeJob again = scenario.submit(scenario.job("first"));
+        scenario.pass(MINUTE);
+
+        assertThat(sites(ALL))
+                .allMatch(node -> node.core().decidedNames(Names.JOB).isEmpty());
+        assertThat(scenario.site("a").core().objectionTo(Names.JOB + again.id(), again.specification()))
+                .hasValueSatisfying(words -> assertThat(words).contains("take another name"));
+        scenario.run(scenario.job("next"));
     }
 
     @Test
