@@ -60,6 +60,4 @@ Test: `RevocationTest.aRequestThatNoSiteCanDecideIsLetGo`.
 
 ### A signed request never expires
 
-After exit 4 a liar can keep a request, even a removal, and have it decided at any later time. An end in the request would make a value's validity depend on each site's clock, where all must judge alike,
-and a request that ran out half decided would stay open as a revoked client's does.
-Test: `OldRequestScenarioTest.aRemovalThatWasSignedHoursAgoTakesNoEffect`.
+After exit 4 a liar can keep a request, even a removal, and have it decided at any later time. [Since mended](removal-never-expired.md) for removals and cancellations.

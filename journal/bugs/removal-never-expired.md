@@ -1,0 +1,37 @@
+# A liar could have a removal take effect at any later time
+
+## How it showed
+
+A model that read the journal listed it. In the simulation, a liar offered a removal two hours after its client had given up, and the dataset was deleted.
+
+## The cause
+
+Nothing in a signed request said when it was signed.
+
+## The fix
+
+| Option | Verdict |
+|---|---|
+| An end by the client's clock | One wrong clock makes a request last for years, or refuses every one |
+| An end by the median of the sites' wall clocks | A site whose clock is off could support no removal |
+| Each site refuses an old request, and no more | A liar shows it to two sites just in time, keeps the polka or its own precommit, and completes the decision later. Any grace only moves that edge |
+| **Each site judges by its own running time, and the sites bind the verdict under a name of the request's own** | Chosen |
+
+Whether a request came in time is itself a question for consensus. Since every site comes to support *late*, that name is bound as soon as a quorum is in touch, and nothing is left for a liar to complete.
+[The register](../../docs/internals/register.md#requests-that-expire) has the rules. `Timeliness` has the code.
+
+The same change mends a lead that had not been tried. If a pruning client was revoked after *expired*, the removal lacked authority, so the dataset could be neither read nor removed. A role now counts only for the first decision on a request.
+
+## What remains
+
+- A request without moments stays valid, or the released clients could remove nothing. The signature covers the moments, so no liar can strip them.
+- Jobs and datasets name none. One that is bound late deletes nothing, and is what its client asked for under that name, but it may supersede another job. A second binding would delay every job, and was not built.
+
+## The tests
+
+`OldRequestScenarioTest`, `ChangedMembersTest.aPruningThatWasDecidedIsFinishedThoughItsClientIsRevoked`, and `DestructiveRequestTest`.
+
+## What it costs
+
+A removal or a cancellation takes one more binding and one more lookup, and waits 0.3 s for a site that is silent. Each leaves one more name in every coordinator's memory.
+If sites restart during one, it can take over ten seconds more. A released client cannot read a request with moments, so it cannot verify such a cancellation.
