@@ -24,7 +24,8 @@ The same change mends a lead that had not been tried. If a pruning client was re
 
 ## What remains
 
-- A request without moments stays valid, or the released clients could remove nothing. The signature covers the moments, so no liar can strip them.
+- A request without moments stays valid, since an upgraded site may have one in its journal, half decided. So a liar can still use one that it has kept from before the upgrade, until its client is revoked.
+  The signature covers the moments, so no liar can strip them from a new one.
 - Jobs and datasets name none. One that is bound late deletes nothing, and is what its client asked for under that name, but it may supersede another job. A second binding would delay every job, and was not built.
 
 ## The tests
@@ -34,4 +35,4 @@ The same change mends a lead that had not been tried. If a pruning client was re
 ## What it costs
 
 A removal or a cancellation takes one more binding and one more lookup, and waits 0.3 s for a site that is silent. Each leaves one more name in every coordinator's memory.
-If sites restart during one, it can take over ten seconds more. A released client cannot read a request with moments, so it cannot verify such a cancellation.
+If sites restart during one, it can take over ten seconds more. An earlier release cannot read a request with moments, so it cannot verify the receipt of such a cancellation.

@@ -79,9 +79,6 @@ record DestructiveRequest(Request request, Optional<String> owner, String subjec
 
     /** False if the sites have turned the request down for good, as they do if some were restarted meanwhile. */
     private boolean isTimely(Signed signed, Sites sites, RegisterClient register, Deadline deadline) {
-        if (Requests.momentsOf(signed).isEmpty()) {
-            return true;
-        }
         Proposal timely = Proposal.newBuilder()
                 .setName(Expiries.nameOf(signed))
                 .setTimely(signed)

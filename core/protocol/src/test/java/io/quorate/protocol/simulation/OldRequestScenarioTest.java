@@ -133,6 +133,18 @@ class OldRequestScenarioTest {
         assertThat(scenario.world.oracle().valueOf(binding.getName())).isEmpty();
     }
 
+    @Test
+    @ExpectedToFail(value = "a request without moments has no end", withExceptions = AssertionError.class)
+    void aRemovalThatAnEarlierReleaseSignedLongAgoTakesNoEffect() {
+        Signed request = sign(requestOf(Kind.DATASET), List.of());
+        scenario.pass(OVER_A_LIFETIME_MILLIS);
+
+        offerAt(List.of("d"), Requests.effectOf(request).orElseThrow());
+        scenario.pass(20_000);
+
+        assertThat(scenario.world.oracle().valueOf(removal)).isEmpty();
+    }
+
     private Request.Builder requestOf(Kind kind) {
         Request.Builder request = Request.newBuilder().setAsOperator(true);
         RemoveDataset.Builder dataset = RemoveDataset.newBuilder().setName(scenario.dataset.name());
