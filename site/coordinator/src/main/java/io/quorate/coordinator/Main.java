@@ -11,6 +11,7 @@ import io.quorate.transport.ConfigurationException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -178,16 +179,19 @@ public final class Main {
         }
     }
 
-    /** A start without room is not refused, since systemd would then never try again. */
+    /** A start without room, or before a disk is mounted, is not refused, since systemd would then never try again. */
     private static void run(SiteConfiguration site) throws IOException, InterruptedException {
         try {
             startAndServe(site);
         } catch (IOException e) {
-            if (!StateFolder.isFull(site.state())) {
+            if (StateFolder.isFull(site.state())) {
+                System.err.println("quorate site: the disk of " + site.state()
+                        + " is full, or lacks inodes or quota; free it: " + describe(e));
+            } else if (e instanceof FileSystemException) {
+                System.err.println("quorate site: " + describe(e) + "; " + SiteCheck.FOLDER_REMEDY);
+            } else {
                 throw e;
             }
-            System.err.println("quorate site: the disk of " + site.state()
-                    + " is full, or lacks inodes or quota; free it: " + describe(e));
             Runtime.getRuntime().halt(EXIT_BROKEN);
         }
     }
@@ -211,7 +215,10 @@ public final class Main {
         }
     }
 
-    private static void requireSandbox(Optional<Sandbox> sandbox) throws InterruptedException {
+    private static void requireSandbox(Optional<Sandbox> sandbox) throws IOException, InterruptedException {
+        if (sandbox.isPresent()) {
+            sandbox.get().makeFolders();
+        }
         Optional<String> trouble = sandbox.isPresent() ? sandbox.get().trouble() : Optional.empty();
         if (trouble.isPresent()) {
             throw new ConfigurationException("engine.sandbox does not work (" + trouble.get() + "); " + Sandbox.REMEDY);

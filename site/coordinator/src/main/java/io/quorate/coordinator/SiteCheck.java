@@ -32,6 +32,8 @@ import java.util.regex.Pattern;
 
 /** What can be found out at a site's own machine, whether or not its coordinator runs. */
 final class SiteCheck {
+    static final String FOLDER_REMEDY = "mount its disk, or let the site's user write there";
+
     private static final int CONNECT_MILLIS = 3_000;
     private static final String STANDALONE = "spark://";
 
@@ -88,6 +90,12 @@ final class SiteCheck {
         Optional<Sandbox> sandbox = site.engine().sandbox();
         if (sandbox.isEmpty()) {
             out.println("note     the engine has no sandbox, so a job can read the keys; see engine.sandbox");
+            return;
+        }
+        try {
+            sandbox.get().makeFolders();
+        } catch (IOException e) {
+            problem("a folder of the engine cannot be made: " + e, FOLDER_REMEDY);
             return;
         }
         sandbox.get()

@@ -178,6 +178,28 @@ class SiteCheckTest {
         assertThat(process.waitFor()).isEqualTo(exitCode);
     }
 
+    @Test
+    void norIsOneBeforeTheStoresDiskIsMounted() throws Exception {
+        Files.createSymbolicLink(folder.resolve("disk"), folder.resolve("not-mounted"));
+        Files.writeString(
+                siteFile,
+                Files.readString(siteFile)
+                                .replace(
+                                        folder.resolve("store").toString(),
+                                        folder.resolve("disk/store").toString())
+                        + "sandbox = \"bubblewrap\"\n");
+        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+        ProcessBuilder start = new ProcessBuilder(java, Main.class.getName(), "run", siteFile.toString());
+        start.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        Process process = start.redirectErrorStream(true).start();
+
+        assertThat(process.getInputStream())
+                .asString(UTF_8)
+                .contains("mount its disk")
+                .doesNotContain("engine.sandbox");
+        assertThat(process.waitFor()).isOne();
+    }
+
     private void assertPasses() throws InterruptedException {
         assertThat(check()).as(printed.toString(UTF_8)).isTrue();
     }

@@ -37,6 +37,15 @@ public record Sandbox(List<Path> readable, List<Path> writable, List<Path> hidde
     private static final List<String> SYSTEM =
             List.of("/usr", "/bin", "/sbin", "/lib", "/lib64", "/etc", "/sys", "/run/systemd/resolve");
 
+    /** A failure is no fault of the sandbox: a disk may not be mounted yet. */
+    public void makeFolders() throws IOException {
+        for (Path path : writable) {
+            if (!Files.exists(path)) {
+                Files.createDirectories(path);
+            }
+        }
+    }
+
     /** Why this host makes no such sandbox, if it does not. */
     public Optional<String> trouble() throws InterruptedException {
         try {
@@ -101,10 +110,8 @@ public record Sandbox(List<Path> readable, List<Path> writable, List<Path> hidde
         Stream.concat(SYSTEM.stream().map(Path::of), readable.stream())
                 .filter(Files::exists)
                 .forEach(path -> mounts.put(path, List.of("--ro-bind", path.toString())));
+        makeFolders();
         for (Path path : writable) {
-            if (!Files.exists(path)) {
-                Files.createDirectories(path);
-            }
             requireNothingInside(path);
             mounts.put(path, List.of("--bind", path.toString()));
         }
