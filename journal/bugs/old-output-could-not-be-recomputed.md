@@ -30,4 +30,4 @@ Sites announce the note, and one that has lost its journal takes it from f+1 pee
 
 A lost part of an old job crosses sites beyond the 1% even if it could have been recomputed. Each start reads one more entry of the journal for each job.
 
-If all journals are lost, so are the notes, and the rescue again comes only after the failed runs. A part of such a job that has lost every copy, which takes more than f faults, comes back only if today's code still computes it alike.
+If the notes are lost with the journals, [the holders' parts tell](rebuild-forgot-which-jobs-are-old.md). A part of such a job that has lost every copy, which takes more than f faults, comes back only if today's code still computes it alike.

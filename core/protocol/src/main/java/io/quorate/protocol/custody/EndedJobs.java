@@ -267,6 +267,11 @@ final class EndedJobs {
         }
 
         @Override
+        public void foundEarlierRelease() {
+            output().ifPresent(StoredOutput::foundEarlierRelease);
+        }
+
+        @Override
         public void scrubbed(Optional<ByteString> intactParts) {
             output().ifPresent(output -> output.scrubbed(intactParts));
         }

@@ -9,7 +9,7 @@ import java.util.Set;
  * Whether a job was computed under a former version of the protocol. Its tasks may give other bytes today, or fail, so a lost
  * part of it is copied and not recomputed.
  *
- * <p>An upgrade notes such jobs in the journal. A site that has lost that note takes it from f+1 peers, so that no liar can have
+ * <p>An upgrade notes such jobs in the journal. A site that has lost that note takes it from its own parts, or from f+1 peers, so that no liar can have
  * the output of a current job sent beyond its budget.
  */
 final class FormerProtocol {
@@ -38,10 +38,16 @@ final class FormerProtocol {
             return false;
         }
         claimants.add(peer);
-        isKnown = claimants.size() >= site.federation().witnesses();
+        return claimants.size() >= site.federation().witnesses() && learn();
+    }
+
+    /** Returns whether it is news. */
+    boolean learn() {
         if (isKnown) {
-            site.archive().save(key, Empty.getDefaultInstance());
+            return false;
         }
-        return isKnown;
+        isKnown = true;
+        site.archive().save(key, Empty.getDefaultInstance());
+        return true;
     }
 }

@@ -25,6 +25,9 @@ final class Scrubber {
 
         /** Empty if the store failed. */
         void scrubbed(Optional<ByteString> intactParts);
+
+        /** Just before {@link #scrubbed}, if the store shows that an earlier release computed the job. */
+        void foundEarlierRelease();
     }
 
     Scrubber(CustodyContext site) {
@@ -173,6 +176,9 @@ final class Scrubber {
             }
             if (event.hasIntactParts()) {
                 retries = Optional.empty();
+                if (event.getOfEarlierRelease()) {
+                    subject.foundEarlierRelease();
+                }
                 subject.scrubbed(Optional.of(event.getIntactParts()));
             } else {
                 retries = Optional.of(retries.orElseGet(site::retries));

@@ -304,6 +304,12 @@ final class StoredOutput implements Scrubber.Subject, Audit.Subject, Restoration
         return scrub.build();
     }
 
+    /** The peers may have lost their notes too, and must hear of it while f+1 holders are left. */
+    @Override
+    public void foundEarlierRelease() {
+        mustAnnounce |= copies.formerProtocol().learn();
+    }
+
     @Override
     public void scrubbed(Optional<ByteString> intactParts) {
         failedScrubs = intactParts.isPresent() ? 0 : failedScrubs + 1;

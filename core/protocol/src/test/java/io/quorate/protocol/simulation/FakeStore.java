@@ -65,6 +65,8 @@ final class FakeStore {
 
     /** Parts are written without an error, but to a folder in which nobody looks. */
     boolean misplacesParts;
+
+    boolean hasPartsOfAnEarlierRelease;
     /** The most that a command takes. */
     int latencyMillis = 3;
 
@@ -202,7 +204,10 @@ final class FakeStore {
                                 command.getCheckInput(),
                                 world.datasetOf(command.getCheckInput().getManifestDigest())))
                         : event.setError("the manifest is missing");
-            case SCRUB -> event.setIntactParts(scrub(command.getScrub()));
+            case SCRUB ->
+                event.setIntactParts(scrub(command.getScrub()))
+                        .setOfEarlierRelease(hasPartsOfAnEarlierRelease
+                                && partsOf(command.getScrub().getJobId()) > 0);
             case CHECK_PARTS -> event.setIntactParts(check(command.getCheckParts()));
             case READ -> read(command.getRead());
             case WRITE -> write(command.getWrite());

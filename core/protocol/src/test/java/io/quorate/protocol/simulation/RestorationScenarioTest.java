@@ -124,6 +124,23 @@ class RestorationScenarioTest {
     }
 
     @Test
+    void sitesThatHaveAllLostThatNoteLearnItFromTheHoldersParts() {
+        scenario.world.oracle().traffic().someInputIsMissing = true;
+        for (Node node : scenario.world.nodes()) {
+            node.crash();
+            node.store().hasPartsOfAnEarlierRelease = true;
+        }
+        scenario.world.nodes().forEach(Node::start);
+        scenario.pass(60_000);
+        assertThat(scenario.world.nodes()).allMatch(node -> node.copyOfJournal().containsKey(FORMER_PROTOCOL));
+
+        loseOutputAtA();
+
+        assertRestored();
+        assertThat(rescueBytesSent()).isPositive();
+    }
+
+    @Test
     void aSignerThatDeletesItsPartsAfterItsAuditIsFoundOutByALaterOne() {
         scenario.pass(3 * scenario.world.timing().scrubMillis());
         assertThat(scenario.fewestCopies())

@@ -25,12 +25,12 @@ import org.slf4j.LoggerFactory;
 final class OutputScrub {
     private static final Logger LOG = LoggerFactory.getLogger(OutputScrub.class);
 
-    private record Findings(BitSet intact, List<Outputs.Copy> useless) {}
+    /** @param isOfAnEarlierRelease whether one wrote a copy of one of the job's parts */
+    record Findings(BitSet intact, List<Outputs.Copy> useless, boolean isOfAnEarlierRelease) {}
 
     private OutputScrub() {}
 
-    /** Returns the parts that have a good copy. */
-    static BitSet run(Store store, Scrub scrub) throws IOException {
+    static Findings run(Store store, Scrub scrub) throws IOException {
         checkState(scrub.getFirstPart() == 0, "a scrub of one stripe would delete the parts of the others");
         Outputs outputs = store.outputs();
         Findings findings = examine(outputs, scrub);
@@ -42,12 +42,12 @@ final class OutputScrub {
                     scrub.getJobId());
         } else if (scrub.getPartsCount() == 0) {
             outputs.deleteAll(scrub.getJobId());
-            return findings.intact();
+            return findings;
         }
         findings.useless().stream()
                 .filter(copy -> !(sparesEarlier && copy.isOfAnEarlierRelease()))
                 .forEach(copy -> deleteIfPossible(outputs, copy));
-        return findings.intact();
+        return findings;
     }
 
     /** Release 0.1.0 named no federation in a store. What it wrote for a job is shown to be ours only if the result has it all. */
@@ -69,7 +69,7 @@ final class OutputScrub {
         return outcome.hasCommitted() ? new JobOutput(outcome.getCommitted()).parts() : List.of();
     }
 
-    /** The same, but deletes nothing: while a job runs, its engine may still be writing. */
+    /** Returns the parts that have a good copy, and deletes nothing: while a job runs, its engine may still be writing. */
     static BitSet check(Outputs outputs, Scrub scrub) throws IOException {
         return examine(outputs, scrub).intact();
     }
@@ -110,7 +110,10 @@ final class OutputScrub {
                 .anyMatch(part -> !trusted.get(part) || named.get(part).size() > 1)) {
             outputs.syncNames(scrub.getJobId());
         }
-        return new Findings(intact, useless);
+        return new Findings(
+                intact,
+                useless,
+                named.values().stream().flatMap(List::stream).anyMatch(Outputs.Copy::isOfAnEarlierRelease));
     }
 
     /** A disk that has turned read-only still holds its good copies. */

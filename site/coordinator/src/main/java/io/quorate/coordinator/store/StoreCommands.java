@@ -78,9 +78,12 @@ final class StoreCommands {
                     yield event.setIntact(true);
                 }
                 case CHECK_INPUT -> event.setInputChecked(inputChecker.check(command.getCheckInput()));
-                case SCRUB ->
-                    event.setIntactParts(ByteString.copyFrom(
-                            OutputScrub.run(store, command.getScrub()).toByteArray()));
+                case SCRUB -> {
+                    OutputScrub.Findings found = OutputScrub.run(store, command.getScrub());
+                    yield event.setIntactParts(
+                                    ByteString.copyFrom(found.intact().toByteArray()))
+                            .setOfEarlierRelease(found.isOfAnEarlierRelease());
+                }
                 case CHECK_PARTS ->
                     event.setIntactParts(ByteString.copyFrom(OutputScrub.check(store.outputs(), command.getCheckParts())
                             .toByteArray()));

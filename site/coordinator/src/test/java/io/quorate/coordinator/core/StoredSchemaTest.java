@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
  * earlier release may still start on it. Comments in those files do not enter the hash.
  */
 class StoredSchemaTest {
-    private static final String PIN = "format 3 has schema 1af08d3040b47b20";
+    private static final String PIN = "format 3 has schema b0580c816df286c6";
 
     @Test
     void theFormatIsReconsideredWheneverTheSchemaChanges() {

@@ -118,6 +118,24 @@ class ForeignStoreTest {
         assertThat(wrong).doesNotExist();
     }
 
+    @Test
+    void aScrubSaysWhetherAnEarlierReleaseComputedTheResult() throws IOException {
+        var unused = writeAsAnEarlierRelease(0, OLD);
+        try (Outputs.PartWriter own = store.outputs().create("night", 0)) {
+            NEW.writeTo(own);
+            var unusedPart = own.finish(Digests.sha256(NEW));
+        }
+        Scrub.Builder scrub = Scrub.newBuilder().setJobId("night");
+
+        assertThat(OutputScrub.run(
+                                store, scrub.clone().addAllParts(partsOf(NEW)).build())
+                        .isOfAnEarlierRelease())
+                .isFalse();
+        assertThat(OutputScrub.run(store, scrub.addAllParts(partsOf(OLD)).build())
+                        .isOfAnEarlierRelease())
+                .isTrue();
+    }
+
     private Path writeAsAnEarlierRelease(int index, ByteString content) throws IOException {
         return Files.write(
                 Files.createDirectories(site.resolve("store/outputs/night"))

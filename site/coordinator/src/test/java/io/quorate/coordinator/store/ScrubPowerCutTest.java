@@ -54,7 +54,7 @@ class ScrubPowerCutTest {
                     .addParts(Part.newBuilder().setSha256(SHA256).setLengthBytes(BYTES.length))
                     .build();
             Store store = Store.open(arguments[0], Map.of(), StoreKey.of(new byte[32]));
-            if (OutputScrub.run(store, scrub).get(0)) {
+            if (OutputScrub.run(store, scrub).intact().get(0)) {
                 acknowledge("held");
             }
         }
