@@ -154,9 +154,14 @@ class SiteCheckTest {
         assertFails("the federation's file cannot follow from");
     }
 
-    /** The first has no room for the process ID, the second none for SQLite's library. systemd gives up after a 2. */
+    /** The first has no room for the process ID, the second none for SQLite's library, the last no inode. systemd gives up after a 2. */
     @ParameterizedTest
-    @CsvSource({"4k, filler, 1, No space left", "64k, filler, 1, journal.db", "64m, journal.db, 2, not a database"})
+    @CsvSource({
+        "4k, filler, 1, No space left",
+        "64k, filler, 1, journal.db",
+        "64m, journal.db, 2, not a database",
+        "'64m,nr_inodes=2', filler, 1, No space left"
+    })
     void aStartIsRefusedForGoodOnlyIfItHadRoom(String size, String file, int exitCode, String words) throws Exception {
         Files.createDirectories(site.state());
         Process trial = new ProcessBuilder("sh", "-c", "unshare -Urm true").start();
@@ -171,6 +176,28 @@ class SiteCheckTest {
 
         assertThat(process.getInputStream()).asString(UTF_8).contains("quorate site: ", words);
         assertThat(process.waitFor()).isEqualTo(exitCode);
+    }
+
+    @Test
+    void norIsOneBeforeTheStoresDiskIsMounted() throws Exception {
+        Files.createSymbolicLink(folder.resolve("disk"), folder.resolve("not-mounted"));
+        Files.writeString(
+                siteFile,
+                Files.readString(siteFile)
+                                .replace(
+                                        folder.resolve("store").toString(),
+                                        folder.resolve("disk/store").toString())
+                        + "sandbox = \"bubblewrap\"\n");
+        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+        ProcessBuilder start = new ProcessBuilder(java, Main.class.getName(), "run", siteFile.toString());
+        start.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        Process process = start.redirectErrorStream(true).start();
+
+        assertThat(process.getInputStream())
+                .asString(UTF_8)
+                .contains("mount its disk")
+                .doesNotContain("engine.sandbox");
+        assertThat(process.waitFor()).isOne();
     }
 
     private void assertPasses() throws InterruptedException {

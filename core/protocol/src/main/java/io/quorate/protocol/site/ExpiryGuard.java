@@ -18,9 +18,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.function.Predicate;
 
 /**
  * Keeps a dataset from expiring once a job is bound on it that the pruning client has not seen, and a job from being bound on a
@@ -33,18 +30,19 @@ import java.util.function.Predicate;
 final class ExpiryGuard {
     private final Register register;
     private final Evidence evidence;
+    private final DueOffers dueOffers;
     /** For each dataset, the checksum of the jobs that are bound on it. */
     private final Map<String, ByteString> readers = new HashMap<>();
     /** The datasets of the jobs that this site has supported, by their names in the register, until they are among the readers. */
-    private final SetMultimap<String, String> supportedJobs = HashMultimap.create();
+    private final SetMultimap<String, List<String>> supportedJobs = HashMultimap.create();
     /** The undecided expiries that this site has supported, by their names. */
     private final Map<String, Proposal> supportedExpiries = new HashMap<>();
 
     private final Set<String> expiredDatasets = new HashSet<>();
-    private final SortedMap<String, Proposal> dueOffers = new TreeMap<>();
     private boolean knowsAllReaders;
 
-    ExpiryGuard(Register register, Evidence evidence) {
+    ExpiryGuard(Register register, Evidence evidence, DueOffers dueOffers) {
+        this.dueOffers = dueOffers;
         this.register = register;
         this.evidence = evidence;
         register.undecidedValues().forEach(this::noteSupport);
@@ -71,12 +69,10 @@ final class ExpiryGuard {
             // The sites finish the removal themselves, since the client may be gone.
             String removal = Names.REMOVAL + datasetOf(value);
             if (!register.isDecided(removal)) {
-                dueOffers.put(
-                        removal,
-                        Proposal.newBuilder()
-                                .setName(removal)
-                                .setRemoval(value.getExpired())
-                                .build());
+                dueOffers.add(Proposal.newBuilder()
+                        .setName(removal)
+                        .setRemoval(value.getExpired())
+                        .build());
             }
             register.judgeAgain();
         }
@@ -104,15 +100,6 @@ final class ExpiryGuard {
         return verdict;
     }
 
-    /** Hands over the values that this site proposes of its own accord, again and again until {@code offer} says true. */
-    void offerDue(Predicate<Proposal> offer) {
-        for (Proposal value : List.copyOf(dueOffers.values())) {
-            if (offer.test(value)) {
-                dueOffers.remove(value.getName());
-            }
-        }
-    }
-
     private Validity judgeJob(Proposal job) {
         if (rulesOut(job)) {
             return new Validity.Invalid("a dataset of the job was removed; put it again under a new name");
@@ -130,16 +117,19 @@ final class ExpiryGuard {
     private Validity judgeExpiry(Proposal expiry) {
         RemoveDataset request = Requests.removalOf(expiry.getExpired());
         if (!knowsAllReaders
-                || supportedJobs.containsValue(request.getName())
+                || mayGetAReader(request.getName())
                 || !readers.getOrDefault(request.getName(), Expiries.NO_READERS)
                         .equals(request.getCondition().getReadersChecksum())) {
-            dueOffers.put(
-                    expiry.getName(),
-                    expiry.toBuilder().setKept(expiry.getExpired()).build());
+            dueOffers.add(expiry.toBuilder().setKept(expiry.getExpired()).build());
             return new Validity.Invalid(
                     "the jobs on dataset " + request.getName() + " are not those that the client saw");
         }
         return new Validity.Valid();
+    }
+
+    private boolean mayGetAReader(String dataset) {
+        return supportedJobs.values().stream()
+                .anyMatch(inputs -> inputs.contains(dataset) && inputs.stream().noneMatch(this::hasExpired));
     }
 
     private void noteSupport(Proposal value) {
@@ -147,7 +137,7 @@ final class ExpiryGuard {
             return;
         }
         if (value.hasJob()) {
-            supportedJobs.putAll(value.getName(), inputsOf(value));
+            supportedJobs.put(value.getName(), inputsOf(value));
         } else if (value.hasExpired()) {
             supportedExpiries.put(value.getName(), value);
         } else if (value.hasKept()) {
