@@ -20,6 +20,6 @@
 
 ## They pull against each other
 
-A storm of valid lines that was compressed twice [is refused](bugs/a-file-that-expanded-without-end.md), while a file of 10 MB that was compressed once may hold up a map with 300 GB.
-Giving each layer its own ratio would read the storm, and let a file of some hundred bytes yield 512 GiB. A lower ratio would refuse valid files that were compressed once: a repeated line gets 11,000.
-Stopping a map once most lines are rejected would not help, since a bank can repeat a valid one. Both stay as they are.
+A storm of valid lines that was compressed twice [is refused beyond 16 GiB](bugs/a-file-that-expanded-without-end.md), while a file of 10 MB that was compressed once may hold up a map with 300 GB (`InputFormatsTest.noMapReadsAllOfAFileThatExpandsAThousandfold`).
+Giving each layer its own ratio would read any storm, and let a file of some hundred bytes yield 512 GiB. A lower ratio would refuse valid files that were compressed once: a repeated line gets 11,000.
+Stopping a map once most lines are rejected would not help, since a bank can repeat a valid one.

@@ -29,5 +29,7 @@ In `InputFormatsTest`: `aSmallFileThatExpandsWithoutEndFailsTheJob`, `aDecoderTh
 
 ## What it costs
 
-A storm of gigabytes that was compressed twice, gigabytes of a single byte in bzip2, and one compressed file of over 2 TiB are refused.
-The storm's lines are valid, so that is a bug: `aStormOfValidLinesIsReadEvenIfItWasCompressedTwice` shows it, and is expected to fail. Such a file is as small as a bomb, so a higher bound only moves the line.
+Gigabytes of a single byte in bzip2, and one compressed file of over 2 TiB, are refused.
+
+At first a storm of over 1 GiB that was compressed twice was refused too, though the main job must take a line that is sent millions of times. Such a file may now have 12,000 times the size of its inner file, up to 16 GiB or about 100 million lines: `aStormOfValidLinesIsReadEvenIfItWasCompressedTwice`.
+The two files above have a higher ratio, and still fail within 2 GiB. A file of a kilobyte that repeats a line can now hold a map for 16 GiB in place of one. Without that cap it could for 190 GB.

@@ -43,7 +43,6 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No bank drops out of a night unnoticed. The files are named by their numbers. */
 class InvalidFilesTest {
@@ -136,7 +135,6 @@ class InvalidFilesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the file then has only valid lines", withExceptions = AssertionError.class)
     void soDoesOneThatALineFeedFollows() throws Exception {
         for (String payment : valid(60).lines().toList()) {
             String file = valid(3).strip() + new String(gzip(payment.getBytes(ISO_8859_1)), ISO_8859_1) + "\n";

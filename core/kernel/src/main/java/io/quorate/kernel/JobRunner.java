@@ -47,7 +47,7 @@ final class JobRunner {
             throws IOException, JobFailure {
         Blame blame = context.task.blame();
         RawSplits rawSplits = new RawSplits(plan, blame, context.task::onClose);
-        LineReader lines = new LineReader(plan, context.task.workspace().inputBuffer(), blame);
+        LineReader lines = new LineReader(plan, context.task.workspace().inputBuffer(), blame, hidden -> LineTrial.acceptsAny(plan, context, hidden));
         SplitNumber current = new SplitNumber(dataset);
         AdapterRun adapter = new AdapterRun(
                 context,
@@ -82,6 +82,8 @@ final class JobRunner {
                     context.onUnreadableFile(blame.onJob(e, ""));
                 } catch (Blame.Interruption e) {
                     throw blame.onJob(e, "");
+                } catch (LineTrial.MapperException e) {
+                    throw blame.onJob(e.getCause(), lines.describePlace());
                 }
             }
             context.task.position = null;

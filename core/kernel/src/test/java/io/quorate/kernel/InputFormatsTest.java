@@ -16,6 +16,7 @@ import io.quorate.api.SplitMapper;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
@@ -468,6 +469,34 @@ class InputFormatsTest extends InputFixture {
         assertThat(read(skippingLongLines(), "a", zstdOfRuns(16 << 10))).isEqualTo("too long");
     }
 
+    @Test
+    @ExpectedToFail(value = "a compressed file's first split reads all of it", withExceptions = AssertionError.class)
+    void noMapReadsAllOfAFileThatExpandsAThousandfold() throws Exception {
+        int lines = 20_000;
+        String file = pack("zstd", RECORD.repeat(lines));
+        splitBytes = file.length() / 4;
+        List<Integer> linesOfMaps = new ArrayList<>();
+        read(
+                new Mapper() {
+                    private int count;
+
+                    @Override
+                    public void map(Bytes line, Context context) {
+                        count++;
+                    }
+
+                    @Override
+                    public void finish(Context context) {
+                        linesOfMaps.add(count);
+                        count = 0;
+                    }
+                },
+                "a",
+                file);
+
+        assertThat(linesOfMaps).doesNotContain(lines);
+    }
+
     private Mapper skippingLongLines() {
         return new Mapper() {
             @Override
@@ -616,9 +645,6 @@ class InputFormatsTest extends InputFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a line that is repeated for gigabytes and compressed twice passes the bound on a file's content",
-            withExceptions = AssertionError.class)
     void aStormOfValidLinesIsReadEvenIfItWasCompressedTwice() throws Exception {
         String storm = pack("gzip", pack("zstd", RECORD.repeat(100_000)).repeat(200));
         assertThatCode(() -> read((SplitMapper) (split, context) -> {}, "bank.csv", storm))

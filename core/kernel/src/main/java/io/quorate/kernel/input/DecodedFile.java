@@ -12,7 +12,7 @@ import java.util.Optional;
  */
 final class DecodedFile extends BlockInputStream {
     /** A transfer may compress a compressed file again. There has to be a limit, since a file can decode to itself. */
-    private static final int MAX_LAYERS = 3;
+    static final int MAX_LAYERS = 3;
 
     private final DatasetFile file;
     private final ReadingTask task;
@@ -27,6 +27,7 @@ final class DecodedFile extends BlockInputStream {
         content = file.open(task);
         name = file.path();
         Optional<CompressionFormat> next = file.compression();
+        Optional<BoundedLayer> outer = Optional.empty();
         try {
             for (int layer = 0; next.isPresent(); layer++) {
                 if (layer == MAX_LAYERS) {
@@ -34,7 +35,8 @@ final class DecodedFile extends BlockInputStream {
                 }
                 innermost = next.get();
                 BoundedLayer decoded =
-                        new BoundedLayer(new CompressedMembers(innermost, content, task), file.lengthBytes(), task);
+                        new BoundedLayer(new CompressedMembers(innermost, content, task), outer, file.lengthBytes(), task);
+                outer = Optional.of(decoded);
                 content = new BufferedInputStream(decoded);
                 name = innermost.withoutSuffix(name);
                 head = peek(content, DatasetFile.CHUNK_BYTES);

@@ -4,6 +4,8 @@ import io.quorate.api.Bytes;
 import io.quorate.api.Plan;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Reads the lines that start within a split, holding no more than the longest one that the job allows. Unless the job's
@@ -11,7 +13,7 @@ import java.util.Arrays;
  *
  * <p>Ordinary lines pass through a {@link TextScan}. Byte lines may hold anything in a field, so compressed data counts
  * there only at a line's start, in a line that the mapper rejects, or, if the job judges files, where it runs on into the
- * next line or the file's end. That also spares valid lines a search of every byte.
+ * next line or the file's end, or {@linkplain ArchivesInLines holds lines of the job's}.
  */
 public final class LineReader implements AutoCloseable {
     private static final int CHUNK_BYTES = DatasetFile.CHUNK_BYTES;
@@ -39,6 +41,7 @@ public final class LineReader implements AutoCloseable {
     private final int lookaheadBytes;
 
     private final TextCheck check;
+    private final Predicate<List<Bytes>> acceptsAny;
     private final Bytes line = new Bytes();
     private final LineFeeds lineFeeds = new LineFeeds();
 
@@ -47,6 +50,7 @@ public final class LineReader implements AutoCloseable {
     private int limit;
     private DatasetFile file;
     private long fileLength;
+    private ArchivesInLines archives;
 
     /** Null unless the lines are those of a compressed file. */
     private DecodedFile decoded;
@@ -64,7 +68,9 @@ public final class LineReader implements AutoCloseable {
     private long lineStart;
     private boolean tooLong;
 
-    public LineReader(Plan plan, byte[] buffer, ReadingTask task) {
+    /** @param acceptsAny whether the job would accept one of these lines, if it judges files */
+    public LineReader(Plan plan, byte[] buffer, ReadingTask task, Predicate<List<Bytes>> acceptsAny) {
+        this.acceptsAny = acceptsAny;
         this.raw = plan.raw();
         this.readsText = !raw && !plan.hasByteLines();
         this.readsByteLines = !raw && plan.hasByteLines();
@@ -81,6 +87,7 @@ public final class LineReader implements AutoCloseable {
      * @param decodedBytes how much of a compressed file's content its first split reads; the others read nothing
      */
     public void open(DatasetFile newFile, long offsetBytes, long lengthBytes, long decodedBytes) throws IOException {
+        archives = new ArchivesInLines(newFile.path(), task, acceptsAny);
         if (raw) {
             openStored(newFile, offsetBytes, lengthBytes);
         } else if (!newFile.isCompressed()) {
@@ -167,6 +174,7 @@ public final class LineReader implements AutoCloseable {
         }
         if (check == TextCheck.JUDGED_LINES) {
             refuseStreamThatRunsOn(position, end);
+            archives.refuseHiddenLines(buffer, position, end);
         }
         position = Math.min(end + 1, limit);
         return true;
@@ -206,6 +214,12 @@ public final class LineReader implements AutoCloseable {
         }
         for (int index = 0; index < count && check == TextCheck.JUDGED_LINES; index++) {
             refuseStreamThatRunsOn(starts[index], starts[index + 1] - 1);
+        }
+        // Usually all of them together are plain.
+        if (check == TextCheck.JUDGED_LINES && !AppendedStreams.isPlain(buffer, position, starts[count])) {
+            for (int index = 0; index < count; index++) {
+                archives.refuseHiddenLines(buffer, starts[index], starts[index + 1] - 1);
+            }
         }
         for (int index = 0; index < count && readsText; index++) {
             if (endsWithCarriageReturn(starts[index], starts[index + 1] - 1)) {
@@ -255,9 +269,15 @@ public final class LineReader implements AutoCloseable {
         return readsText && end > start && buffer[end - 1] == '\r';
     }
 
-    private void skipByteOrderMark() {
+    /** Zero if the bytes start without one. */
+    static int lengthOfByteOrderMark(byte[] bytes, int limit) {
         int length = BYTE_ORDER_MARK.length;
-        if (!raw && Arrays.equals(buffer, 0, Math.min(limit, length), BYTE_ORDER_MARK, 0, length)) {
+        return Arrays.equals(bytes, 0, Math.min(limit, length), BYTE_ORDER_MARK, 0, length) ? length : 0;
+    }
+
+    private void skipByteOrderMark() {
+        int length = lengthOfByteOrderMark(buffer, limit);
+        if (!raw && length > 0) {
             position = length;
             // The first line is the first split's, however short that is.
             splitEnd = Math.min(fileLength, Math.max(splitEnd, length + 1));
