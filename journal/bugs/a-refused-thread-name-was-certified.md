@@ -10,12 +10,16 @@ The keeper let that refusal pass unnoted.
 
 ## The fix
 
-The open makes a file in memory, so the write succeeds. A task that then reads a `comm`, or asks `prctl` for its name, fails.
+The first had the open make a file in memory, and failed a task that then read a `comm`. But `stat` and `status` showed the old name, and such a task counted.
+
+Now the name is really set. When a task opens the `comm` of a thread of its own process for writing, the keeper mounts that one file over it, from the outer layer's `/proc`, which is not read-only. If it cannot, the task fails as for any write to `/proc`.
+
+Failing every task that names a thread and then opens `stat` or `status` was rejected. A child inherits the name, so all its children would have to fail too, and libraries read `status` for their memory.
 
 ## The tests
 
-The coordinator's `SandboxTest.itCanNameAThread` and `itReadsThatNameOrFails`.
+The coordinator's `SandboxTest.itCanNameAThread`, `itFindsThatNameWhereverLinuxShowsIt` and `itCanNameAnotherThreadOfItsProcess`.
 
-## What is left
+## What it costs
 
-`stat` and `status` show the old name, and the descriptor reads as a plain file. Such a task counts.
+At such a site, the keeper forks once for each thread that is named this way.

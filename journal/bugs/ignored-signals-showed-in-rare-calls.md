@@ -13,13 +13,17 @@ Linux drops such a signal as it is sent, [unless its receiver is traced](../foll
 
 ## The fix
 
-Writes at a position go on like the others. A wait that has taken such a signal goes on too. The keeper does not see reads, so a task fails if it makes a `signalfd` for one.
-The cause stays, and so the cure is still a table. A task that unblocks such a signal after it has made the descriptor is not noticed.
+Writes at a position go on like the others. A wait that has taken such a signal goes on too. The cause stays, and so the cure is still a table.
+
+At first a task failed if it made a `signalfd` for such a signal. That missed one that unblocked or ignored the signal later, or inherited the descriptor, and failed one that blocked it a moment later.
+Now all calls of a process are watched while it holds a `signalfd`. The task fails if it reads one that waits for a signal which the machine would drop, or if such a signal arrives, since a poll may have seen it.
+
+Handing `rt_sigprocmask` to the keeper was rejected: every shell and every new thread would pay, and `ppoll`, a handler's return and `sigaction` change the answer too.
 
 ## The tests
 
-`LiveSiteTest`: `IGNORED_SIGNALS_DURING_A_WRITE_TO_A_DEVICE`, `WAIT_FOR_AN_IGNORED_SIGNAL` and `READ_OF_AN_IGNORED_SIGNAL` failed before. `WAIT_FOR_A_BLOCKED_SIGNAL` is the other side.
+`LiveSiteTest`: `IGNORED_SIGNALS_DURING_A_WRITE_TO_A_DEVICE`, `WAIT_FOR_AN_IGNORED_SIGNAL`, `READ_OF_AN_IGNORED_SIGNAL`, `POLL_AFTER_UNBLOCKING` and `READ_OF_AN_INHERITED_SIGNALFD`. `WAIT_FOR_A_BLOCKED_SIGNAL` and `USUAL_READS_OF_SIGNALS` are the other side.
 
 ## What it costs
 
-A program that makes a `signalfd` for `SIGCHLD` first, and blocks the signal only then, fails.
+A process stops twice in every call while it holds a `signalfd`. One that is sent such a descriptor over a socket is not watched.

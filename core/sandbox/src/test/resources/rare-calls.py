@@ -59,11 +59,54 @@ def blocked_signal():
     return signal.sigtimedwait([signal.SIGWINCH], 60) and reads_that_signal(60)
 
 
-def read_after_unblocking():
-    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGWINCH])
-    descriptor = LIBC.signalfd(-1, (ctypes.c_ulong * 16)(1 << signal.SIGWINCH - 1), 0)
+def reader_of(number):
+    signal.pthread_sigmask(signal.SIG_BLOCK, [number])
+    return LIBC.signalfd(-1, (ctypes.c_ulong * 16)(1 << number - 1), 0)
+
+
+def poll_after_unblocking():
+    descriptor = reader_of(signal.SIGWINCH)
     signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGWINCH])
     return not select.select([descriptor], [], [], 10)[0]
+
+
+def read_in_a_child_that_ignores():
+    """The last signal only ends the read."""
+    descriptor = os.dup(reader_of(signal.SIGUSR1))
+    if child := os.fork():
+        await_state(child, 'S')
+        os.kill(child, signal.SIGUSR1)
+        os.kill(child, signal.SIGUSR2)
+        return os.waitpid(child, 0)[1] != 0
+    os.close(descriptor - 1)
+    signal.signal(signal.SIGUSR2, lambda *_: os._exit(1))
+    signal.signal(signal.SIGUSR1, signal.SIG_IGN)
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGUSR1])
+    LIBC.read(descriptor, ctypes.create_string_buffer(128), 128) < 0 or LIBC._exit(0)
+    os._exit(1)
+
+
+def await_state(process, state):
+    while f') {state} ' not in open(f'/proc/{process}/stat').read():
+        time.sleep(0.01)
+
+
+def usual_reads():
+    """As an event loop does: it runs a command, reads of its end, and restores its mask with another signal pending."""
+    descriptor = reader_of(signal.SIGCHLD)
+    os.posix_spawn('/bin/true', ['true'], {}, setsigmask=[])
+    has_read = os.read(descriptor, 128)[0] == signal.SIGCHLD
+    os.kill(os.getpid(), signal.SIGCHLD)
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGCHLD])
+    os.close(descriptor)
+    return has_read
+
+
+def reader_before_blocking():
+    descriptor = LIBC.signalfd(-1, (ctypes.c_ulong * 16)(1 << signal.SIGCHLD - 1), 0)
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCHLD])
+    os.kill(os.getpid(), signal.SIGCHLD)
+    return os.read(descriptor, 128)[0] == signal.SIGCHLD
 
 
 def timer_with_another_signal():

@@ -1,6 +1,6 @@
 # A task's changes. The keeper sees how each ends, and fails a task that is refused what the machine would allow.
 my ($RENAME_NOREPLACE, $W_OK, $AT_EACCESS, $AT_SYMLINK_FOLLOW, $CLOCK_TICK_SECONDS) = (1, 2, 0x200, 0x400, 0.01);
-my ($O_CLOEXEC, $MFD_CLOEXEC) = (0x80000, 1);
+my ($OPEN_TREE_CLONE, $MOVE_MOUNT_F_EMPTY_PATH) = (1, 4);
 my %IS_REFUSAL = map { $_ => 1 } EROFS, EOVERFLOW, EBUSY, EXDEV;
 # How a file with several names looked before the task could change it. Its copy is a file of its own.
 my %linked;
@@ -31,24 +31,26 @@ sub copying {
     };
 }
 
-# Where /proc is read-only, a thread's new name goes into a file in memory. A task that then asks for a name fails.
-my ($lost_name, %has_named_a_thread);
+sub number_inside { return content_of("proc/$_[0]/status") =~ /^NSpid:.*\s(\d+)$/m ? $1 : 0 }
 
-sub name_a_thread {
-    my ($path, $address, $flags) = @_;
-    my ($number, $first, $second) = words(qw(NUMBER FIRST SECOND));
-    ($lost_name, $has_named_a_thread{process_of($thread)}) = ($path, 1);
-    registers(@NUMBER{qw(CALL_SET CALL_WORD)}, $NUMBER{memfd_create});
-    set_words(FIRST => $address, SECOND => $flags & $O_CLOEXEC ? $MFD_CLOEXEC : 0);
-    return sub {
-        my (undef, $result) = @_;
-        registers(@NUMBER{qw(CALL_SET CALL_WORD)}, $number);
-        set_words(FIRST => $first, SECOND => $second);
-        return -$result;
-    };
+# Where the task's /proc is read-only, the file with its thread's name is mounted from the outer layer's, which is not.
+sub let_it_name {
+    my ($path) = @_;
+    my ($folder, $named) = $path =~ m{^/proc/(self|thread-self|\d+)(?:/task/(\d+))?/comm\z} or return;
+    my ($process, $own) = map { number_inside($_) } process_of($thread), $thread;
+    $folder = $folder eq 'self' ? $process : $folder eq 'thread-self' ? "$process/task/$own" : $folder;
+    my $place = "/proc/$folder" . ($named ? "/task/$named" : '') . '/comm';
+    -e $place && !status($place)->{is_mounted} or return;
+    my ($number) = $place =~ m{(\d+)/comm\z};
+    my ($sibling) = grep { number_inside($_) == $number } sort { $b <=> $a } entries_of("proc/$thread/task") or return;
+    my ($source, $nothing) = ("/proc/$sibling/task/$sibling/comm", '');
+    succeeds_inside(sub {
+        call(setns => $outer_process, $NAMESPACE{mount}) == 0 or return;
+        my $mount = call(open_tree => $AT_FDCWD, $source, $OPEN_TREE_CLONE);
+        return call(setns => $inner_process, $NAMESPACE{mount}) == 0
+            && call(move_mount => $mount, $nothing, $AT_FDCWD, $place, $MOVE_MOUNT_F_EMPTY_PATH) == 0;
+    });
 }
-
-sub ask_for_name { return $has_named_a_thread{process_of($thread)} ? meet(WRITE => $lost_name) : () }
 
 # Every JVM tries to choose what its core dump holds, and goes on alike without.
 sub changing_a_process {
@@ -61,12 +63,10 @@ sub open_file {
     my ($folder, $address, $flags) = @_;
     my $path = follow($folder, string_at($address), $flags & O_NOFOLLOW && $AT_SYMLINK_NOFOLLOW);
     return search('locks, sockets or shared memory') if $path =~ m{^/proc/(locks|sysvipc/.*|(.*/)?net/(tcp|udp|unix)6?)\z};
-    if ($is_proc_read_only && $path =~ m{^/proc/.*/comm\z}) {
-        return $lost_name ? meet(WRITE => $lost_name) : () if !($flags & O_ACCMODE);
-        my ($process) = content_of("proc/$thread/status") =~ /^NStgid:.*\s(\d+)$/m;
-        return name_a_thread($path, $address, $flags) if -e ($path =~ s{^/proc/(thread-)?self/}{/proc/$process/}r);
+    if ($is_proc_read_only && $flags & O_ACCMODE && $path =~ m{^/proc/}) {
+        let_it_name($path);
+        return changing_a_process($path);
     }
-    return changing_a_process($path) if $is_proc_read_only && $flags & O_ACCMODE && $path =~ m{^/proc/};
     return if $flags & $O_PATH || !is_shown($path);
     return meet(PIPE => $path) // ENXIO if is_cut_off($path, S_IFIFO);
     forget_listing($path);

@@ -3,7 +3,7 @@
 my ($ALL_WITHOUT_WAITING, $STOPS, $ENDS, $ONLY_TO_LOOK, $CLD_DUMPED, $WAIT_SECONDS) = (0x40000001, 2, 4, 0x1000000, 3, 0.02);
 # MS_RDONLY, MS_NOSUID, MS_NODEV and MS_NOEXEC.
 my $ONLY_TO_READ = 15;
-my ($outer_process, $outer_pid, $has_joined, $has_pid_namespace, %is_lasting_process);
+my ($outer_pid, $has_joined, $has_pid_namespace, %is_lasting_process);
 
 $| = 1;
 chdir '/' or die "/: $!\n";
@@ -87,7 +87,7 @@ sub serve_stops {
             before_reaping($pid);
             call(waitid => 1, $pid, $child, $ALL_WITHOUT_WAITING | $ENDS, 0);
             delete $_->{$pid} for \(%at_the_end, %waiting, %process_of, %is_to_stop, %registers_when_stopped, %unfinished, %waits_since,
-                %may_ignore_a_timer, %has_set_a_timer, %has_set_to_ignore, %has_named_a_thread);
+                %may_ignore_a_timer, %has_set_a_timer, %has_set_to_ignore, %reader_of_signals);
         }
     }
     for (@stopped) {

@@ -11,6 +11,8 @@ my @TIMER_SIGNALS = (14, 26, 27);
 my $SIG_IGN = 1;
 # By processes. No call announces a timer's signal, so their threads are watched from before it could first be ignored.
 my (%may_ignore_a_timer, %has_set_a_timer, %has_set_to_ignore);
+# By processes: the descriptor of a signalfd, or -1.
+my (%reader_of_signals, $has_made_a_reader);
 
 sub status_of_thread { return {content_of("proc/$_[0]/status") =~ /^(Tgid|PPid|Threads|SigBlk|SigIgn|SigCgt):\s*(\w+)/mg} }
 
@@ -88,10 +90,46 @@ sub wait_for_signal {
     };
 }
 
-# The keeper does not see the reads of such a descriptor.
-sub read_signals {
-    my $wanted = unpack 'Q', memory_of(@_, 8);
-    return grep({ $wanted >> $_ - 1 & 1 && would_be_dropped($_) } 1 .. 64) ? give_up() : ();
+sub is_signal_reader { return readlink(link_to(@_)) eq 'anon_inode:[signalfd]' }
+
+sub signal_readers { return grep { is_signal_reader($_) } entries_of("proc/$thread/fd") }
+
+sub signals_read_by {
+    my $wanted = content_of("proc/$thread/fdinfo/" . as_int(@_)) =~ /^sigmask:\s*(\w+)/m ? hex $1 : 0;
+    return grep { $wanted >> $_ - 1 & 1 } 1 .. 64;
+}
+
+# No filter can tell a read of a signalfd from another, so all calls of a process are watched while it holds one.
+sub make_signal_reader {
+    $has_made_a_reader = 1;
+    return sub {
+        my ($error, $descriptor) = @_;
+        return if $error;
+        $reader_of_signals{process_of($thread)} = $descriptor;
+        stop_threads(process_of($thread));
+        return;
+    };
+}
+
+# A process is searched for one when it is new, and when the one that it held is gone.
+sub holds_a_signal_reader {
+    $has_made_a_reader or return 0;
+    my $known = \$reader_of_signals{process_of($thread)};
+    $$known = (signal_readers())[0] // -1 if !defined $$known || $$known >= 0 && !is_signal_reader($$known);
+    return $$known >= 0;
+}
+
+sub check_read_of_signals {
+    my ($number, $descriptor) = words(qw(NUMBER FIRST));
+    grep({ $NUMBER{$_} == $number } qw(read readv preadv2 splice)) && is_signal_reader($descriptor) or return;
+    meet(UNSEEN => 'signalfd') if grep { would_be_dropped($_) } signals_read_by($descriptor);
+}
+
+# The descriptor was ready until now, which a poll may have seen. So it is on the machine if the signal was blocked until now.
+sub check_poll_of_signals {
+    my ($signal) = @_;
+    return if words('NUMBER') == $NUMBER{rt_sigprocmask};
+    meet(UNSEEN => 'signalfd') if grep { $_ == $signal } map { signals_read_by($_) } signal_readers();
 }
 
 sub hide_the_stop {
@@ -106,6 +144,7 @@ sub take_signal {
         delete $waits_since{$thread};
         return ($STOP_SIGNALS & ~hex $status->{SigCgt}) >> $signal - 1 & 1 && announce($SIGCHLD, $status->{PPid});
     }
+    check_poll_of_signals($signal) if holds_a_signal_reader();
     # These come from the write itself, and would come again.
     hide_the_stop() if $signal != $SIGPIPE && $signal != $SIGXFSZ;
     $status->{Threads} > 1 && $signal != $SIGCHLD && trace(GETSIGINFO => 0, my $information = "\0" x 128) or return;
@@ -133,12 +172,13 @@ sub resume {
     stop_threads(@{delete $receivers{$thread}}) if $receivers{$thread};
     my $is_delivered = !$event && $signal != $AT_A_CALL;
     if ($inner_process) {
+        check_read_of_signals() if $signal == $AT_A_CALL && holds_a_signal_reader();
         begin_call() if $event == $EVENT_SECCOMP;
         end_call() if $signal == $AT_A_CALL;
         hide_the_stop() if $event == $EVENT_STOP;
         take_signal($signal) if $is_delivered;
     }
-    my $is_watched = $at_the_end{$thread} || $unfinished{$thread} || could_miss_a_timer()
+    my $is_watched = $at_the_end{$thread} || $unfinished{$thread} || could_miss_a_timer() || holds_a_signal_reader()
         || grep { $_ == process_of($thread) } map { @$_ } values %receivers;
     trace($is_watched ? 'SYSCALL' : 'CONT', 0, $is_delivered ? $signal : 0) if !$waiting{$thread};
 }

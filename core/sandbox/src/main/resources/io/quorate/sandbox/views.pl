@@ -15,7 +15,7 @@ my %process_of;
 my $SIGCHLD = 17;
 # By the folders that have an overlay, and by those that do not show the machine's.
 my (%overlay, %is_own, $starts_with_a_top);
-my (%met, $inner_process, $tasks_network, $is_proc_read_only);
+my (%met, $outer_process, $inner_process, $tasks_network, $is_proc_read_only);
 
 # Notes an Encounter.java.
 sub meet {

@@ -289,7 +289,10 @@ class LiveSiteTest {
         IGNORED_SIGNALS_DURING_A_WRITE_TO_A_DEVICE("python3 classes/rare-calls.py device", "7"),
         WAIT_FOR_AN_IGNORED_SIGNAL("python3 classes/rare-calls.py wait_for_that_signal", "7"),
         READ_OF_AN_IGNORED_SIGNAL("python3 classes/rare-calls.py read_of_that_signal", "7|.*called signalfd.*"),
-        OPEN_READ_AFTER_UNBLOCKING("python3 classes/rare-calls.py read_after_unblocking", "7|.*called signalfd.*"),
+        POLL_AFTER_UNBLOCKING("python3 classes/rare-calls.py poll_after_unblocking", "7|.*called signalfd.*"),
+        READ_OF_AN_INHERITED_SIGNALFD(
+                "python3 classes/rare-calls.py read_in_a_child_that_ignores", "7|.*called signalfd.*"),
+        USUAL_READS_OF_SIGNALS("python3 classes/rare-calls.py usual_reads reader_before_blocking", "7"),
         WAIT_FOR_A_BLOCKED_SIGNAL("python3 classes/rare-calls.py blocked_signal", "7"),
         READ_THAT_CANNOT_GO_ON("perl least-read", "7|.*cut one of its calls short"),
         IGNORED_TIMER_BESIDE_THREADS("python3 classes/ignored-signals.py timer_ends", "7"),
@@ -297,6 +300,12 @@ class LiveSiteTest {
                 "python3 -c 'import os, resource, signal, time, _thread; signal.signal(14, signal.SIG_IGN);"
                         + " _thread.start_new_thread(time.sleep, (60,)); [os.getppid() for _ in range(20000)];"
                         + " exit(resource.getrusage(resource.RUSAGE_SELF).ru_nvcsw > 20000)'",
+                "7"),
+        OPEN_NO_STOPS_AFTER_A_TIMER(
+                "python3 -c 'import os, resource, signal, time, _thread; signal.signal(14, signal.SIG_IGN);"
+                        + " signal.alarm(60); signal.alarm(0); _thread.start_new_thread(time.sleep, (60,));"
+                        + " stops = lambda: resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw; before = stops();"
+                        + " [os.getppid() for _ in range(200)]; exit(stops() - before > 200)'",
                 "7"),
         OPEN_TIMER_WITH_ANOTHER_SIGNAL("python3 classes/rare-calls.py timer_with_another_signal", "7"),
         OPEN_LOOKS_WITHOUT_STOPS(
@@ -390,9 +399,9 @@ class LiveSiteTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the keeper does not see a mask change", withExceptions = AssertionError.class)
-    void aTaskReadsNoIgnoredSignalThatItHasUnblocked() {
-        aTaskGivesTheMachinesAnswerOrDoesNotCount(Case.OPEN_READ_AFTER_UNBLOCKING);
+    @ExpectedToFail(value = "the keeper watches it until it ends", withExceptions = AssertionError.class)
+    void aProcessWhoseIgnoredTimerIsOffDoesNotStopInEveryCall() {
+        aTaskGivesTheMachinesAnswerOrDoesNotCount(Case.OPEN_NO_STOPS_AFTER_A_TIMER);
     }
 
     @Test
