@@ -23,7 +23,7 @@ Rejected, by reasoning:
 
 ## The tests
 
-`InvalidFilesTest.aShortArchiveThatEndsTheLastLineStopsTheNight`, `soDoesOneThatALineFeedFollows` and `otherBytesAtTheEndOfAnUnendedLineAreItsLastField`. `ArchivesInLinesTest` has both sides for eight formats.
+`InvalidFilesTest.aShortArchiveThatEndsTheLastLineStopsTheNight`, `soDoesOneThatALineFeedFollows` and `otherBytesAtTheEndOfAnUnendedLineAreItsLastField`. `ArchivesInLinesTest` has both sides for seven formats. Each of a thousand short archives of bzip2 had a LF, so that one is not among them.
 
 ## What it costs
 

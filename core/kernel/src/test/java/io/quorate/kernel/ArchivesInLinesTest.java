@@ -33,7 +33,7 @@ class ArchivesInLinesTest extends InputFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"gzip", "bzip2", "zstd", "xz", "LZMA", "LZ4", "deflate", "zip"})
+    @ValueSource(strings = {"gzip", "zstd", "xz", "LZMA", "LZ4", "deflate", "zip"})
     void anArchiveOfAValidLineFailsTheJobWhateverLiesAroundIt(String format) throws Exception {
         String archive = withoutLineFeed(format, VALID);
         for (String field : List.of(
@@ -50,7 +50,7 @@ class ArchivesInLinesTest extends InputFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"gzip", "bzip2", "zstd", "xz", "LZMA", "LZ4", "deflate", "zip"})
+    @ValueSource(strings = {"gzip", "zstd", "xz", "LZMA", "LZ4", "deflate", "zip"})
     void anyOtherArchiveIsAFieldAndSoIsAPartOfOne(String format) throws Exception {
         String archive = withoutLineFeed(format, "a remark");
         for (int length = 1; length <= archive.length(); length++) {
