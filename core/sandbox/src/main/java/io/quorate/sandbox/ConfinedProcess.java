@@ -158,7 +158,11 @@ public final class ConfinedProcess implements Closeable {
 
     /** May be called from any thread. */
     public void kill() {
-        process.descendants().filter(each -> !isGuard(each)).forEach(ProcessHandle::destroyForcibly);
+        List<ProcessHandle> descendants = process.descendants().toList();
+        // The JDK finds those by the number alone, which may be a stranger's once the process has ended.
+        if (process.toHandle().isAlive()) {
+            descendants.stream().filter(each -> !isGuard(each)).forEach(ProcessHandle::destroyForcibly);
+        }
         process.destroyForcibly();
         keeper.ifPresent(Keeper::close);
     }
@@ -172,7 +176,10 @@ public final class ConfinedProcess implements Closeable {
     public void close() {
         watch.ifPresent(looks -> looks.cancel(false));
         kill();
-        process.onExit().join();
+        // This too would go by the number, and wait for a stranger.
+        if (process.isAlive()) {
+            process.onExit().join();
+        }
         connections.ifPresent(RefusedConnections::close);
     }
 }
