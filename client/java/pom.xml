@@ -35,6 +35,11 @@
       <groupId>io.quorate</groupId>
       <artifactId>quorate-powercut</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.quorate</groupId>
+      <artifactId>quorate-prerequisites</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <profiles>

@@ -19,7 +19,7 @@ Before `_SUCCESS`, each part must have the inode, length and time with which it 
 
 ## The test
 
-`DisturbedGetTest`.
+`DisturbedGetTest`, and `FullDiskLockTest` for a holder that cannot write.
 
 ## What it costs, and what remains
 

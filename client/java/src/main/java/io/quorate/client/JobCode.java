@@ -2,19 +2,15 @@ package io.quorate.client;
 
 import com.google.common.collect.ImmutableSortedMap;
 import io.quorate.api.InvalidJobException;
-import io.quorate.api.Job;
-import io.quorate.api.Jobs;
-import io.quorate.api.Parameters;
 import io.quorate.api.Plan;
 import java.io.IOException;
 import java.net.URISyntaxException;
-import java.net.URL;
-import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.jar.JarFile;
 import java.util.zip.ZipException;
@@ -92,7 +88,10 @@ public record JobCode(Path jar, String className) {
                 && !isSameAsOnClassPath();
     }
 
-    /** Loads the job as an engine will, so that a mistake shows before the ID is bound. */
+    /**
+     * Loads the job as an engine will, so that a mistake shows before the ID is bound. Code that is not this program's own runs
+     * in a sandbox, if the machine makes one. The result is good only for what a {@link PlanOutline} has.
+     */
     Plan plan(Map<String, String> parameters, SortedMap<String, Path> files) {
         try {
             new JarFile(jar.toFile()).close();
@@ -101,37 +100,20 @@ public record JobCode(Path jar, String className) {
         } catch (IOException e) {
             throw QuorateException.refused("read " + jar, e);
         }
-        try (URLClassLoader loader = new URLClassLoader(classPath(files), new ApiOnly())) {
-            return Jobs.plan(loader, className, new Parameters(parameters));
+        List<Path> jars = new ArrayList<>(List.of(jar));
+        files.forEach((name, file) -> {
+            if (name.endsWith(".jar")) {
+                jars.add(file);
+            }
+        });
+        try {
+            Optional<Plan> confined =
+                    isSameAsOnClassPath() ? Optional.empty() : PlanningSandbox.plan(jars, className, parameters);
+            return confined.isPresent() ? confined.get() : JarPlanning.of(jars, className, parameters).inThisJvm();
         } catch (InvalidJobException e) {
             throw QuorateException.refused(Untrusted.line(e.getMessage()));
         } catch (IOException e) {
             throw QuorateException.refused("read " + jar, e);
-        }
-    }
-
-    private URL[] classPath(SortedMap<String, Path> files) throws IOException {
-        List<URL> urls = new ArrayList<>(List.of(jar.toUri().toURL()));
-        for (Map.Entry<String, Path> file : files.entrySet()) {
-            if (file.getKey().endsWith(".jar")) {
-                urls.add(file.getValue().toUri().toURL());
-            }
-        }
-        return urls.toArray(URL[]::new);
-    }
-
-    /** Shows a job the JDK and the API, and none of the client's libraries, which the sites will not have. */
-    private static final class ApiOnly extends ClassLoader {
-        ApiOnly() {
-            super(ClassLoader.getPlatformClassLoader());
-        }
-
-        @Override
-        protected Class<?> findClass(String name) throws ClassNotFoundException {
-            if (!name.startsWith(Job.class.getPackageName() + ".")) {
-                throw new ClassNotFoundException(name);
-            }
-            return Job.class.getClassLoader().loadClass(name);
         }
     }
 }

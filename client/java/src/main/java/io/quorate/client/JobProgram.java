@@ -1,6 +1,8 @@
 package io.quorate.client;
 
 import com.google.common.base.Suppliers;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Iterables;
 import com.google.common.math.IntMath;
 import com.google.protobuf.ByteString;
@@ -29,6 +31,10 @@ final class JobProgram {
     /** A reduce that is so many times its usual size costs more than kept maps save. */
     private static final int MOST_GROWTH = 16;
 
+    /** By the digests of the jar and the files, the class and the parameters. Planning may take a JVM of its own. */
+    private static final Cache<Specification, Plan> RECENT_PLANS =
+            CacheBuilder.newBuilder().maximumSize(16).build();
+
     private final JobRequest request;
     private final Federation federation;
     private final Map<ByteString, Path> blobs = new LinkedHashMap<>();
@@ -39,7 +45,16 @@ final class JobProgram {
         this.request = request;
         this.federation = federation;
         code = describeCode().build();
-        plan = Suppliers.memoize(() -> request.code.plan(request.parameters, request.files));
+        plan = Suppliers.memoize(this::makePlan);
+    }
+
+    private Plan makePlan() {
+        Plan made = RECENT_PLANS.getIfPresent(code);
+        if (made == null) {
+            made = request.code.plan(request.parameters, request.files);
+            RECENT_PLANS.put(code, made);
+        }
+        return made;
     }
 
     private Specification.Builder describeCode() {

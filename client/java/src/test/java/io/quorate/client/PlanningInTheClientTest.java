@@ -1,12 +1,15 @@
 package io.quorate.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableSortedMap;
 import io.quorate.api.Job;
 import io.quorate.api.Parameters;
 import io.quorate.api.Plan;
 import io.quorate.api.Round;
+import io.quorate.api.StripeKey;
+import io.quorate.prerequisites.Prerequisites;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,6 +18,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -23,26 +27,97 @@ class PlanningInTheClientTest {
     public static final class MakesAFolder implements Job {
         @Override
         public Plan plan(Parameters parameters) {
-            new File(parameters.find("folder").orElseThrow()).mkdir();
+            parameters.find("exit").ifPresent(code -> Runtime.getRuntime().halt(Integer.parseInt(code)));
+            System.out.println("planning");
+            new File(parameters.require("folder")).mkdir();
+            Round round = Round.of(() -> (key, values, context) -> context.emit(key, key));
             return Plan.map(() -> (line, context) -> context.emit(line, line))
-                    .reduce(Round.of(() -> (key, values, context) -> context.emit(key, key)));
+                    .reduce(round.judgingFiles())
+                    .reduce(round.gathering(8))
+                    .reduce(round.inPartitions(1))
+                    .stripedBy(StripeKey.ITSELF)
+                    .regroupable();
         }
     }
 
-    @Test
-    @ExpectedToFail(value = "a job is planned in the client's own JVM", withExceptions = AssertionError.class)
-    void aJobsPlanCannotChangeItsSubmittersFiles(@TempDir Path folder) throws IOException {
-        JobCode code = new JobCode(folder.resolve("job.jar"), MakesAFolder.class.getName());
+    /** Plans the job in this jar, and prints its number of rounds. */
+    static final class Submitter {
+        private Submitter() {}
+
+        public static void main(String[] arguments) {
+            Plan plan = new JobCode(Path.of(arguments[0]), MakesAFolder.class.getName())
+                    .plan(Map.of("folder", arguments[1]), ImmutableSortedMap.of());
+            System.out.println("rounds: " + plan.rounds().size());
+        }
+    }
+
+    private JobCode code;
+    private Path made;
+
+    @BeforeEach
+    void packJob(@TempDir Path folder) throws IOException {
+        made = folder.resolve("made");
+        code = new JobCode(folder.resolve("job.jar"), MakesAFolder.class.getName());
         String entry = code.className().replace('.', '/') + ".class";
         try (JarOutputStream jar = new JarOutputStream(Files.newOutputStream(code.jar()));
                 InputStream bytes = MakesAFolder.class.getClassLoader().getResourceAsStream(entry)) {
             jar.putNextEntry(new JarEntry(entry));
             bytes.transferTo(jar);
         }
+    }
 
-        Plan plan = code.plan(Map.of("folder", folder.resolve("made").toString()), ImmutableSortedMap.of());
+    @Test
+    void aJobsPlanCannotChangeItsSubmittersFiles() throws Exception {
+        requireASandbox();
 
-        assertThat(plan.rounds()).hasSize(1);
-        assertThat(folder.resolve("made")).doesNotExist();
+        Plan plan = code.plan(Map.of("folder", made.toString()), ImmutableSortedMap.of());
+
+        assertThat(made).doesNotExist();
+        assertThat(plan.partitions(64)).containsExactly(64, 8, 1);
+        assertThat(plan.partitions(8)).containsExactly(8, 1);
+        assertThat(plan).matches(Plan::mayHaveStripes).matches(Plan::judgesFiles).matches(each -> !each.hasFolders());
+    }
+
+    @Test
+    void aPlanThatFailsOrEndsItsJvmIsRefused() throws Exception {
+        requireASandbox();
+
+        assertThatThrownBy(() -> code.plan(Map.of(), ImmutableSortedMap.of()))
+                .isInstanceOf(QuorateException.class)
+                .hasMessageContainingAll("MakesAFolder", "folder");
+        assertThatThrownBy(() -> code.plan(Map.of("exit", "0"), ImmutableSortedMap.of()))
+                .isInstanceOf(QuorateException.class)
+                .hasMessageContaining("its JVM has ended");
+    }
+
+    @Test
+    void aClientWithoutBubblewrapStillPlans() throws IOException {
+        assertThat(planWithoutBubblewrap()).contains("rounds: 3");
+    }
+
+    @Test
+    @ExpectedToFail(value = "Java cannot confine code by itself", withExceptions = AssertionError.class)
+    void andItsFilesAreSafeToo() throws IOException {
+        planWithoutBubblewrap();
+
+        assertThat(made).doesNotExist();
+    }
+
+    private String planWithoutBubblewrap() throws IOException {
+        ProcessBuilder builder = new ProcessBuilder(
+                System.getProperty("java.home") + "/bin/java",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Submitter.class.getName(),
+                code.jar().toString(),
+                made.toString());
+        builder.environment().put("PATH", made.getParent().toString());
+        return String.join(
+                "\n", builder.redirectErrorStream(true).start().inputReader().lines().toList());
+    }
+
+    private static void requireASandbox() throws IOException, InterruptedException {
+        Process trial = new ProcessBuilder("sh", "-c", "bwrap --unshare-all --ro-bind / / --proc /proc true").start();
+        Prerequisites.require(trial.waitFor() == 0, "a test that needs bubblewrap");
     }
 }
