@@ -42,14 +42,14 @@ final class TrialChild {
         try {
             Path shared = Files.createDirectory(top.resolve("shared"));
             Path work = Files.createDirectory(top.resolve("work"));
-            Path temporary = Files.createDirectory(top.resolve("tmp"));
+            Path temporary = sandbox.temporaryFolder(top.resolve("tmp"));
             write(shared.resolve(REQUEST), request);
             ProcessBuilder builder = new ProcessBuilder(command(shared, work, temporary))
                     .directory(work.toFile())
                     .redirectErrorStream(true);
             builder.environment().put("TMPDIR", temporary.toString());
             Verdict verdict;
-            try (ConfinedProcess child = sandbox.start(builder, top, List.of(shared), List.of(work, temporary))) {
+            try (ConfinedProcess child = sandbox.start(builder, top, List.of(shared), List.of(work))) {
                 verdict = await(child, scratchBytes, shared);
             }
             if (output.isPresent() && Files.exists(shared.resolve(PARTS)) && !(verdict instanceof Verdict.Fails)) {

@@ -40,6 +40,9 @@ public enum ChildSandbox {
     /** Only what the child is told. Its rights to the host's files are those of the user who starts it. */
     private static final String NOBODY = "65534";
 
+    /** A socket's path may have 107 bytes. This one is short, and hides nothing, since a child has its own {@code /dev}. */
+    private static final Path TEMPORARY = Path.of("/dev/tmp");
+
     /** Linux tells a process of its parent's death when the thread that started it ends. This thread never does. */
     private static final ExecutorService STARTER = Executors.newSingleThreadExecutor(new ThreadFactoryBuilder()
             .setNameFormat("child-starter")
@@ -109,6 +112,11 @@ public enum ChildSandbox {
                 : List.of("--dev", "/dev", "--proc", "/proc", "--ro-bind", "/proc/sys", "/proc/sys");
     }
 
+    /** Where a command should keep temporary files: in a scratch folder of the sandbox's, or without one in this folder. */
+    public Path temporaryFolder(Path unconfined) throws IOException {
+        return this == NONE ? Files.createDirectories(unconfined) : TEMPORARY;
+    }
+
     /**
      * Starts a command in this sandbox.
      *
@@ -164,6 +172,7 @@ public enum ChildSandbox {
         mounts.addAll(kernelFolders());
         mounts.addAll(overlays.ofSharedMemory());
         mounts.addAll(overlays.ofSessions());
+        mounts.addAll(overlays.ofScratch(TEMPORARY));
         for (Path folder : shared) {
             mounts.addAll(overlays.ofShared(folder.toRealPath()));
         }

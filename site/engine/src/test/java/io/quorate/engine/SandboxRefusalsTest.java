@@ -206,6 +206,15 @@ class SandboxRefusalsTest {
                 .get(0));
     }
 
+    /** A streaming command's folder adds up to 67 bytes, and Python's manager 32. */
+    @Test
+    void aTaskCanServeASocketBelowItsTemporaryFolder() throws Exception {
+        String folder = "$TMPDIR/" + "x".repeat(66);
+
+        assertHolds("mkdir " + folder + " && TMPDIR=" + folder
+                + " python3 -c 'import multiprocessing; multiprocessing.Manager().list()'");
+    }
+
     @Test
     void aTaskSeesALockThatTheSiteHolds() throws Exception {
         Path lock = rig.folder.resolve("lock");
