@@ -14,6 +14,7 @@ Earlier rounds place a key by its stripe key, and the last by the whole key. `3`
 The two agree unless the stripe key is a shorter beginning of a cut. So if a round has a `stripedBy` of its own, `JobSample` shortens the cuts: to the length of the first round's `StripeKey.Within`, or else, if the sampled keys vary in length, to the first byte in which they differ.
 
 The first attempt did so in every job of several rounds. That also coarsened the stripes of jobs that keep their whole keys, which `StripedEngineTest` showed.
+Without such a function a reducer may still add fields to its key. So the cuts of such a job of several rounds are shortened too, but only if one sampled key begins another, and the stripe key is not the whole line. Without the last condition, one odd line put all others into one stripe, and `StripedEngineTest` failed again.
 
 Rejected, by reasoning:
 
@@ -31,5 +32,5 @@ Such a job's stripes are less even: decimal numbers leave ten places to cut. The
 
 ## What remains
 
-A stripe key that is shorter than any in the sample can still begin a cut: an empty field, or one short account among many of one length. And if no round has a `stripedBy`, the cuts stay whole, though a reducer may add fields to its key. The job then fails, and says to return the separator too.
+A stripe key that is shorter than any in the sample can still begin a cut: an empty field, or one short account among many of one length. And a job that is striped by whole lines keeps its cuts whole, though a reducer may add to them. The job then fails, and says to return the separator too.
 Only a single stripe is safe against that, which would take the stripes from every such job.

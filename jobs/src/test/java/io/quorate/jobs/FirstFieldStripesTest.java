@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FirstFieldStripesTest {
@@ -71,9 +72,9 @@ class FirstFieldStripesTest {
         assertThat(runInSixStripes(ACCOUNT, ACCOUNT, accounts).parts()).hasSize(6);
     }
 
-    @Test
-    @ExpectedToFail(value = "no plan says that its reducers lengthen their keys", withExceptions = AssertionError.class)
-    void aRoundWithoutAFunctionMayAddFieldsToItsKeys() {
+    @ParameterizedTest
+    @ValueSource(ints = {200, 300_000})
+    void aRoundWithoutAFunctionMayAddFieldsToItsKeys(int accounts) {
         Reducer addCurrency = (account, copies, context) -> context.emit(Bytes.of(account + "|EUR"), new Bytes());
         Job job = parameters -> Plan.map(
                         () -> (line, context) -> context.emit(ACCOUNT.of(line, new BytesBuilder()), new Bytes()))
@@ -82,9 +83,10 @@ class FirstFieldStripesTest {
                 .reduce(Round.of(() -> DISTINCT).inPartitions(1))
                 .regroupable();
 
-        assertThat(runInSixStripes(job, IntStream.rangeClosed(1, 200).mapToObj(Integer::toString))
+        assertThat(runInSixStripes(job, IntStream.rangeClosed(1, accounts).mapToObj(Integer::toString))
                         .parts())
-                .hasSize(6);
+                .filteredOn(part -> part.length > 0)
+                .hasSizeGreaterThan(2);
     }
 
     private static LocalRun runInSixStripes(StripeKey ofLine, StripeKey ofKey, Stream<String> accounts) {

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Where a job's stripes and ranges are cut, by one sample of its input. Every machine finds the same.
@@ -56,7 +57,7 @@ record JobSample(List<byte[]> starts, StripeRanges ranges, List<Partitioner> par
      * at the first byte in which its keys differ.
      */
     private static List<byte[]> safeToCutAt(List<byte[]> sortedKeys, Plan plan) {
-        if (sortedKeys.isEmpty() || plan.rounds().stream().map(Round::stripeKey).allMatch(StripeKey.ITSELF::equals)) {
+        if (sortedKeys.isEmpty() || !mayGoOn(sortedKeys, plan)) {
             return sortedKeys;
         }
         IntSummaryStatistics lengths =
@@ -72,6 +73,16 @@ record JobSample(List<byte[]> starts, StripeRanges ranges, List<Partitioner> par
         return sortedKeys.stream()
                 .map(key -> key.length > most ? Arrays.copyOf(key, most) : key)
                 .toList();
+    }
+
+    /** Where no round has a function, a reducer may still add to a field of the line. That matters if one begins another. */
+    private static boolean mayGoOn(List<byte[]> sortedKeys, Plan plan) {
+        return !plan.rounds().stream().map(Round::stripeKey).allMatch(StripeKey.ITSELF::equals)
+                || (plan.rounds().size() > 1
+                        && plan.stripeKey().filter(StripeKey.ITSELF::equals).isEmpty()
+                        && IntStream.range(1, sortedKeys.size())
+                                .anyMatch(index -> Arrays.mismatch(sortedKeys.get(index - 1), sortedKeys.get(index))
+                                        == sortedKeys.get(index - 1).length));
     }
 
     /** The starts of the stripes, and then those of each stripe's ranges. */
