@@ -109,7 +109,9 @@ public record JobCode(Path jar, String className) {
         try {
             Optional<Plan> confined =
                     isSameAsOnClassPath() ? Optional.empty() : PlanningSandbox.plan(jars, className, parameters);
-            return confined.isPresent() ? confined.get() : JarPlanning.of(jars, className, parameters).inThisJvm();
+            return confined.isPresent()
+                    ? confined.get()
+                    : JarPlanning.of(jars, className, parameters).inThisJvm();
         } catch (InvalidJobException e) {
             throw QuorateException.refused(Untrusted.line(e.getMessage()));
         } catch (IOException e) {

@@ -32,8 +32,7 @@ final class PlanningSandbox {
     private PlanningSandbox() {}
 
     /** Empty if this machine makes no such sandbox. None of the job's code has run then. */
-    static Optional<Plan> plan(List<Path> jars, String className, Map<String, String> parameters)
-            throws IOException {
+    static Optional<Plan> plan(List<Path> jars, String className, Map<String, String> parameters) throws IOException {
         List<Path> shown = new ArrayList<>();
         for (Path jar : jars) {
             shown.add(jar.toRealPath());

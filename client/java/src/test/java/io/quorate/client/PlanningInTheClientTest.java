@@ -75,7 +75,10 @@ class PlanningInTheClientTest {
         assertThat(made).doesNotExist();
         assertThat(plan.partitions(64)).containsExactly(64, 8, 1);
         assertThat(plan.partitions(8)).containsExactly(8, 1);
-        assertThat(plan).matches(Plan::mayHaveStripes).matches(Plan::judgesFiles).matches(each -> !each.hasFolders());
+        assertThat(plan)
+                .matches(Plan::mayHaveStripes)
+                .matches(Plan::judgesFiles)
+                .matches(each -> !each.hasFolders());
     }
 
     @Test
@@ -113,7 +116,8 @@ class PlanningInTheClientTest {
                 made.toString());
         builder.environment().put("PATH", made.getParent().toString());
         return String.join(
-                "\n", builder.redirectErrorStream(true).start().inputReader().lines().toList());
+                "\n",
+                builder.redirectErrorStream(true).start().inputReader().lines().toList());
     }
 
     private static void requireASandbox() throws IOException, InterruptedException {

@@ -47,7 +47,11 @@ final class JobRunner {
             throws IOException, JobFailure {
         Blame blame = context.task.blame();
         RawSplits rawSplits = new RawSplits(plan, blame, context.task::onClose);
-        LineReader lines = new LineReader(plan, context.task.workspace().inputBuffer(), blame, hidden -> LineTrial.acceptsAny(plan, context, hidden));
+        LineReader lines = new LineReader(
+                plan,
+                context.task.workspace().inputBuffer(),
+                blame,
+                hidden -> LineTrial.acceptsAny(plan, context, hidden));
         SplitNumber current = new SplitNumber(dataset);
         AdapterRun adapter = new AdapterRun(
                 context,

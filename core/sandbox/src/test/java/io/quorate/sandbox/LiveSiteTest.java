@@ -144,6 +144,7 @@ class LiveSiteTest {
         SERVICE_WITHOUT_AN_OVERLAY(unreached("above/read-only/early"), NO_SERVICE),
         LATE_SERVICE_WITHOUT_AN_OVERLAY(
                 ":", "perl datagram serve /mnt/late", unreached("above/read-only/late"), NO_SERVICE),
+        OPEN_LATE_SERVICE_IS_COVERED(":", "perl datagram serve /mnt/later", "! test -S above/read-only/later", "7"),
         NAME_SERVICE("perl datagram /run/nscd/socket", "7"),
         LATE_NAME_SERVICE(
                 ":",
@@ -402,6 +403,13 @@ class LiveSiteTest {
     @ExpectedToFail(value = "the keeper watches it until it ends", withExceptions = AssertionError.class)
     void aProcessWhoseIgnoredTimerIsOffDoesNotStopInEveryCall() {
         aTaskGivesTheMachinesAnswerOrDoesNotCount(Case.OPEN_NO_STOPS_AFTER_A_TIMER);
+    }
+
+    /** Only the keeper then stands between a task and that socket, and it trusts a call's arguments. */
+    @Test
+    @ExpectedToFail(value = "mounts are made as a sandbox starts", withExceptions = AssertionError.class)
+    void aMountHidesEverySocketOfTheSites() {
+        aTaskGivesTheMachinesAnswerOrDoesNotCount(Case.OPEN_LATE_SERVICE_IS_COVERED);
     }
 
     @Test

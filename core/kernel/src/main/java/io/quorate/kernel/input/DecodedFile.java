@@ -34,8 +34,8 @@ final class DecodedFile extends BlockInputStream {
                     throw new IOException("it is compressed more than " + MAX_LAYERS + " times over");
                 }
                 innermost = next.get();
-                BoundedLayer decoded =
-                        new BoundedLayer(new CompressedMembers(innermost, content, task), outer, file.lengthBytes(), task);
+                BoundedLayer decoded = new BoundedLayer(
+                        new CompressedMembers(innermost, content, task), outer, file.lengthBytes(), task);
                 outer = Optional.of(decoded);
                 content = new BufferedInputStream(decoded);
                 name = innermost.withoutSuffix(name);

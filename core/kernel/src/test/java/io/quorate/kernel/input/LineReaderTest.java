@@ -127,8 +127,8 @@ class LineReaderTest {
         int splitBytes = Math.max(1 + text.length() / 50, nearPowerOfTwo(random, scale));
 
         DatasetFile file = file(text.toString());
-        LineReader reader =
-                new LineReader(PLAN.longestLine(longest), new byte[LineReader.BUFFER_BYTES], new LoneTask(), lines -> false);
+        LineReader reader = new LineReader(
+                PLAN.longestLine(longest), new byte[LineReader.BUFFER_BYTES], new LoneTask(), lines -> false);
         int[] starts = new int[1 + random.nextInt(4)];
         List<String> lines = new ArrayList<>();
         for (long offset = 0; offset < text.length(); offset += splitBytes) {
@@ -176,7 +176,10 @@ class LineReaderTest {
     private static LineReader reader(int longest, boolean raw) {
         Plan plan = PLAN.longestLine(longest);
         return new LineReader(
-                raw ? plan.rawInput() : plan.byteLines(), new byte[LineReader.BUFFER_BYTES], new LoneTask(), lines -> false);
+                raw ? plan.rawInput() : plan.byteLines(),
+                new byte[LineReader.BUFFER_BYTES],
+                new LoneTask(),
+                lines -> false);
     }
 
     private static DatasetFile file(String text) {

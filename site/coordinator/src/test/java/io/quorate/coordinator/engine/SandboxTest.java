@@ -109,17 +109,20 @@ class SandboxTest {
 
     @Test
     void itFindsThatNameWhereverLinuxShowsIt() throws Exception {
-        assertThat(outcomeOfTask("printf mapper > /proc/self/comm; read first < /proc/$$/comm;"
-                        + " printf reducer > /proc/thread-self/comm; read second <> /proc/$$/task/$$/comm;"
-                        + " echo $first $second $(head -1 /proc/$$/status) $(read _ child _ < /proc/self/stat; echo $child)"))
+        assertThat(
+                        outcomeOfTask(
+                                "printf mapper > /proc/self/comm; read first < /proc/$$/comm;"
+                                        + " printf reducer > /proc/thread-self/comm; read second <> /proc/$$/task/$$/comm;"
+                                        + " echo $first $second $(head -1 /proc/$$/status) $(read _ child _ < /proc/self/stat; echo $child)"))
                 .isEqualTo("mapper reducer Name: reducer (reducer): counts");
     }
 
     @Test
     void itCanNameAnotherThreadOfItsProcess() throws Exception {
-        String program = "import ctypes, threading, time; other = threading.Thread(target=time.sleep, args=[60], daemon=True);"
-                + " other.start(); ctypes.CDLL(None).pthread_setname_np(ctypes.c_ulong(other.ident), b\"worker\");"
-                + " print(*(open(f\"/proc/self/task/{each.native_id}/stat\").read().split()[1] for each in threading.enumerate()))";
+        String program =
+                "import ctypes, threading, time; other = threading.Thread(target=time.sleep, args=[60], daemon=True);"
+                        + " other.start(); ctypes.CDLL(None).pthread_setname_np(ctypes.c_ulong(other.ident), b\"worker\");"
+                        + " print(*(open(f\"/proc/self/task/{each.native_id}/stat\").read().split()[1] for each in threading.enumerate()))";
 
         assertThat(outcomeOfTask("/usr/bin/python3 -c '" + program + "'")).isEqualTo("(python3) (worker): counts");
     }
