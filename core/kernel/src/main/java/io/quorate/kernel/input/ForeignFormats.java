@@ -1,6 +1,7 @@
 package io.quorate.kernel.input;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
 import java.util.List;
@@ -65,6 +66,13 @@ final class ForeignFormats {
     private static final Pattern TAR = Pattern.compile(
             "(?!([^,]{0,64},){7}(?<=\\A.{0,104}))(?=.{512})(.{257}ustar|.{100}[0-7 ]{7}\\x00)", Pattern.DOTALL);
 
+    /** In EBCDIC: a space, a comma, a semicolon, a tab and the two ends of a line. */
+    private static final Pattern EBCDIC_SEPARATOR = Pattern.compile("[\\x40\\x6b\\x5e\\x05\\x15\\x25]");
+
+    /** Those, and its letters, digits and usual punctuation. Cyrillic or Chinese has about half of its bytes there. */
+    private static final Pattern USUAL_EBCDIC = Pattern.compile("[\\x81-\\x89\\x91-\\x99\\xa2-\\xa9\\xc1-\\xc9"
+            + "\\xd1-\\xd9\\xe2-\\xe9\\xf0-\\xf9\\x40\\x4b-\\x50\\x5a-\\x61\\x6b-\\x6f\\x7a-\\x7f\\x05\\r\\x15\\x25]");
+
     private ForeignFormats() {}
 
     /** The format's name. A suffix does not count against a file that starts as text. */
@@ -78,9 +86,23 @@ final class ForeignFormats {
                 .filter(signature -> signature.start().matcher(bytes).lookingAt())
                 .map(Signature::label)
                 .findFirst()
+                .or(() -> isMostlyEbcdic(head, bytes) ? Optional.of("EBCDIC") : Optional.empty())
                 .or(() -> suffix.find() && !TextCheck.startsAsText(head)
                         ? Optional.of(suffix.group())
                         : Optional.empty());
+    }
+
+    /** Whether the head would be one line that is no UTF-8, and nine tenths of it are usual in EBCDIC. */
+    private static boolean isMostlyEbcdic(byte[] head, String bytes) {
+        int lineFeed = bytes.indexOf('\n');
+        if (lineFeed >= 0 && lineFeed < head.length - 1) {
+            return false;
+        }
+        String text = new String(head, UTF_8);
+        // The last character may be one that was cut.
+        return text.lastIndexOf('\ufffd', text.length() - 2) >= 0
+                && EBCDIC_SEPARATOR.matcher(bytes).find()
+                && 10 * USUAL_EBCDIC.matcher(bytes).results().count() >= 9L * head.length;
     }
 
     private static boolean hasChecksumOfTar(byte[] head) {
