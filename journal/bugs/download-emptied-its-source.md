@@ -19,7 +19,6 @@ A file that has changed while it was open is judged at its next use, or when the
 **What it costs.** A driver's first read of a writable file waits for a copy of all of it, and needs the room in Quorate's home. That was not timed.
 If another process rewrites a file in place while a driver reads it, that version goes to the trash.
 
-**What is left.** A driver that opens the target first, and then the source, has destroyed the file before the adapter hears of it. That open is now refused, since the process has the empty file open for writing, but the bytes are lost.
-Keeping them needs a copy of every file that a driver might name, or an agent that rewrites the JDK's own classes. Neither was built. Nor is a write seen that begins after the stream was closed.
+**What was left.** A driver that opened the target first, or wrote after the stream was closed, still destroyed the file. [An agent](java-io-destroyed-closed-files.md) now sees those calls.
 
-**Tests.** `DriverFileSystemTest.aDownloadToAJavaFileOfTheSameNameChangesNothing` and those after it. `andItsFileSurvives` is expected to fail.
+**Tests.** `DriverFileSystemTest.aDownloadToAJavaFileOfTheSameNameChangesNothing` and those after it.

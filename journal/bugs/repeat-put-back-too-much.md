@@ -16,7 +16,7 @@ After `delete(current)` and `rename(next, current)`, old parts joined the new on
 
 **What it costs.** Some repeats wait for the user, such as that of a driver which was killed while it filled a folder that it had cleared. Each open and close appends to the log.
 
-**What is left.** A removed folder comes back though a successor with another name lies beside it, such as `state-1` beside `state-2`.
+**What was left.** A removed folder came back though a successor with another name lay beside it. [A later fix](repeat-counted-files-and-their-successors.md) has replaced the last two rules.
 
 **Tests.** In `DriverFileSystemTest`: `aRepeatLeavesAFileThatWasOnlyReadAsTheUserHasLeftIt`, `aRepeatIsRefusedWhileAFileThatWasOpenIsCutShortOrMissing`,
-`oldFilesDoNotJoinThoseThatTookTheirPlace` and `norThoseThatTheUserHasPutThere`. `norDoesAnOldFolderJoinItsSuccessor` is expected to fail. Also `SessionTest.aRepeatRunsThoughAnOutputWasHalfReplaced`.
+`oldFilesDoNotJoinThoseThatTookTheirPlace` and `norThoseThatTheUserHasPutThere`. Also `SessionTest.aRepeatRunsThoughAnOutputWasHalfReplaced`.

@@ -5,6 +5,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import io.quorate.client.QuorateException;
 import io.quorate.client.WithheldReceipts;
 import io.quorate.hadoop.launch.Backend;
+import io.quorate.hadoop.launch.FileCalls;
 import io.quorate.hadoop.launch.Launcher;
 import io.quorate.hadoop.launch.Program;
 import io.quorate.hadoop.launch.Step;
@@ -75,6 +76,10 @@ abstract class DriverRun implements Backend {
                 Runtime.getRuntime().halt(exitCode());
             }
         }));
+        if (!FileCalls.areSeen()) {
+            warn("Java was started without the agent that the quorate script gives it, so nothing keeps the files"
+                    + " that the driver overwrites with java.io");
+        }
         PrintStream before = System.out;
         System.setOut(terminal.json() ? terminal.err() : terminal.out());
         try {
@@ -162,6 +167,16 @@ abstract class DriverRun implements Backend {
     @Override
     public final void refuse(String reason) {
         note(QuorateException.refused(reason));
+    }
+
+    @Override
+    public final boolean hasFailed() {
+        return problem.isPresent();
+    }
+
+    @Override
+    public final void warn(String text) {
+        terminal.warn(text);
     }
 
     @Override

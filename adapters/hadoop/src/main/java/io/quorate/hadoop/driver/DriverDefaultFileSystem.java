@@ -7,7 +7,6 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
-import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.DelegateToFileSystem;
 import org.apache.hadoop.fs.FSDataInputStream;
@@ -102,7 +101,11 @@ public final class DriverDefaultFileSystem extends QuorateFileSystem {
     @Override
     public FileStatus[] listStatus(Path path) throws IOException {
         FileStatus[] files = at(path, FileSystem::listStatus);
-        return Stream.of(files).map(file -> shown(file, path)).toArray(FileStatus[]::new);
+        FileStatus[] shown = new FileStatus[files.length];
+        for (int index = 0; index < files.length; index++) {
+            shown[index] = shown(files[index], path);
+        }
+        return shown;
     }
 
     @Override
@@ -120,6 +123,9 @@ public final class DriverDefaultFileSystem extends QuorateFileSystem {
             long blockSize,
             Progressable progress)
             throws IOException {
+        if (overwrite) {
+            willReplace(path, false);
+        }
         return at(
                 path,
                 (files, file) ->
@@ -205,7 +211,17 @@ public final class DriverDefaultFileSystem extends QuorateFileSystem {
     /** A driver that clears the place of its output {@code quorate:/data} must not lose the folder {@code /data}. */
     @Override
     public boolean delete(Path path, boolean recursive) throws IOException {
-        return !Namespace.mayNameADataset(path) && at(path, (files, file) -> files.delete(file, recursive));
+        if (Namespace.mayNameADataset(path)) {
+            return false;
+        }
+        willReplace(path, recursive);
+        return at(path, (files, file) -> files.delete(file, recursive));
+    }
+
+    private void willReplace(Path path, boolean evenAFolder) throws IOException {
+        if (!isInDataset(path) && (evenAFolder || !Files.isDirectory(onDisk(path)))) {
+            Session.current().disk.willReplace(onDisk(path));
+        }
     }
 
     @Override
@@ -247,10 +263,11 @@ public final class DriverDefaultFileSystem extends QuorateFileSystem {
     }
 
     /** Hadoop starts a process to learn a local file's owner and mode, so those are asked for only on demand. */
-    private FileStatus shown(FileStatus file, Path asked) {
+    private FileStatus shown(FileStatus file, Path asked) throws IOException {
         Path path = withScheme(makeQualified(asked).toUri().getScheme(), file.getPath());
+        long lengthBytes = Session.current().disk.originalLength(onDisk(path)).orElse(file.getLen());
         return new FileStatus(
-                file.getLen(), file.isDirectory(), 1, file.getBlockSize(), file.getModificationTime(), path) {
+                lengthBytes, file.isDirectory(), 1, file.getBlockSize(), file.getModificationTime(), path) {
             private static final long serialVersionUID = 1;
 
             @Override

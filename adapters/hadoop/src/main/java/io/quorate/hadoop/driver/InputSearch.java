@@ -56,6 +56,9 @@ final class InputSearch {
     /** The input paths as the driver has named them, made absolute. */
     private final List<java.nio.file.Path> patterns = new ArrayList<>();
 
+    /** Those of the default file system. */
+    private final List<java.nio.file.Path> defaultPatterns = new ArrayList<>();
+
     /**
      * @param settings those that tasks get, to which the input format may add
      * @param upload the name of the dataset that local files become
@@ -86,6 +89,12 @@ final class InputSearch {
                 .distinct()
                 .toList();
         session.disk.jobReads(patterns, paths());
+        session.disk.requireNoOriginalMissing(defaultPatterns);
+        for (Found file : found) {
+            if (Namespace.hasScheme(file.path())) {
+                session.disk.requireOriginal(localPath(file));
+            }
+        }
         found.forEach(file -> placeOf(file).ifPresent(place -> stored.put(file, place)));
         List<String> datasets = stored.values().stream()
                 .map(DatasetFileSystem.Place::dataset)
@@ -180,6 +189,9 @@ final class InputSearch {
             }
             located[index] = path.getFileSystem(job).makeQualified(path);
             patterns.add(java.nio.file.Path.of(located[index].toUri().getPath()));
+            if (Namespace.hasScheme(located[index])) {
+                defaultPatterns.add(patterns.get(patterns.size() - 1));
+            }
         }
         refuseAmbiguous(located);
         return located;

@@ -55,7 +55,7 @@ final class Overwrite extends OutputStream {
                 return;
             }
             if (Files.mismatch(draft, file) < 0) {
-                disk.reads(side, file);
+                disk.rewroteAlike(side, file);
             } else {
                 replace();
             }

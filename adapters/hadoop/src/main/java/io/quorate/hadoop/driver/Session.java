@@ -2,6 +2,7 @@ package io.quorate.hadoop.driver;
 
 import io.quorate.hadoop.driver.SharedDisk.Side;
 import io.quorate.hadoop.launch.Backend;
+import io.quorate.hadoop.launch.FileCalls;
 import io.quorate.hadoop.launch.Program;
 import io.quorate.hadoop.launch.Step;
 import io.quorate.hadoop.task.Description;
@@ -42,7 +43,6 @@ public final class Session {
     final Namespace namespace = new Namespace(name -> filesOf(name).isPresent());
     final SharedDisk disk;
     private final Backend backend;
-    private final UndoLog log;
     private final Map<String, NavigableMap<String, Long>> datasets = new ConcurrentHashMap<>();
     private final Map<Path, Integer> stepsByOutput = new HashMap<>();
     private final Set<String> datasetsOfMaps = ConcurrentHashMap.newKeySet();
@@ -63,11 +63,27 @@ public final class Session {
         // Only a repeat undoes a run. A command with another ID may have been given other files in the same folder.
         String command = List.of(backend.nameOfUpload(1), ShownPaths.HERE, program.arguments())
                 .toString();
-        log = new UndoLog(program.trash().resolveSibling(".quorate-undo-" + MD5Hash.digest(command)));
+        UndoLog log = new UndoLog(program.trash().resolveSibling(".quorate-undo-" + MD5Hash.digest(command)));
         Trash trash = new Trash(program.trash(), log);
         Function<String, IOException> refusal = reason -> refuseInput(new IOException(reason));
-        new Undo(log, trash, refusal).run();
-        disk = new SharedDisk(trash, refusal);
+        Path marks = program.trash().resolveSibling(".quorate-local");
+        String jar = program.userJars().stream().limit(1).toList().toString();
+        Originals originals = new Originals(
+                trash, file -> marks.resolve(MD5Hash.digest(jar + file).toString()));
+        for (UndoLog.Entry entry : new Undo(log, trash, refusal).run()) {
+            if (entry.kind() == UndoLog.Kind.KEPT) {
+                originals.inherit(entry.path(), entry.place());
+                continue;
+            }
+            if (!trash.hasInherited()) {
+                backend.warn("what an earlier run of this command has removed stays away, as on a cluster, unless the"
+                        + " driver copies it from the other file system. It is kept in the trash, such as "
+                        + entry.place());
+            }
+            trash.inherit(entry.side(), entry.path(), entry.place());
+        }
+        disk = new SharedDisk(trash, originals, refusal);
+        FileCalls.listen(new JavaIoWatch(program, disk, refusal));
     }
 
     /** The launcher calls this, once for each class loader. */
@@ -91,11 +107,7 @@ public final class Session {
             return;
         }
         owed.tailMap(resumedAt).values().stream().findFirst().ifPresent(backend::giveUp);
-        try {
-            disk.settle(ShownPaths.HERE.getRoot());
-        } finally {
-            log.discard();
-        }
+        disk.end(backend.hasFailed());
     }
 
     /** Whether this thread works for an input format, which may look into every file of a large input. */

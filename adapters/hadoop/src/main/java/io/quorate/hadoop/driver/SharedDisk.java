@@ -1,5 +1,6 @@
 package io.quorate.hadoop.driver;
 
+import io.quorate.hadoop.launch.FileCalls;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -13,9 +14,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.GlobPattern;
@@ -26,7 +29,10 @@ import org.apache.hadoop.fs.GlobPattern;
  *
  * <p>A file belongs to the file systems through which the driver has read or written it. Neither may destroy a file
  * that belongs to the other. Any other file that this run of the driver has not made goes to the
- * {@link Trash}, and comes back if the other file system looks for it. Thread-safe.
+ * {@link Trash}, and comes back if the other file system looks for it.
+ *
+ * <p>{@code java.io} is a way to the local file system too. It may change any file, but the {@link Originals} are kept, and the
+ * default file system is refused if it then wants one of those. Thread-safe.
  */
 final class SharedDisk {
     /** The file system through which the driver makes a call. */
@@ -47,6 +53,7 @@ final class SharedDisk {
 
     private final Trash trash;
     private final Snapshots snapshots;
+    private final Originals originals;
     private final Function<String, IOException> refusal;
     private final Map<Path, Set<Side>> owners = new HashMap<>();
     private final Set<Path> madeFiles = new HashSet<>();
@@ -55,7 +62,8 @@ final class SharedDisk {
     /** The files with records that the driver's jobs have written and it has not removed, and when each was written. */
     private final Map<Path, FileTime> parts = new TreeMap<>();
 
-    SharedDisk(Trash trash, Function<String, IOException> refusal) {
+    SharedDisk(Trash trash, Originals originals, Function<String, IOException> refusal) {
+        this.originals = originals;
         this.trash = trash;
         this.snapshots = new Snapshots(trash);
         this.refusal = refusal;
@@ -64,6 +72,132 @@ final class SharedDisk {
     synchronized void reads(Side side, Path file) throws IOException {
         owners.computeIfAbsent(canonical(file), unused -> EnumSet.noneOf(Side.class))
                 .add(side);
+    }
+
+    synchronized void rewroteAlike(Side side, Path file) throws IOException {
+        reads(side, file);
+        if (side == Side.DEFAULT) {
+            originals.uploaded(file);
+        }
+    }
+
+    /** Call before the default file system reads, changes or renames what is at or under the path. */
+    synchronized void requireOriginal(Path path) throws IOException {
+        originals.markIfLocal(canonical(path));
+        refuseIfDiffering(canonical(path), file -> true);
+    }
+
+    /** Call before a job reads these input paths from the default file system. */
+    synchronized void requireNoOriginalMissing(Collection<Path> patterns) throws IOException {
+        for (Path file : originals.differing(ShownPaths.HERE.getRoot(), file -> !Files.exists(file))) {
+            if (!file.getFileName().toString().matches("(?s)[_.].*") && isCovered(file, patterns)) {
+                refuseIfDiffering(file.getParent(), each -> !Files.exists(each));
+            }
+        }
+    }
+
+    private void refuseIfDiffering(Path path, Predicate<Path> isWanted) throws IOException {
+        List<Path> files = originals.differing(path, isWanted);
+        for (Path file : files) {
+            boolean unused = originals.putBack(file);
+        }
+        if (!files.isEmpty()) {
+            throw refusal.apply("the driver has changed " + files.get(0) + " with java.io, and then uses it through the"
+                    + " default file system, where a cluster would still have the old file. Both are this machine's disk,"
+                    + " so give the two different paths, or name the local file with file:");
+        }
+    }
+
+    /** The length that a cluster's HDFS would tell, if {@code java.io} has changed the file. */
+    synchronized Optional<Long> originalLength(Path file) throws IOException {
+        return originals.isEmpty() ? Optional.empty() : originals.lengthOf(canonical(file));
+    }
+
+    /** Call before the default file system deletes or overwrites the path, which Hadoop begins with a look at it. */
+    synchronized void willReplace(Path path) throws IOException {
+        if (!originals.isEmpty()) {
+            originals.replaced(entry(path));
+        }
+    }
+
+    synchronized void javaChanges(FileCalls.Call call) throws IOException {
+        switch (call.action()) {
+            case DELETE -> javaRemoves(entry(call.path()));
+            case RENAME -> javaRenames(entry(call.path()), entry(call.target().orElseThrow()));
+            default -> javaWrites(call.action(), canonical(call.path()));
+        }
+    }
+
+    private void javaWrites(FileCalls.Action action, Path file) throws IOException {
+        if (!Files.exists(file)) {
+            originals.madeLocally(file);
+        } else if (action == FileCalls.Action.CREATE || !Files.isRegularFile(file) || !Files.isWritable(file)) {
+            return;
+        } else if (action == FileCalls.Action.APPEND) {
+            originals.remember(file);
+        } else {
+            originals.keep(file, true);
+        }
+        // No later call may take the new bytes for the default file system's own, and delete them for good.
+        madeFiles.remove(file);
+        trash.expect(UndoLog.Kind.ADDED, file);
+    }
+
+    private void javaRemoves(Path file) throws IOException {
+        originals.keep(file, false);
+        madeFiles.remove(file);
+    }
+
+    private void javaRenames(Path from, Path to) throws IOException {
+        List<Path> files = filesUnder(from);
+        if (from.equals(to) || files.isEmpty()) {
+            return;
+        }
+        javaRemoves(to);
+        if (files.stream()
+                .allMatch(file -> madeFiles.contains(file) && ownersOf(file).equals(Set.of(Side.DEFAULT)))) {
+            // A cluster's local disk would have none of these, so the driver takes the two file systems for one.
+            originals.forget(to);
+        }
+        for (Path file : files) {
+            originals.renames(file, to.resolve(from.relativize(file)));
+        }
+        trash.expect(UndoLog.Kind.ADDED, to);
+    }
+
+    /** Takes no lock. */
+    boolean hasInherited() {
+        return trash.hasInherited();
+    }
+
+    /** @param opens whether a folder is listed */
+    synchronized void javaReads(Path path, boolean opens) throws IOException {
+        if (opens || !Files.isDirectory(path)) {
+            refuseIfInherited(Side.LOCAL, canonical(path));
+        }
+    }
+
+    /** The file would be on that side of a cluster, unless it was only ever on the other. Putting it back would decide that. */
+    private void refuseIfInherited(Side side, Path path) throws IOException {
+        Optional<String> doubt = trash.doubtAbout(side.other(), path, file -> isGapIn(path, file));
+        if (doubt.isPresent()) {
+            throw refusal.apply(doubt.get());
+        }
+    }
+
+    /** Whether a look at the path, or a listing of it, misses something because the file has gone. */
+    private static boolean isGapIn(Path path, Path file) {
+        return !Files.exists(file.equals(path) ? file : path.resolve(file.getName(path.getNameCount())));
+    }
+
+    /** @param hasFailed whether the command may be repeated to finish its work */
+    synchronized void end(boolean hasFailed) throws IOException {
+        try {
+            settle(ShownPaths.HERE.getRoot());
+        } finally {
+            originals.dropUnneeded();
+            trash.end(hasFailed);
+        }
     }
 
     interface Opener {
@@ -127,8 +261,17 @@ final class SharedDisk {
 
     synchronized void creates(Side side, Path file) throws IOException {
         trash.expect(UndoLog.Kind.ADDED, canonical(file));
-        owners.put(canonical(file), EnumSet.of(side));
-        madeFiles.add(canonical(file));
+        made(side, canonical(file));
+    }
+
+    private void made(Side side, Path file) throws IOException {
+        owners.put(file, EnumSet.of(side));
+        madeFiles.add(file);
+        if (side == Side.LOCAL) {
+            originals.madeLocally(file);
+        } else {
+            originals.uploaded(file);
+        }
     }
 
     synchronized void makesFolder(Side side, Path folder) throws IOException {
@@ -141,9 +284,13 @@ final class SharedDisk {
     synchronized void jobWrote(Side side, Path folder) throws IOException {
         trash.deleteOutput(side, canonical(folder));
         Path written = canonical(folder);
+        originals.replacedByOutput(written);
+        if (side == Side.DEFAULT) {
+            originals.replaced(written);
+        }
         parts.keySet().removeIf(part -> part.startsWith(written));
         for (Path file : filesUnder(written)) {
-            creates(side, file);
+            made(side, file);
             if (file.getFileName().toString().startsWith("part-") && Files.size(file) > 0) {
                 parts.put(file, Files.getLastModifiedTime(file));
             }
@@ -198,12 +345,19 @@ final class SharedDisk {
         if (trash.holds(side.other()) && !Files.isDirectory(path)) {
             refuseIfRemoved(side, canonical(path));
         }
+        if (side == Side.DEFAULT && !originals.isEmpty() && !Files.exists(path)) {
+            // Many a driver clears the place of its output with java.io.
+            refuseIfDiffering(canonical(path), file -> !originals.isEarlierOutput(file));
+        }
     }
 
     /** Also refuses Hadoop's copy of a folder onto itself, which has just made a namesake inside it and would never end. */
     synchronized void lists(Side side, Path path) throws IOException {
         Path folder = canonical(path);
         refuseIfRemoved(side, folder);
+        if (side == Side.DEFAULT && !Session.isSubmitting()) {
+            refuseIfDiffering(folder, file -> isGapIn(folder, file));
+        }
         Path namesake = folder.resolve(folder.toFile().getName());
         if (madeFolders.remove(namesake, side.other()) && namesake.toFile().delete()) {
             throw conflict("copying into", side.other(), folder);
@@ -218,7 +372,8 @@ final class SharedDisk {
     }
 
     private void refuseIfRemoved(Side side, Path path) throws IOException {
-        if (trash.restore(side.other(), path)) {
+        refuseIfInherited(side, path);
+        if (trash.restore(side.other(), path, false)) {
             throw conflict("deleting or overwriting", side.other(), path);
         }
     }
@@ -239,10 +394,20 @@ final class SharedDisk {
             return false;
         }
         // A driver often clears the target first.
-        if (!trash.restore(to, from) && !Files.exists(from)) {
+        boolean wasCleared = trash.restore(to, from, true);
+        if (to == Side.LOCAL) {
+            for (Path file : originals.differing(from, file -> true)) {
+                wasCleared |= originals.putBack(file);
+            }
+            refuseIfDiffering(from, file -> true);
+        }
+        if (!wasCleared && !Files.exists(from)) {
             return false;
         }
         for (Path file : filesUnder(from)) {
+            if (to == Side.DEFAULT) {
+                originals.uploaded(file);
+            }
             owners.put(file, moves ? EnumSet.of(to) : EnumSet.allOf(Side.class));
         }
         return true;
@@ -258,6 +423,7 @@ final class SharedDisk {
                 older.add(file);
             }
         }
+        trash.removesAgain(side, entry(path));
         trash.put(side, entry(path), older);
     }
 
@@ -265,6 +431,10 @@ final class SharedDisk {
     synchronized void changes(Side side, Path file) throws IOException {
         settle(canonical(file));
         requireNotOfOther("changing", side, canonical(file));
+        if (side == Side.DEFAULT) {
+            requireOriginal(file);
+        }
+        trash.expect(UndoLog.Kind.ADDED, canonical(file));
     }
 
     interface Rename {
@@ -275,6 +445,9 @@ final class SharedDisk {
     synchronized boolean renames(Side side, Path source, Path target, Rename rename) throws IOException {
         Path from = entry(source);
         Path to = entry(target);
+        if (side == Side.DEFAULT) {
+            refuseIfDiffering(from, file -> true);
+        }
         List<Path> files = ownFiles("renaming", side, from);
         if (!from.equals(to) && Files.isRegularFile(from) && Files.isRegularFile(to)) {
             removes(side, to);
@@ -283,12 +456,17 @@ final class SharedDisk {
         if (!rename.run()) {
             return false;
         }
+        if (side == Side.DEFAULT) {
+            originals.forget(to);
+        }
         for (Path file : files) {
             Set<Side> sides = owners.remove(file);
             Path moved = to.resolve(from.relativize(file));
             owners.compute(moved, (unused, earlier) -> sides);
             if (madeFiles.remove(file)) {
-                madeFiles.add(moved);
+                made(side, moved);
+            } else {
+                originals.cameFromElsewhere(moved);
             }
             FileTime written = parts.remove(file);
             parts.compute(to.resolve(from.relativize(file)), (unused, earlier) -> written);

@@ -1,6 +1,8 @@
 package io.quorate.hadoop.driver;
 
 import io.quorate.hadoop.driver.SharedDisk.Side;
+import io.quorate.hadoop.driver.UndoLog.Entry;
+import io.quorate.hadoop.driver.UndoLog.Kind;
 import io.quorate.hadoop.launch.Program;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -9,10 +11,15 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /** Keeps the files that a driver has removed and that a cluster might have kept, each under its whole path. Not thread-safe. */
 final class Trash {
@@ -23,7 +30,14 @@ final class Trash {
     private final Map<Side, NavigableMap<String, Path>> kept =
             Map.of(Side.LOCAL, new TreeMap<>(), Side.DEFAULT, new TreeMap<>());
 
+    /** Those among them that an earlier run has removed, and this one has not come to yet. Any thread may read it. */
+    private final Set<String> inherited = ConcurrentHashMap.newKeySet();
+
+    /** Most runs remove nothing, so these wait for the first removal before they go to the log. */
+    private final Set<Entry> additions = new LinkedHashSet<>();
+
     private boolean hasRemovals;
+    private boolean hasEnded;
 
     /** @param folder is made when it is first needed */
     Trash(Path folder, UndoLog log) {
@@ -37,25 +51,104 @@ final class Trash {
             return;
         }
         makeFolder();
-        log.note(UndoLog.Kind.REMOVED, removed);
+        for (Entry addition : additions) {
+            note(addition);
+        }
+        additions.clear();
+        note(new Entry(Kind.REMOVED, removed));
         hasRemovals = true;
         for (Path file : files) {
             Path place = placeFor(file);
-            log.note(UndoLog.Kind.MOVED, file, place);
+            note(new Entry(Kind.MOVED, side, file, place));
             kept.get(side).putIfAbsent(file.toString(), Files.move(file, place));
         }
     }
 
     /** Call before something comes to the path, where it may take the place of what was removed. */
-    void expect(UndoLog.Kind kind, Path path) throws IOException {
+    void expect(Kind kind, Path path) throws IOException {
         if (hasRemovals) {
-            log.note(kind, path);
+            note(new Entry(kind, path));
+        } else {
+            additions.add(new Entry(kind, path));
+        }
+    }
+
+    /** Takes over what a run that was broken off has removed. */
+    void inherit(Side side, Path file, Path place) {
+        kept.get(side).put(file.toString(), place);
+        inherited.add(file.toString());
+    }
+
+    boolean hasInherited() {
+        return !inherited.isEmpty();
+    }
+
+    /** This run removes the path too, so it is where the earlier one was. */
+    void removesAgain(Side side, Path path) {
+        keptUnder(side, path).forEach(inherited::remove);
+    }
+
+    /** Says what the user must do, if an earlier run has removed such a file at or under the path through this side. */
+    Optional<String> doubtAbout(Side side, Path path, Predicate<Path> isWanted) {
+        return keptUnder(side, path).stream()
+                .filter(name -> inherited.contains(name) && isWanted.test(Path.of(name)))
+                .findFirst()
+                .map(name -> log.advice(
+                        "removed " + name + " through one file system, and the driver looks for it through the other",
+                        kept.get(side).get(name)));
+    }
+
+    /**
+     * Returns the place of a copy of the file.
+     *
+     * @param mayLink whether nothing is going to be written to the file
+     */
+    Path keep(Path file, boolean mayLink) throws IOException {
+        Path place = placeFor(file);
+        if (!mayLink || !link(place, file)) {
+            Files.copy(file, place, StandardCopyOption.COPY_ATTRIBUTES);
+        }
+        note(new Entry(Kind.KEPT, file, place));
+        return place;
+    }
+
+    private static boolean link(Path place, Path file) {
+        try {
+            Files.createLink(place, file);
+            return true;
+        } catch (IOException anotherDiskOrOwner) {
+            return false;
+        }
+    }
+
+    /** No repeat needs what {@link #keep} has put there. */
+    void release(Path file, Path place, boolean deletes) throws IOException {
+        note(new Entry(Kind.RELEASED, file, place));
+        if (deletes) {
+            Files.deleteIfExists(place);
+        }
+    }
+
+    /** @param hasFailed whether the command may be repeated to finish its work */
+    void end(boolean hasFailed) throws IOException {
+        if (!hasFailed) {
+            log.replaceBy(List.of());
+        } else if (Files.exists(log.log())) {
+            note(new Entry(Kind.ENDED, folder));
+        }
+        hasEnded = true;
+    }
+
+    /** The driver's shutdown hooks may go on after its end. */
+    private void note(Entry entry) throws IOException {
+        if (!hasEnded) {
+            log.note(entry);
         }
     }
 
     /** Notes whether the driver is reading the copy. */
     void setOpen(Path file, Path copy, boolean isOpen) throws IOException {
-        log.note(isOpen ? UndoLog.Kind.OPENED : UndoLog.Kind.CLOSED, file, copy);
+        note(new Entry(isOpen ? Kind.OPENED : Kind.CLOSED, file, copy));
     }
 
     boolean holds(Side side) {
@@ -63,10 +156,11 @@ final class Trash {
     }
 
     /** Puts back what this side has removed at or under the path, and says whether there was anything. */
-    boolean restore(Side side, Path path) throws IOException {
+    boolean restore(Side side, Path path, boolean evenInherited) throws IOException {
         List<String> names = keptUnder(side, path);
+        names.removeIf(name -> !evenInherited && inherited.contains(name));
         for (String name : names) {
-            putBack(kept.get(side).remove(name), Path.of(name));
+            putBack(take(side, name), Path.of(name));
         }
         return !names.isEmpty();
     }
@@ -97,7 +191,7 @@ final class Trash {
     void deleteOutput(Side side, Path output) throws IOException {
         for (String name : keptUnder(side, output)) {
             if (isOfAnOutput(output.relativize(Path.of(name)))) {
-                Files.delete(kept.get(side).remove(name));
+                Files.delete(take(side, name));
             }
         }
     }
@@ -108,17 +202,37 @@ final class Trash {
 
     /** What this side has removed at or under the path stays here, and is never put back. */
     void forget(Side side, Path path) {
-        keptUnder(side, path).forEach(kept.get(side)::remove);
+        keptUnder(side, path).forEach(name -> take(side, name));
+    }
+
+    private Path take(Side side, String name) {
+        inherited.remove(name);
+        return kept.get(side).remove(name);
     }
 
     private List<String> keptUnder(Side side, Path path) {
+        return namesUnder(kept.get(side), path);
+    }
+
+    /** The keys that are paths at or under this one. */
+    static List<String> namesUnder(NavigableMap<String, ?> files, Path path) {
+        String start = path.getNameCount() == 0 ? "" : path.toString();
         // The character 0 follows the slash.
         List<String> names =
-                new ArrayList<>(kept.get(side).subMap(path + "/", path + "0").keySet());
-        if (kept.get(side).containsKey(path.toString())) {
-            names.add(path.toString());
+                new ArrayList<>(files.subMap(start + "/", start + "0").keySet());
+        if (files.containsKey(start)) {
+            names.add(start);
         }
         return names;
+    }
+
+    /** Whether the file has all the bytes of the other at its start. */
+    static boolean startsWith(Path file, Path start) throws IOException {
+        if (!Files.isRegularFile(file) || !Files.isRegularFile(start)) {
+            return false;
+        }
+        long mismatch = Files.mismatch(file, start);
+        return mismatch < 0 || mismatch == Files.size(start);
     }
 
     private void makeFolder() throws IOException {

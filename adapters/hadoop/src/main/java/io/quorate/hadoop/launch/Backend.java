@@ -43,6 +43,13 @@ public interface Backend {
     /** Notes that the job conflicts under every number. */
     default void giveUp(Conflict conflict) {}
 
+    /** Whether anything has gone wrong so far. */
+    default boolean hasFailed() {
+        return false;
+    }
+
+    default void warn(String text) {}
+
     /** Throws, for a job that cannot be submitted. */
     void refuse(String reason);
 

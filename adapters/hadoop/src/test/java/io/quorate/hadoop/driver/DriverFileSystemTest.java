@@ -34,12 +34,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
+/** The calls of {@code java.io} here are not the driver's. They stand for another process's, or a native library's. */
 class DriverFileSystemTest implements Backend {
     private final List<String> refusals = new ArrayList<>();
 
     @TempDir
     Path folder;
 
+    private String id = "input";
     private Closeable end;
     private Path input;
     private FileSystem local;
@@ -53,6 +55,7 @@ class DriverFileSystemTest implements Backend {
     }
 
     private void runTheCommand() throws IOException {
+        refusals.clear();
         Session.open(
                 new Program(
                         folder, List.of(), List.of(), List.of(), OptionalLong.empty(), folder, folder.resolve("trash")),
@@ -289,24 +292,6 @@ class DriverFileSystemTest implements Backend {
     }
 
     @Test
-    @ExpectedToFail(value = "the JDK truncates it before Hadoop is told of it", withExceptions = AssertionError.class)
-    void andItsFileSurvives() throws IOException {
-        aDownloadWhoseTargetIsOpenedFirstIsRefused();
-        assertInputIsUntouched();
-    }
-
-    /** A cluster has two files of that name. */
-    @Test
-    @ExpectedToFail(value = "the adapter does not see that write", withExceptions = AssertionError.class)
-    void aJavaFileDoesNotOverwriteAClosedFileOfTheDefaultFileSystem() throws IOException {
-        write(cluster, "total", "700");
-        Files.writeString(folder.resolve("total"), "100");
-        try (InputStream in = cluster.open(at("total"))) {
-            assertThat(in).hasContent("700");
-        }
-    }
-
-    @Test
     void theRepeatOfAKilledDriverFindsTheFilesThatItHadCleared() throws IOException {
         cluster.delete(at("in"), true);
         runTheCommand();
@@ -357,10 +342,9 @@ class DriverFileSystemTest implements Backend {
         write(cluster, "next/new", "1");
         cluster.delete(at(old), true);
         assertThat(cluster.rename(at(from), at(to))).isTrue();
-        assertRepeatIsRefused();
-        Files.delete(inTrash(input));
         runTheCommand();
         assertThat(input.getParent().toFile().list()).containsExactly("new");
+        assertThat(inTrash(input)).hasContent("700");
     }
 
     @Test
@@ -372,12 +356,68 @@ class DriverFileSystemTest implements Backend {
     }
 
     @Test
-    @ExpectedToFail(value = "nothing tells a successor from any other folder", withExceptions = AssertionError.class)
     void norDoesAnOldFolderJoinItsSuccessor() throws IOException {
         write(cluster, "next/amounts", "1");
         cluster.delete(at("in"), true);
         cluster.rename(at("next"), at("in-2"));
-        assertRepeatIsRefused();
+        runTheCommand();
+        assertThat(cluster.globStatus(at("in*/*"))).hasSize(1);
+        assertThat(inTrash(input)).hasContent("700");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"create", "append", "move"})
+    void norDoFilesJoinTheOneThatTheyWereWrittenToBefore(String how) throws IOException {
+        Files.writeString(folder.resolve("ledger"), "");
+        switch (how) {
+            case "create" -> write(cluster, "in/merged", "700");
+            case "append" -> Session.current().disk.changes(SharedDisk.Side.DEFAULT, folder.resolve("ledger"));
+            default -> cluster.moveFromLocalFile(at("in/amounts"), at("entry"));
+        }
+        cluster.delete(at("in/amounts").suffix(how.equals("move") ? "-none" : ""), false);
+        for (int repeat = 0; repeat < 2; repeat++) {
+            runTheCommand();
+            assertThat(input).doesNotExist();
+        }
+        assertThat(inTrash(input)).hasContent("700");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void aRepeatCanUploadWhatTheDriverHadCleared(boolean hasWritten, boolean hasEnded) throws IOException {
+        cluster.delete(at("in"), true);
+        if (hasWritten) {
+            write(cluster, "settings", "1");
+        }
+        if (hasEnded) {
+            refuse("the job has not ended yet");
+            end.close();
+        }
+        runTheCommand();
+        runTheCommand();
+        cluster.delete(at("in"), true);
+        cluster.copyFromLocalFile(at("in"), at("in"));
+        assertInputIsUntouched();
+    }
+
+    @Test
+    void aRepeatThatMissesSuchAFileOnTheOtherFileSystemIsRefused() throws IOException {
+        write(cluster, "settings", "1");
+        cluster.delete(at("in/amounts"), false);
+        runTheCommand();
+        assertThat(local.listStatus(at("."))).isNotEmpty();
+        assertThatIOException().isThrownBy(() -> local.listStatus(at("in")));
+        assertThat(refusals).singleElement().asString().contains(inTrash(input).toString());
+        assertThat(input).doesNotExist();
+    }
+
+    @Test
+    @ExpectedToFail(value = "only a repeat looks into the trash", withExceptions = AssertionError.class)
+    void aCommandWithAnotherIdFindsWhatAKilledDriverHadCleared() throws IOException {
+        cluster.delete(at("in"), true);
+        id = "another";
+        runTheCommand();
+        assertInputIsUntouched();
     }
 
     @Test
@@ -434,7 +474,7 @@ class DriverFileSystemTest implements Backend {
 
     @Override
     public String nameOfUpload(int step) {
-        return "input";
+        return id;
     }
 
     @Override
@@ -450,6 +490,11 @@ class DriverFileSystemTest implements Backend {
     @Override
     public void refuse(String reason) {
         refusals.add(reason);
+    }
+
+    @Override
+    public boolean hasFailed() {
+        return !refusals.isEmpty();
     }
 
     @Override

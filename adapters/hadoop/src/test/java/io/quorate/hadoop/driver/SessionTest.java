@@ -111,6 +111,20 @@ class SessionTest implements Backend {
     }
 
     @Test
+    void aRepeatCanUploadAnEarlierOutputThatWasClearedBesideItsOwn() throws IOException {
+        Path part = Files.createDirectories(folder.resolve("work/opening")).resolve("part-r-00000");
+        Files.writeString(part, "600");
+        FileSystem cluster = FileSystem.newInstance(new JobConf());
+        cluster.delete(at("work"), true);
+        Session.current().disk.jobWillWrite(folder.resolve("work/mid"));
+        Files.writeString(Files.createDirectories(folder.resolve("work/mid")).resolve("part-r-00000"), "100");
+        runTheCommand();
+        cluster.delete(at("work"), true);
+        cluster.copyFromLocalFile(at("work/opening"), at("work/opening"));
+        assertThat(part).hasContent("600");
+    }
+
+    @Test
     void aThreadThatIsMadeDuringASubmitDoesNotSubmitForEver() throws IOException {
         ExecutorService pool = Executors.newSingleThreadExecutor();
         Supplier<Boolean> isSubmitting =

@@ -1,0 +1,217 @@
+package io.quorate.hadoop.driver;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * The files as they were before the driver's {@code java.io} changed them, which is how a cluster's HDFS would still have them.
+ * Their bytes lie in the {@link Trash}. Not thread-safe.
+ */
+final class Originals {
+    /**
+     * @param copy is empty if no byte was in danger, as in a rename or an append
+     * @param isOfThisRun whether this run has written those bytes
+     */
+    private record Original(Path file, Optional<Path> copy, long lengthBytes, boolean isOfThisRun) {
+        boolean isIntact() throws IOException {
+            return Files.isRegularFile(file)
+                    && Files.size(file) == lengthBytes
+                    && (copy.isEmpty() || Files.mismatch(file, copy.get()) < 0);
+        }
+    }
+
+    private final Trash trash;
+    private final Function<Path, Path> marks;
+    private final NavigableMap<String, Original> originals = new TreeMap<>();
+
+    /** The files that this run has made locally and not uploaded. A cluster would have no second file of their name. */
+    private final Set<Path> onlyLocal = new HashSet<>();
+
+    private final Set<Path> written = new HashSet<>();
+
+    /**
+     * @param marks gives the file whose presence says that this driver has made a local file and then taken it for one of the
+     *     default file system. A driver that was written for Hadoop's local runner does that in every run
+     */
+    Originals(Trash trash, Function<Path, Path> marks) {
+        this.trash = trash;
+        this.marks = marks;
+    }
+
+    /** Takes over the copy that a run which was broken off has made. */
+    void inherit(Path file, Path copy) throws IOException {
+        originals.put(file.toString(), new Original(file, Optional.of(copy), Files.size(copy), false));
+    }
+
+    void madeLocally(Path file) {
+        if (!originals.containsKey(file.toString())) {
+            onlyLocal.add(file);
+            written.add(file);
+        }
+    }
+
+    /** Call before the file grows, or is renamed. */
+    void remember(Path file) throws IOException {
+        if (isExposed(file)) {
+            originals.putIfAbsent(
+                    file.toString(), new Original(file, Optional.empty(), Files.size(file), written.contains(file)));
+        }
+    }
+
+    /** Call before the file loses its name, or is written in place. */
+    void keep(Path file, boolean inPlace) throws IOException {
+        remember(file);
+        Original known = originals.get(file.toString());
+        if (known == null || !isExposed(file)) {
+            return;
+        }
+        if (known.copy().isEmpty()) {
+            Optional<Path> copy = Optional.of(trash.keep(file, !inPlace));
+            originals.put(file.toString(), new Original(file, copy, known.lengthBytes(), known.isOfThisRun()));
+        } else if (inPlace && isLinked(known)) {
+            // The deletion that the link was made for has failed.
+            drop(known, true);
+            keep(file, true);
+        }
+    }
+
+    private static boolean isLinked(Original original) throws IOException {
+        Path copy = original.copy().orElseThrow();
+        return Files.exists(copy) && Files.isSameFile(original.file(), copy);
+    }
+
+    /** The default file system could not read a file that is unreadable either. */
+    private boolean isExposed(Path file) {
+        return !onlyLocal.contains(file)
+                && Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)
+                && Files.isReadable(file)
+                && !SharedDisk.isChecksum(file);
+    }
+
+    /** Call before the rename, once the file that it replaces is kept. */
+    void renames(Path file, Path target) throws IOException {
+        Original known = originals.get(file.toString());
+        if (onlyLocal.contains(file) || (known != null && known.copy().isPresent() && !known.isIntact())) {
+            madeLocally(target);
+        } else {
+            remember(file);
+            cameFromElsewhere(target);
+        }
+    }
+
+    /** Another file has taken the name of one that may have been only local. */
+    void cameFromElsewhere(Path file) {
+        onlyLocal.remove(file);
+        written.remove(file);
+    }
+
+    /** The default file system has written the file, so both have the same again. */
+    void uploaded(Path file) throws IOException {
+        replaced(file);
+        onlyLocal.remove(file);
+        written.add(file);
+    }
+
+    /** The default file system has deleted or replaced what is at or under the path, as it would on a cluster. */
+    void replaced(Path path) throws IOException {
+        for (Original each : under(path)) {
+            drop(each, each.isOfThisRun());
+        }
+    }
+
+    /** A job has written the folder, so nobody needs an earlier run's output there. */
+    void replacedByOutput(Path folder) throws IOException {
+        for (Original each : under(folder)) {
+            if (!each.isOfThisRun() && Trash.isOfAnOutput(folder.relativize(each.file()))) {
+                drop(each, true);
+            }
+        }
+    }
+
+    /** What was at or under the path stays in the trash, and is never put back. */
+    void forget(Path path) throws IOException {
+        for (Original each : under(path)) {
+            drop(each, false);
+        }
+    }
+
+    /** Call when the default file system reads the file. */
+    void markIfLocal(Path file) throws IOException {
+        if (onlyLocal.contains(file) && !Files.exists(marks.apply(file))) {
+            Files.createDirectories(marks.apply(file).getParent());
+            Files.write(marks.apply(file), new byte[0]);
+        }
+    }
+
+    /** The files at or under the path that a cluster's HDFS would have otherwise than the disk has them. */
+    List<Path> differing(Path path, Predicate<Path> isWanted) throws IOException {
+        List<Path> files = new ArrayList<>();
+        for (Original each : under(path)) {
+            if (isWanted.test(each.file()) && standsForHdfs(each) && !each.isIntact()) {
+                files.add(each.file());
+            }
+        }
+        return files;
+    }
+
+    private boolean standsForHdfs(Original original) {
+        return original.isOfThisRun() || !Files.exists(marks.apply(original.file()));
+    }
+
+    boolean isEmpty() {
+        return originals.isEmpty();
+    }
+
+    boolean isEarlierOutput(Path file) {
+        return !originals.get(file.toString()).isOfThisRun() && Trash.isOfAnOutput(file.getFileName());
+    }
+
+    Optional<Long> lengthOf(Path file) {
+        return Optional.ofNullable(originals.get(file.toString()))
+                .filter(this::standsForHdfs)
+                .map(Original::lengthBytes);
+    }
+
+    /** Says whether there was a copy to put back. Whatever has the file's path goes to the trash. */
+    boolean putBack(Path file) throws IOException {
+        Original original = originals.get(file.toString());
+        if (original.copy().isEmpty()) {
+            return false;
+        }
+        trash.putBack(original.copy().get(), file);
+        drop(original, false);
+        return true;
+    }
+
+    /** Deletes the copies whose files still have all of their bytes. */
+    void dropUnneeded() throws IOException {
+        for (Original each : List.copyOf(originals.values())) {
+            if (each.copy().isPresent()
+                    && Trash.startsWith(each.file(), each.copy().get())) {
+                drop(each, true);
+            }
+        }
+    }
+
+    private void drop(Original original, boolean withCopy) throws IOException {
+        originals.remove(original.file().toString());
+        if (original.copy().isPresent()) {
+            trash.release(original.file(), original.copy().get(), withCopy);
+        }
+    }
+
+    private List<Original> under(Path path) {
+        return Trash.namesUnder(originals, path).stream().map(originals::get).toList();
+    }
+}
