@@ -26,4 +26,14 @@ A task that computes the typed path in a way that the check cannot follow no lon
 
 A job that named the typed path, and listed its folder through a process or Hadoop's local file system, still got both links. Tasks that start a process, or use Hadoop's local file system and call any of its `list` or `glob`, now count as listing.
 That also refuses such a job if it lists nothing; `quorate.allow.unshipped.files` gives it YARN's one link. `TranslationTest.tasksThatMayListTheirFolderGetNoSecondLinkToACachedFile` shows it.
-This still rests on the scan at submit, so a listing by native code, or by a class whose name is computed, is not seen.
+That rested on the scan at submit, so a listing by native code, or by a class whose name is computed, was not seen.
+
+## A third fix
+
+The second link is now made when the task looks for the typed path, which [the agent](java-io-destroyed-closed-files.md) tells (`SecondLinks`). A task that does not look, like any that finds its file on a cluster, has YARN's folder,
+however it lists that. One that has looked, and then lists its folder through Java, fails. `SecondLinksTest` shows both.
+
+The directory's access time was considered as a sign of any listing, and dropped: it depends on how each site has mounted its disk.
+
+Only such jobs' tasks start with the agent. Native code that opens the typed path before any Java code has looked there no longer finds it, as on a cluster.
+Native code that lists the folder after such a look still sees both links: `norDoesNativeCode` is expected to fail. So does any code of a job that puts an ASM before Hadoop's that is too old for the site's Java.

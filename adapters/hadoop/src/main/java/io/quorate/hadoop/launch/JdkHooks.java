@@ -64,6 +64,9 @@ final class JdkHooks implements ClassFileTransformer {
             "File.isFile()",
             "File.isDirectory()",
             "File.length()",
+            "File.lastModified()",
+            "File.canRead()",
+            "File.canExecute()",
             "File.normalizedList()",
             "FileInputStream.open(String)",
             "FileOutputStream.open(String,boolean)",
@@ -76,7 +79,7 @@ final class JdkHooks implements ClassFileTransformer {
             "UnixNativeDispatcher.renameat(int,byte[],int,byte[])");
 
     /** Each Java has other variants of these. */
-    private static final String LOOKS = "UnixNativeDispatcher\\.(l?stat2?|access|exists)\\(UnixPath.*";
+    private static final String LOOKS = "UnixNativeDispatcher\\.(l?stat2?|access|exists|realpath|readlink)\\(UnixPath.*";
 
     private final Set<String> missing = new ConcurrentSkipListSet<>(NEEDED);
 

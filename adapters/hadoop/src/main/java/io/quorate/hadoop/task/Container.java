@@ -7,7 +7,9 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -79,9 +81,6 @@ record Container(Path root) {
             Files.copy(shipped.apply(Description.nameOfCached(index)), copy);
             Files.setPosixFilePermissions(copy, PosixFilePermissions.fromString("r-x------"));
             link(file.link(), copy);
-            if (file.opensAsTyped()) {
-                link(file.shown().path(), copy);
-            }
         }
         for (int index = 0; index < job.jars().size(); index++) {
             String name = job.jars().get(index);
@@ -98,8 +97,20 @@ record Container(Path root) {
         }
     }
 
+    /** The cached files that tasks may also open by the relative paths that the driver has typed, by those paths. */
+    Map<String, Path> byTypedPath(Description job, Places places) {
+        Map<String, Path> files = new TreeMap<>();
+        for (int index = 0; index < job.cached().size(); index++) {
+            Description.CachedFile file = job.cached().get(index);
+            if (file.opensAsTyped()) {
+                files.putIfAbsent(file.shown().path(), cachedFile(index, places.of(file.shown())));
+            }
+        }
+        return files;
+    }
+
     /** A driver may name one file twice. Two files with one name are refused at submit. */
-    private void link(String name, Path target) throws IOException {
+    void link(String name, Path target) throws IOException {
         Path link = working().resolve(name);
         if (!Files.exists(link, LinkOption.NOFOLLOW_LINKS)) {
             Files.createDirectories(link.getParent());

@@ -41,9 +41,11 @@ class ContainerTest {
                 new Places(Map.of(Description.WORKING_FOLDER, "/home")),
                 name -> name.equals(Description.nameOfJar(0)) ? jar : download);
         assertThat(container.working().toFile().list())
-                .containsExactlyInAnyOrder("eur.csv", "cached.jar", "fees", "tables", "library.jar", "job.jar", "tmp");
+                .containsExactlyInAnyOrder("eur.csv", "cached.jar", "fees", "library.jar", "job.jar", "tmp");
         assertThat(container.working().resolve("eur.csv")).isExecutable().hasContent("7");
-        assertThat(container.working().resolve("tables/fees")).hasContent("7");
+        assertThat(container.byTypedPath(job(Map.of()), new Places(Map.of(Description.WORKING_FOLDER, "/home"))))
+                .containsOnlyKeys("tables/fees")
+                .allSatisfy((typed, file) -> assertThat(file).hasContent("7"));
         assertThat(Files.isExecutable(download)).isFalse();
     }
 
