@@ -4,4 +4,4 @@
 
 **The cause and the fix.** The command never called `Client.hashAt`, so any high job paused the hashing of its upload. It now does.
 
-**The test.** Only the finder's script. The build has none yet.
+**The test.** `PrioritiesIT.aHighHadoopCommandUploadsBesideAHighJob`.

@@ -9,6 +9,9 @@
 **The fix.** Those jobs are owed, and a driver that ends with one owed exits with 3. A job that reads a skipped job's output folder excuses those before it.
 
 **What is left.** The conflict is known only at the end, so the later job's output is on the disk by then, with its own receipt.
-A driver that skips a job and uses its output in another way, as a dataset, as a cached file or by reading it, exits with 3, as in the releases.
+A driver that skips a job and then submits one that no run has submitted exits with 3. Giving it the next number was turned down: another command that reads this ID's output looks the same, and must not bind anything.
 
-**Tests.** `SessionTest.aCommandThatSubmitsOnlyALaterJobConflicts`, `jobsMayComeInAnotherOrder` and `aDriverMaySkipTheJobsThatLedToItsInput`. `orOneWhoseOutputNoLaterJobHasAsItsInputFolder` is expected to fail.
+**A second fix.** A driver that skipped a job and used its output in another way, as a dataset or by reading it, still exited with 3. A job is now also excused if the driver has looked at a finished folder
+that has that job's certified parts, or at the dataset that was made of them (`SeenOutputs`). That costs a hash of those parts. For threads that submit in another order, it may cost a wait of 30 s for a job that still runs.
+
+**Tests.** `SessionTest.aCommandThatSubmitsOnlyALaterJobConflicts`, `jobsMayComeInAnotherOrder`, `aDriverMaySkipTheJobsThatLedToItsInput` and the two after it. `itMayAlsoSkipAJobBeforeOneThatNoRunHasSubmitted` is expected to fail.

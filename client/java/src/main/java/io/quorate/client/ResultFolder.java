@@ -147,6 +147,14 @@ public final class ResultFolder {
         }
     }
 
+    /** Whether the folder has every part of the result, with or without its receipt. Other files do not matter. */
+    public static boolean hasPartsOf(Outcome outcome, Path folder) throws IOException {
+        boolean ofMaps = hasPartsOfMaps(names(folder), outcome);
+        return outcome.files().stream()
+                .allMatch(file -> check(folder, ofMaps ? nameOfMapsPart(file.part()) : file.path(), file.content())
+                        .isEmpty());
+    }
+
     static void requireParts(Path folder, Outcome outcome) {
         Map<String, Content> expected = new LinkedHashMap<>();
         outcome.files().forEach(file -> expected.put(file.path(), file.content()));

@@ -2,7 +2,10 @@ package io.quorate.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.acceptance.hadoop.CopyLines;
+import io.quorate.acceptance.harness.Command;
 import io.quorate.acceptance.harness.Finished;
+import io.quorate.acceptance.harness.JobJar;
 import io.quorate.acceptance.harness.Lab;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +36,7 @@ class PrioritiesIT {
 
     @AfterEach
     void restore() {
-        List.of("greedy-1", "greedy-2", "greedy-3").forEach(id -> lab.run("cancel " + id));
+        List.of("greedy-1", "greedy-2", "greedy-3", "greedy-4").forEach(id -> lab.run("cancel " + id));
         Drill.restore(lab);
         Lab.awaitUntil("no greedy task runs", () -> greedyTasks() == 0);
     }
@@ -84,6 +87,28 @@ class PrioritiesIT {
 
         lab.commit("patient", job);
         assertThat(lab.result("patient")).isEqualTo("0\n1\n2\n3\n");
+    }
+
+    /** A high job holds up all hashing of a lower priority. */
+    @Test
+    void aHighHadoopCommandUploadsBesideAHighJob() {
+        lab.run(
+                        "submit greedy-4 --input ad-hoc --replicas 4 --priority high --detach --reducer cat --mapper %s",
+                        "exec " + SLEEP)
+                .expect(0);
+        awaitFullCores();
+        Command driver = lab.start(
+                "hadoop --priority high pressing %s %s %s %s",
+                JobJar.pack("hadoop"),
+                CopyLines.class.getName(),
+                lab.write("pressing", Map.of("a", "1\n")),
+                lab.file("pressed"));
+        try {
+            Lab.awaitUntil("its job is bound", () -> driver.err().contains("job pressing is accepted"));
+        } finally {
+            lab.run("cancel pressing");
+            driver.process().destroy();
+        }
     }
 
     @Test

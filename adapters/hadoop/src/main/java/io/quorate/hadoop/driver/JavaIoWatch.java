@@ -9,6 +9,7 @@ import java.security.CodeSource;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 
 /** Picks the driver's own calls of {@code java.io} and {@code java.nio} from those of the whole JVM, for the {@link SharedDisk}. */
 final class JavaIoWatch implements FileCalls.Listener {
@@ -17,14 +18,17 @@ final class JavaIoWatch implements FileCalls.Listener {
             StackWalker.getInstance(Set.of(Option.RETAIN_CLASS_REFERENCE, Option.SHOW_HIDDEN_FRAMES));
 
     /** These lead to whatever the process has open. */
-    private static final String DESCRIPTORS = "/proc/.*|/dev/(std\\w+|fd/.*)";
+    private static final Pattern DESCRIPTORS = Pattern.compile("/proc/.*|/dev/(std\\w+|fd/.*)");
 
     private final Set<String> userJars = new HashSet<>();
     private final SharedDisk disk;
+    private final SeenOutputs seen;
     private final Function<String, IOException> refusal;
 
-    JavaIoWatch(Program program, SharedDisk disk, Function<String, IOException> refusal) throws IOException {
+    JavaIoWatch(Program program, SharedDisk disk, SeenOutputs seen, Function<String, IOException> refusal)
+            throws IOException {
         this.disk = disk;
+        this.seen = seen;
         this.refusal = refusal;
         for (Path jar : program.userJars()) {
             userJars.add(jar.toUri().toURL().toString());
@@ -32,17 +36,16 @@ final class JavaIoWatch implements FileCalls.Listener {
     }
 
     @Override
-    public boolean wantsReads() {
-        return disk.hasInherited();
-    }
-
-    @Override
     public void before(FileCalls.Call call) throws IOException {
-        if (call.path().toString().matches(DESCRIPTORS) || !isDrivers()) {
+        if (DESCRIPTORS.matcher(call.path().toString()).matches() || !isDrivers()) {
             return;
         }
         if (call.action() == FileCalls.Action.LOOK || call.action() == FileCalls.Action.READ) {
-            disk.javaReads(call.path(), call.action() == FileCalls.Action.READ);
+            seen.add(call.path());
+            // Classes are loaded through here, so this takes the disk's lock only if it must.
+            if (disk.hasInherited()) {
+                disk.javaReads(call.path(), call.action() == FileCalls.Action.READ);
+            }
             return;
         }
         try {

@@ -23,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.io.MD5Hash;
 import org.apache.hadoop.mapred.FileInputFormat;
@@ -42,13 +43,14 @@ public final class Session {
     final Program program;
     final Namespace namespace = new Namespace(name -> filesOf(name).isPresent());
     final SharedDisk disk;
+    final SeenOutputs seen = new SeenOutputs();
     private final Backend backend;
     private final Map<String, NavigableMap<String, Long>> datasets = new ConcurrentHashMap<>();
     private final Map<Path, Integer> stepsByOutput = new HashMap<>();
     private final Set<String> datasetsOfMaps = ConcurrentHashMap.newKeySet();
     private final BitSet steps = new BitSet();
 
-    /** An earlier run's jobs that this one has passed over. It is another command unless it submits them too. */
+    /** An earlier run's jobs that this one has passed over. It is another command unless it submits them too, or has seen their results. */
     private final NavigableMap<Integer, Backend.Conflict> owed = new ConcurrentSkipListMap<>();
 
     /** The last job that has read the output of one that this run skipped. Those before it are not owed. */
@@ -83,7 +85,7 @@ public final class Session {
             trash.inherit(entry.side(), entry.path(), entry.place());
         }
         disk = new SharedDisk(trash, originals, refusal);
-        FileCalls.listen(new JavaIoWatch(program, disk, refusal));
+        FileCalls.listen(new JavaIoWatch(program, disk, seen, refusal));
     }
 
     /** The launcher calls this, once for each class loader. */
@@ -179,7 +181,9 @@ public final class Session {
                     steps.set(number);
                     owed.remove(number);
                     for (int passed = lowest; passed < number; passed = steps.nextClearBit(passed + 1)) {
-                        owed.putIfAbsent(passed, conflict);
+                        if (!hasSeenResultOf(passed)) {
+                            owed.putIfAbsent(passed, conflict);
+                        }
                     }
                     return result.get();
                 }
@@ -187,6 +191,12 @@ public final class Session {
             backend.giveUp(conflict);
             throw conflict;
         }
+    }
+
+    /** If so, the driver has had a reason to skip that job. */
+    private boolean hasSeenResultOf(int number) {
+        return Stream.concat(seen.folders(), datasets.keySet().stream().map(Step.Dataset::new))
+                .anyMatch(place -> backend.holdsResult(number, place));
     }
 
     /** Empty if that number is another job's. A driver that resumes reads an output which an earlier run has left. */

@@ -40,6 +40,11 @@ public interface Backend {
         return false;
     }
 
+    /** Whether that folder or dataset holds the committed result of the earlier run's job with this number. */
+    default boolean holdsResult(int step, Step.Output place) {
+        return false;
+    }
+
     /** Notes that the job conflicts under every number. */
     default void giveUp(Conflict conflict) {}
 

@@ -48,9 +48,6 @@ public final class FileCalls {
 
     /** Is called on the thread that makes the call, but not for its own calls. If it throws, the call fails. */
     public interface Listener {
-        /** Must be quick, and load no class. */
-        boolean wantsReads();
-
         void before(Call call) throws IOException;
     }
 
@@ -86,10 +83,7 @@ public final class FileCalls {
         }
         IS_TELLING.set(true);
         try {
-            Action action = actionOf(method, values);
-            if ((action != Action.LOOK && action != Action.READ) || told.wantsReads()) {
-                told.before(callOf(action, values));
-            }
+            told.before(callOf(actionOf(method, values), values));
         } catch (InvalidPathException namesNoFile) {
             // The JDK has its own answer to that.
         } catch (IOException e) {

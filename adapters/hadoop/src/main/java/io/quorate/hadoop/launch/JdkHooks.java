@@ -79,7 +79,8 @@ final class JdkHooks implements ClassFileTransformer {
             "UnixNativeDispatcher.renameat(int,byte[],int,byte[])");
 
     /** Each Java has other variants of these. */
-    private static final String LOOKS = "UnixNativeDispatcher\\.(l?stat2?|access|exists|realpath|readlink)\\(UnixPath.*";
+    private static final String LOOKS =
+            "UnixNativeDispatcher\\.(l?stat2?|access|exists|realpath|readlink)\\(UnixPath.*";
 
     private final Set<String> missing = new ConcurrentSkipListSet<>(NEEDED);
 

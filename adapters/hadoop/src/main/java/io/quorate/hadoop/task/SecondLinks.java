@@ -37,11 +37,6 @@ final class SecondLinks implements FileCalls.Listener {
     }
 
     @Override
-    public boolean wantsReads() {
-        return true;
-    }
-
-    @Override
     public synchronized void before(FileCalls.Call call) throws IOException {
         Path path = call.path().normalize();
         Path working = container.working().toAbsolutePath().normalize();
@@ -49,7 +44,10 @@ final class SecondLinks implements FileCalls.Listener {
             throw refusal.apply("a task looked for a cached file at " + String.join(" or ", targets.keySet())
                     + " and then listed its folder, where it would meet that file twice. Open it by its name alone");
         }
-        if (!areMade && targets.keySet().stream().anyMatch(typed -> path.startsWith(working.resolve(Path.of(typed).getName(0))))) {
+        if (!areMade
+                && targets.keySet().stream()
+                        .anyMatch(typed ->
+                                path.startsWith(working.resolve(Path.of(typed).getName(0))))) {
             make();
         }
     }

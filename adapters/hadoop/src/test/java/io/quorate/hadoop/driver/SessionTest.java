@@ -1,6 +1,7 @@
 package io.quorate.hadoop.driver;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.quorate.hadoop.launch.Backend;
@@ -85,7 +86,6 @@ class SessionTest implements Backend {
     }
 
     @Test
-    @ExpectedToFail(value = "that looks like another command", withExceptions = AssertionError.class)
     void orOneWhoseOutputNoLaterJobHasAsItsInputFolder() throws IOException {
         submit("in", "east");
         submit("in", "west");
@@ -94,6 +94,26 @@ class SessionTest implements Backend {
         submit("in", "west");
         end.close();
         assertThat(problems).isEmpty();
+    }
+
+    @Test
+    void butNotOneWhoseOutputItHasNotSeen() throws IOException {
+        submit("in", "east");
+        submit("in", "west");
+        runTheCommand();
+        assertThat(FileSystem.newInstance(new JobConf()).exists(at("west/_SUCCESS")))
+                .isTrue();
+        submit("in", "west");
+        end.close();
+        assertThat(problems).containsExactly("job 1 is another");
+    }
+
+    @Test
+    @ExpectedToFail(value = "that looks like another command", withExceptions = AssertionError.class)
+    void itMayAlsoSkipAJobBeforeOneThatNoRunHasSubmitted() throws IOException {
+        submit("in", "first");
+        runTheCommand();
+        assertThatCode(() -> submit("first", "second")).doesNotThrowAnyException();
     }
 
     @Test
@@ -166,6 +186,11 @@ class SessionTest implements Backend {
     @Override
     public boolean hasEarlierJob(int step) {
         return bound.containsKey(step);
+    }
+
+    @Override
+    public boolean holdsResult(int step, Step.Output place) {
+        return ((List<?>) bound.get(step)).get(0).equals(((Step.Folder) place).path());
     }
 
     @Override

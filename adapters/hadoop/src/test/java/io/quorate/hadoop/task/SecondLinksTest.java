@@ -30,7 +30,8 @@ class SecondLinksTest {
     void startATask(@TempDir Path folder) throws IOException {
         Description.Shown shown = new Description.Shown(Description.WORKING_FOLDER, "tables/rates.csv");
         List<Description.CachedFile> cached = List.of(new Description.CachedFile(shown, "eur.csv", true));
-        Description job = new Description(new TreeMap<>(), "quorate", List.of(), List.of(), cached, List.of(), List.of());
+        Description job =
+                new Description(new TreeMap<>(), "quorate", List.of(), List.of(), cached, List.of(), List.of());
         Places places = new Places(Map.of(Description.WORKING_FOLDER, "/home"));
         Path download = Files.writeString(folder.resolve("download"), "7");
         Container container = new Container(folder.resolve("container"));
@@ -42,7 +43,8 @@ class SecondLinksTest {
 
     @AfterEach
     void stopListening() throws IOException {
-        new SecondLinks(new Container(working.resolve("none")), Map.of("none", working), IllegalStateException::new).offer();
+        new SecondLinks(new Container(working.resolve("none")), Map.of("none", working), IllegalStateException::new)
+                .offer();
     }
 
     @Test
