@@ -89,8 +89,13 @@ final class KeyFields implements KeyOrder {
             boolean rightHasIt = other.offset() < rightStart + rightLength;
             if (leftHasIt != rightHasIt) {
                 order = leftHasIt ? 1 : -1;
-            } else if (order != 0 && part.flags().indexOf('n') >= 0) {
-                order = leadingNumber(one).compareTo(leadingNumber(other));
+            } else if (leftHasIt && part.flags().indexOf('n') >= 0 && (order != 0 || one.length() == 0)) {
+                order = Amount.of(one).compareTo(Amount.of(other));
+            } else if (leftHasIt && order == 0 && one.length() == 0) {
+                // In Hadoop, a part that starts beyond its own end has a negative length.
+                order = Integer.compare(
+                        endOf(part, left, leftStart, leftStart + leftLength) - one.offset(),
+                        endOf(part, right, rightStart, rightStart + rightLength) - other.offset());
             }
             if (order != 0) {
                 return part.flags().indexOf('r') >= 0 ? -order : order;
@@ -102,14 +107,17 @@ final class KeyFields implements KeyOrder {
     private Bytes cut(Part part, byte[] key, int start, int length) {
         int end = start + length;
         int from = Math.min(end, startOfField(part.firstField(), key, start, end) + part.firstCharacter() - 1);
-        int to = end;
-        if (part.lastField() > 0) {
-            int field = startOfField(part.lastField(), key, start, end);
-            to = part.lastCharacter() > 0
-                    ? Math.min(end, field + part.lastCharacter())
-                    : KeySplitter.find(key, field, end, separator);
+        return new Bytes().view(key, from, Math.max(0, endOf(part, key, start, end) - from));
+    }
+
+    private int endOf(Part part, byte[] key, int start, int end) {
+        if (part.lastField() == 0) {
+            return end;
         }
-        return new Bytes().view(key, from, Math.max(0, to - from));
+        int field = startOfField(part.lastField(), key, start, end);
+        return part.lastCharacter() > 0
+                ? Math.min(end, field + part.lastCharacter())
+                : KeySplitter.find(key, field, end, separator);
     }
 
     private int startOfField(int field, byte[] key, int start, int end) {
@@ -120,23 +128,44 @@ final class KeyFields implements KeyOrder {
         return position;
     }
 
-    /** Zero if the text does not start with a number. */
-    private static BigDecimal leadingNumber(Bytes text) {
-        int end = text.length() > 0 && text.byteAt(0) == '-' ? 1 : 0;
-        boolean hasPoint = false;
-        boolean hasDigit = false;
-        for (; end < text.length(); end++) {
-            byte next = text.byteAt(end);
-            if (next == '.' && !hasPoint) {
-                hasPoint = true;
-            } else if (next >= '0' && next <= '9') {
-                hasDigit = true;
-            } else {
-                break;
+    /**
+     * The number that a text starts with, or zero. Hadoop orders equal whole numbers by one byte: that after the digits, or else the
+     * first. So {@code 05} comes before {@code 5}, and {@code a} before {@code b}.
+     */
+    private record Amount(BigDecimal value, int rank) implements Comparable<Amount> {
+        /** @param text must start inside its key, even if it is empty */
+        static Amount of(Bytes text) {
+            byte first = text.array()[text.offset()];
+            boolean isNegative = text.length() > 0 && first == '-';
+            int end = isNegative ? 1 : 0;
+            boolean hasPoint = false;
+            boolean hasDigit = false;
+            for (; end < text.length(); end++) {
+                byte next = text.byteAt(end);
+                if (next == '.' && !hasPoint) {
+                    hasPoint = true;
+                } else if (next >= '0' && next <= '9') {
+                    hasDigit = true;
+                } else {
+                    break;
+                }
             }
+            BigDecimal value = hasDigit
+                    ? new BigDecimal(new String(text.array(), text.offset(), end, StandardCharsets.US_ASCII))
+                    : BigDecimal.ZERO;
+            // Hadoop ties these with every equal number, which no order can. They go with the plainest.
+            boolean tiesWithAll = hasPoint || (isNegative && value.signum() == 0);
+            int rank = end < text.length() ? text.byteAt(end) : first;
+            if (tiesWithAll) {
+                rank = value.toPlainString().charAt(0);
+            }
+            return new Amount(value, value.signum() < 0 ? -rank : rank);
         }
-        return hasDigit
-                ? new BigDecimal(new String(text.array(), text.offset(), end, StandardCharsets.US_ASCII))
-                : BigDecimal.ZERO;
+
+        @Override
+        public int compareTo(Amount other) {
+            int order = value.compareTo(other.value);
+            return order != 0 ? order : Integer.compare(rank, other.rank);
+        }
     }
 }

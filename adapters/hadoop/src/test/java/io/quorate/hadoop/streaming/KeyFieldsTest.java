@@ -19,6 +19,20 @@ class KeyFieldsTest {
     @ParameterizedTest
     @ValueSource(strings = {"-k1,1", "-k2,2n", "-k2,2nr -k1,1", "-k3", "-r", "-n -k2,2 -k1,1r", "-k2,3r", "-k3,3n"})
     void keysAreInTheOrderOfHadoopsComparator(String options) {
+        assertSameOrder(options, NUMBERS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"-k1,1n -k2,2r", "-k2,2nr -k1,1", "-k2.2,2 -k1,1r", "-k1.3,1r -k2,2"})
+    void soAreFieldsWithLeadingZerosOrLettersAndThoseThatEndEarly(String options) {
+        assertSameOrder(
+                options,
+                List.of(
+                        "5", "05", "005", "5x", "5y", "0", "00", "a", "b", "ab", "é", "-5", "-05", "-5x", "", "2.5",
+                        "02.50"));
+    }
+
+    private static void assertSameOrder(String options, List<String> fields) {
         Configuration settings = new Configuration(false);
         settings.set(KeyFieldBasedComparator.COMPARATOR_OPTIONS, options);
         KeyFieldBasedComparator<Text, Text> hadoops = new KeyFieldBasedComparator<>();
@@ -27,8 +41,8 @@ class KeyFieldsTest {
         Random random = new Random(1);
         int compared = 0;
         for (int pair = 0; pair < 2_000; pair++) {
-            Text left = key(random);
-            Text right = key(random);
+            Text left = key(random, fields);
+            Text right = key(random, fields);
             int expected = order(hadoops, left, right);
             // Of two keys that both lack a field, Hadoop puts each before the other.
             if (expected == -order(hadoops, right, left)) {
@@ -42,9 +56,9 @@ class KeyFieldsTest {
         assertThat(compared).isGreaterThan(1_000);
     }
 
-    private static Text key(Random random) {
-        return new Text(random.ints(1L + random.nextInt(3), 0, NUMBERS.size())
-                .mapToObj(NUMBERS::get)
+    private static Text key(Random random, List<String> fields) {
+        return new Text(random.ints(1L + random.nextInt(3), 0, fields.size())
+                .mapToObj(fields::get)
                 .collect(Collectors.joining("\t")));
     }
 
