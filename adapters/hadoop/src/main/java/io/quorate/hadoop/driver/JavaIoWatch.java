@@ -4,6 +4,7 @@ import io.quorate.hadoop.launch.FileCalls;
 import io.quorate.hadoop.launch.Program;
 import java.io.IOException;
 import java.lang.StackWalker.Option;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.CodeSource;
 import java.util.HashSet;
@@ -37,22 +38,46 @@ final class JavaIoWatch implements FileCalls.Listener {
 
     @Override
     public void before(FileCalls.Call call) throws IOException {
-        if (DESCRIPTORS.matcher(call.path().toString()).matches() || !isDrivers()) {
+        if (DESCRIPTORS.matcher(call.path().toString()).matches() || !isDrivers() || !canNameAFile(call.path())) {
             return;
         }
         if (call.action() == FileCalls.Action.LOOK || call.action() == FileCalls.Action.READ) {
-            seen.add(call.path());
-            // Classes are loaded through here, so this takes the disk's lock only if it must.
-            if (disk.hasInherited()) {
-                disk.javaReads(call.path(), call.action() == FileCalls.Action.READ);
-            }
+            reads(call.path(), call.action() == FileCalls.Action.READ);
             return;
         }
         try {
             disk.javaChanges(call);
+        } catch (NoSuchFileException goneMeanwhile) {
+            // Another thread has deleted it.
         } catch (IOException e) {
             throw refusal.apply("the driver may not change " + call.path() + ", since no copy can be kept: " + e);
         }
+    }
+
+    /** The JDK has its own answer to a name that is too long, or to a loop of links. */
+    private static boolean canNameAFile(Path path) {
+        try {
+            return path.toFile().getCanonicalFile().isAbsolute();
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    /** Classes are loaded through here, so this takes the disk's lock only if it must. */
+    private void reads(Path path, boolean opens) throws IOException {
+        seen.add(path);
+        if (disk.hasRemovals() && STACK.walk(frames -> frames.noneMatch(JavaIoWatch::makesFolders))) {
+            disk.javaReads(path, opens);
+        }
+        if (opens) {
+            disk.javaOpens(path);
+        }
+    }
+
+    /** These do the same whether or not the folder is there. */
+    private static boolean makesFolders(StackWalker.StackFrame frame) {
+        return Set.of("java.io.File.mkdirs", "java.nio.file.Files.createDirectories")
+                .contains(frame.getClassName() + "." + frame.getMethodName());
     }
 
     /** Whether the driver's code is nearer to the call than ours. Libraries and Hadoop work for either. */

@@ -41,8 +41,8 @@ final class Originals {
     private final Set<Path> written = new HashSet<>();
 
     /**
-     * @param marks gives the file whose presence says that this driver has made a local file and then taken it for one of the
-     *     default file system. A driver that was written for Hadoop's local runner does that in every run
+     * @param marks gives the file whose presence says that this driver has made a file through one file system and then used it
+     *     through the other. A driver that was written for Hadoop's local runner does that in every run
      */
     Originals(Trash trash, Function<Path, Path> marks) {
         this.trash = trash;
@@ -148,7 +148,18 @@ final class Originals {
 
     /** Call when the default file system reads the file. */
     void markIfLocal(Path file) throws IOException {
-        if (onlyLocal.contains(file) && !Files.exists(marks.apply(file))) {
+        if (onlyLocal.contains(file)) {
+            mark(file);
+        }
+    }
+
+    boolean isMarked(Path file) {
+        return Files.exists(marks.apply(file));
+    }
+
+    /** Notes for later runs that the driver takes the two file systems for one at this path. */
+    void mark(Path file) throws IOException {
+        if (!isMarked(file)) {
             Files.createDirectories(marks.apply(file).getParent());
             Files.write(marks.apply(file), new byte[0]);
         }
@@ -166,7 +177,7 @@ final class Originals {
     }
 
     private boolean standsForHdfs(Original original) {
-        return original.isOfThisRun() || !Files.exists(marks.apply(original.file()));
+        return original.isOfThisRun() || !isMarked(original.file());
     }
 
     boolean isEmpty() {

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -56,7 +57,11 @@ final class SharedDisk {
     private final Originals originals;
     private final Function<String, IOException> refusal;
     private final Map<Path, Set<Side>> owners = new HashMap<>();
-    private final Set<Path> madeFiles = new HashSet<>();
+    private final Set<Path> madeFiles = ConcurrentHashMap.newKeySet();
+
+    /** The files that the default file system has read before it removed them, and which were therefore its own. */
+    private final Set<Path> consumed = new HashSet<>();
+
     private final Map<Path, Side> madeFolders = new HashMap<>();
 
     /** The files with records that the driver's jobs have written and it has not removed, and when each was written. */
@@ -129,8 +134,15 @@ final class SharedDisk {
     }
 
     private void javaWrites(FileCalls.Action action, Path file) throws IOException {
+        if (action == FileCalls.Action.WRITE) {
+            // A cluster's local disk loses what it had there too.
+            trash.forget(Side.DEFAULT, file);
+        }
         if (!Files.exists(file)) {
             originals.madeLocally(file);
+            if (ownersOf(file.resolveSibling("_SUCCESS")).equals(Set.of(Side.DEFAULT))) {
+                originals.mark(file);
+            }
         } else if (action == FileCalls.Action.CREATE || !Files.isRegularFile(file) || !Files.isWritable(file)) {
             return;
         } else if (action == FileCalls.Action.APPEND) {
@@ -145,6 +157,9 @@ final class SharedDisk {
 
     private void javaRemoves(Path file) throws IOException {
         originals.keep(file, false);
+        if (!Files.isDirectory(file)) {
+            trash.forget(Side.DEFAULT, file);
+        }
         madeFiles.remove(file);
     }
 
@@ -166,14 +181,43 @@ final class SharedDisk {
     }
 
     /** Takes no lock. */
-    boolean hasInherited() {
-        return trash.hasInherited();
+    boolean hasRemovals() {
+        return trash.isInUse();
     }
 
-    /** @param opens whether a folder is listed */
-    synchronized void javaReads(Path path, boolean opens) throws IOException {
-        if (opens || !Files.isDirectory(path)) {
-            refuseIfInherited(Side.LOCAL, canonical(path));
+    /**
+     * Refuses to show {@code java.io} a gap, or new bytes, where a cluster's local disk might still have the file that the default
+     * file system has removed. The file stays in the trash, since the driver may have written its successor.
+     *
+     * @param opens whether a file is read, or a folder listed
+     */
+    synchronized void javaReads(Path named, boolean opens) throws IOException {
+        if (!opens && Files.exists(named)) {
+            return;
+        }
+        Path path = canonical(named);
+        refuseIfInherited(Side.LOCAL, path);
+        Optional<Path> missed = trash.removedUnder(
+                Side.DEFAULT,
+                path,
+                file -> (file.equals(path) || isGapIn(path, file))
+                        && !consumed.contains(file)
+                        && !Trash.isOfAnOutput(file.getFileName())
+                        && !originals.isMarked(file));
+        if (missed.isPresent()) {
+            throw conflict("deleting or overwriting", Side.DEFAULT, missed.get());
+        }
+    }
+
+    /** Takes no lock unless the default file system has made the file. */
+    void javaOpens(Path named) throws IOException {
+        Path file = canonical(named);
+        if (madeFiles.contains(file) && !Trash.isOfAnOutput(file.getFileName())) {
+            synchronized (this) {
+                if (ownersOf(file).equals(Set.of(Side.DEFAULT))) {
+                    originals.mark(file);
+                }
+            }
         }
     }
 
@@ -418,6 +462,9 @@ final class SharedDisk {
         List<Path> older = new ArrayList<>();
         for (Path file : ownFiles("deleting or overwriting", side, entry(path))) {
             parts.remove(file);
+            if (ownersOf(file).contains(Side.DEFAULT)) {
+                consumed.add(file);
+            }
             owners.remove(file);
             if (!madeFiles.remove(file)) {
                 older.add(file);

@@ -36,7 +36,7 @@ final class Trash {
     /** Most runs remove nothing, so these wait for the first removal before they go to the log. */
     private final Set<Entry> additions = new LinkedHashSet<>();
 
-    private boolean hasRemovals;
+    private volatile boolean hasRemovals;
     private boolean hasEnded;
 
     /** @param folder is made when it is first needed */
@@ -81,6 +81,16 @@ final class Trash {
 
     boolean hasInherited() {
         return !inherited.isEmpty();
+    }
+
+    /** Any thread may ask. */
+    boolean isInUse() {
+        return hasRemovals || hasInherited();
+    }
+
+    /** The first such file that this side has removed at or under the path. */
+    Optional<Path> removedUnder(Side side, Path path, Predicate<Path> isWanted) {
+        return keptUnder(side, path).stream().map(Path::of).filter(isWanted).findFirst();
     }
 
     /** This run removes the path too, so it is where the earlier one was. */

@@ -43,7 +43,7 @@ public final class FileCalls {
         RENAME
     }
 
-    /** @param target is that of a rename */
+    /** Only a rename has a target. */
     public record Call(Action action, Path path, Optional<Path> target) {}
 
     /** Is called on the thread that makes the call, but not for its own calls. If it throws, the call fails. */

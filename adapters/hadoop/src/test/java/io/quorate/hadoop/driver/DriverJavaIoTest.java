@@ -3,6 +3,7 @@ package io.quorate.hadoop.driver;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.quorate.hadoop.launch.Backend;
@@ -220,11 +221,71 @@ class DriverJavaIoTest implements Backend {
             switch (look) {
                 case "list" -> assertThat(input.getParent().toFile().list()).isEmpty();
                 case "exists" -> assertThat(input.toFile().exists()).isFalse();
-                case "nio list" -> Files.newDirectoryStream(input.getParent()).close();
+                case "nio list" -> assertThat(input.getParent()).isEmptyDirectory();
                 default -> assertThat(Files.exists(input)).isFalse();
             }
         });
         assertThat(refusals).first().asString().contains(input.toString(), "repeat the command");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"exists", "list", "read"})
+    void javaIoIsNotShownWhatTheDefaultFileSystemHasDoneToALocalFile(String look) throws IOException {
+        if (look.equals("read")) {
+            write("in/amounts", "1");
+        } else {
+            cluster.delete(at("in"), true);
+        }
+        assertThatThrownBy(() -> {
+                    switch (look) {
+                        case "exists" ->
+                            assertThat(input.getParent().toFile().exists()).isFalse();
+                        case "list" ->
+                            assertThat(Files.createDirectories(input.getParent())
+                                            .toFile()
+                                            .list())
+                                    .isEmpty();
+                        default -> assertThat(Files.readString(input)).isEqualTo("1");
+                    }
+                })
+                .hasMessageContaining("different paths");
+        assertThat(refusals).isNotEmpty();
+        assertThat(contentsOfTrash()).containsExactly("700");
+    }
+
+    @Test
+    @ExpectedToFail(value = "it passes for the place of a new output", withExceptions = AssertionError.class)
+    void notEvenIfThatIsNamedLikeAPart() throws IOException {
+        Path part = Files.move(input, input.resolveSibling("part-r-00000"));
+        cluster.delete(at("in"), true);
+        assertThatThrownBy(() -> assertThat(part.toFile().exists()).isFalse()).hasMessageContaining("different paths");
+    }
+
+    @Test
+    void aDriverMayMakeALocalFolderWhereItHasClearedAnother() throws IOException {
+        cluster.delete(at("in"), true);
+        assertThat(input.getParent().toFile().mkdirs()).isTrue();
+        Files.writeString(input, "1");
+        assertThat(Files.readString(input)).isEqualTo("1");
+        assertEndsWith("700");
+    }
+
+    @Test
+    void aDriverForTheLocalRunnerMayReadWhatItHasWrittenThroughHadoopInEveryRun() throws IOException {
+        for (String night : List.of("1", "2")) {
+            runTheCommand();
+            write("rates", night);
+            assertThat(Files.readString(folder.resolve("rates"))).isEqualTo(night);
+            cluster.delete(at("out"), true);
+            assertThat(folder.resolve("out").toFile().exists()).isFalse();
+            submit("in", "out");
+            Files.writeString(folder.resolve("out/summary"), night);
+            end.close();
+        }
+        cluster.open(at("in/amounts")).close();
+        cluster.delete(at("in/amounts"), false);
+        assertThat(input.getParent().toFile().list()).isEmpty();
+        assertThat(refusals).isEmpty();
     }
 
     @Test
@@ -304,6 +365,16 @@ class DriverJavaIoTest implements Backend {
     }
 
     @Test
+    void aNameThatNoFileCanHaveGetsTheJdksAnswer() throws IOException {
+        cluster.delete(at("in"), true);
+        for (String name : List.of("x".repeat(5_000), "a\0b")) {
+            File file = new File(folder.toFile(), name);
+            assertThat(file.exists() || file.delete()).isFalse();
+        }
+        assertThat(refusals).isEmpty();
+    }
+
+    @Test
     void aLogThatOnlyGrowsIsNotCopied() throws IOException {
         change("append");
         assertThat(contentsOfTrash()).isEmpty();
@@ -355,6 +426,7 @@ class DriverJavaIoTest implements Backend {
     public Result run(Step step) throws IOException {
         Path output = ((Step.Folder) step.output().orElseThrow()).path();
         Files.writeString(Files.createDirectories(output).resolve("part-r-00000"), "sum");
+        Files.writeString(output.resolve("_SUCCESS"), "");
         return new Result(Optional.empty(), new TreeMap<>());
     }
 

@@ -77,7 +77,7 @@ class SecondLinksTest {
     void andThenDoesNotListItsFolder() {
         assertThat(typed).exists();
         assertThatThrownBy(() -> working.toFile().list()).hasMessageContaining("twice");
-        assertThatThrownBy(() -> Files.newDirectoryStream(working).close()).hasMessageContaining("twice");
+        assertThatThrownBy(() -> assertThat(working).isNotEmptyDirectory()).hasMessageContaining("twice");
     }
 
     @Test
