@@ -104,10 +104,12 @@ class PrioritiesIT {
                 lab.write("pressing", Map.of("a", "1\n")),
                 lab.file("pressed"));
         try {
-            Lab.awaitUntil("its job is bound", () -> driver.err().contains("job pressing is accepted"));
+            Lab.awaitUntil(
+                    "its input is bound",
+                    () -> lab.run("dataset show pressing.input").out().contains("pressing.input"));
         } finally {
+            driver.process().destroyForcibly().onExit().join();
             lab.run("cancel pressing");
-            driver.process().destroy();
         }
     }
 

@@ -225,6 +225,8 @@ public final class Session {
             Step step = new Translation(this, job).step(number);
             if (step.output().orElse(null) instanceof Step.Folder folder) {
                 disk.jobWillWrite(folder.path());
+            } else if (step.output().isPresent()) {
+                disk.willLast();
             }
             Backend.Result result = backend.run(step);
             if (step.output().orElse(null) instanceof Step.Folder folder) {

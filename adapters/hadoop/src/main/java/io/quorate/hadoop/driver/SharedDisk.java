@@ -127,6 +127,7 @@ final class SharedDisk {
 
     synchronized void javaChanges(FileCalls.Call call) throws IOException {
         switch (call.action()) {
+            case START -> willLast();
             case DELETE -> javaRemoves(entry(call.path()));
             case RENAME -> javaRenames(entry(call.path()), entry(call.target().orElseThrow()));
             default -> javaWrites(call.action(), canonical(call.path()));
@@ -300,7 +301,14 @@ final class SharedDisk {
     }
 
     synchronized void jobWillWrite(Path folder) throws IOException {
-        trash.expect(UndoLog.Kind.OUTPUT, canonical(folder));
+        if (filesUnder(canonical(folder)).isEmpty()) {
+            trash.expect(UndoLog.Kind.OUTPUT, canonical(folder));
+        }
+    }
+
+    /** Call before something is done that no repeat can undo. */
+    synchronized void willLast() throws IOException {
+        trash.expect(UndoLog.Kind.LASTING, ShownPaths.HERE);
     }
 
     synchronized void creates(Side side, Path file) throws IOException {

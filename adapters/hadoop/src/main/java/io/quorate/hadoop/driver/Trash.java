@@ -178,10 +178,15 @@ final class Trash {
     /** Whatever has the file's path now comes here instead. */
     void putBack(Path place, Path file) throws IOException {
         if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
-            Files.move(file, placeFor(file));
+            setAside(file);
         }
         Files.createDirectories(file.getParent());
         Files.move(place, file);
+    }
+
+    /** It never comes back. */
+    void setAside(Path file) throws IOException {
+        Files.move(file, placeFor(file));
     }
 
     /** Returns a copy of the file, which has its name and a folder of its own. */

@@ -17,9 +17,10 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * Prepares the disk for the repeat of a command that was broken off. What that run had removed comes back if the run has left
- * nothing of its own, since any such file may be the successor of a removed one. Otherwise the removals stand, as on a cluster, and
- * the repeat inherits them. It is refused if someone else has put files in their place.
+ * Prepares the disk for the repeat of a command that was broken off. What that run had removed comes back only if all else that it did
+ * can be undone too, since any file of its own may be the successor of a removed one. That holds if it has left only jobs' outputs,
+ * which the repeat fetches again. Otherwise nothing is touched: the removals stand, as on a cluster, and the repeat inherits them.
+ * It is refused if someone else has put files in their place.
  */
 final class Undo {
     private final UndoLog log;
@@ -31,8 +32,9 @@ final class Undo {
     /** The places whose fate is known. The log is read backwards, so the last word on each holds. */
     private final Set<Path> judged = new HashSet<>();
 
-    private final List<Entry> comingBack = new ArrayList<>();
+    private final List<Entry> missing = new ArrayList<>();
     private final List<Entry> inherited = new ArrayList<>();
+    private boolean isLasting;
 
     Undo(UndoLog log, Trash trash, Function<String, IOException> refusal) {
         this.log = log;
@@ -65,6 +67,7 @@ final class Undo {
                         inherited.add(entry);
                     }
                 }
+                case LASTING -> isLasting = true;
                 case OUTPUT -> outputs.add(entry.path());
                 case MOVED -> {
                     if (isLastWord) {
@@ -78,39 +81,60 @@ final class Undo {
                 case ADDED, CLOSED, RELEASED -> {}
             }
         }
-        for (Entry entry : comingBack) {
-            trash.putBack(entry.place(), entry.path());
+        if (!missing.isEmpty() && canUndoAll()) {
+            undoAll();
+        } else {
+            missing.stream()
+                    .filter(entry -> !isReplaced(entry.path()))
+                    .forEach(entry ->
+                            inherited.add(new Entry(Kind.INHERITED, entry.side(), entry.path(), entry.place())));
         }
         log.replaceBy(inherited);
         return inherited;
     }
 
     private void judge(Path removed, Map<Path, Entry> moved) throws IOException {
-        List<Entry> missing = moved.values().stream()
+        List<Entry> gone = moved.values().stream()
                 .filter(entry -> !exists(entry.path()) && exists(entry.place()))
                 .toList();
-        if (missing.isEmpty()) {
-            return;
-        }
-        if (hasStranger(removed, moved)) {
+        if (!gone.isEmpty() && hasStranger(removed, moved)) {
             throw refuse(
-                    "removed " + missing.get(0).path()
-                            + (missing.size() > 1 ? " and " + (missing.size() - 1) + " more" : "")
+                    "removed " + gone.get(0).path() + (gone.size() > 1 ? " and " + (gone.size() - 1) + " more" : "")
                             + ", and other files have come there since",
-                    missing.get(0).place());
+                    gone.get(0).place());
         }
-        boolean stands = !added.isEmpty()
-                || outputs.stream()
-                        .anyMatch(
-                                output -> (output.startsWith(removed) || removed.startsWith(output)) && exists(output));
-        for (Entry entry : missing) {
-            boolean isReplaced = outputs.contains(entry.path().getParent())
-                    && Trash.isOfAnOutput(entry.path().getFileName());
-            if (!stands) {
-                comingBack.add(entry);
-            } else if (!isReplaced) {
-                inherited.add(new Entry(Kind.INHERITED, entry.side(), entry.path(), entry.place()));
+        missing.addAll(gone);
+    }
+
+    /** Whether it is a file of an old output, which a job was about to replace. */
+    private boolean isReplaced(Path file) {
+        return outputs.contains(file.getParent()) && Trash.isOfAnOutput(file.getFileName());
+    }
+
+    private boolean canUndoAll() throws IOException {
+        for (Path output : outputs) {
+            boolean isHalfReplaced = exists(output)
+                    && missing.stream().anyMatch(entry -> entry.path().startsWith(output));
+            if (isHalfReplaced
+                    || !SharedDisk.filesUnder(output).stream()
+                            .map(output::relativize)
+                            .allMatch(Trash::isOfAnOutput)) {
+                return false;
             }
+        }
+        return added.isEmpty() && !isLasting;
+    }
+
+    /** The outputs go first, so that this too may be broken off. */
+    private void undoAll() throws IOException {
+        for (Path output : outputs) {
+            for (Path file : SharedDisk.filesUnder(output)) {
+                trash.setAside(file);
+            }
+            boolean unused = output.toFile().delete();
+        }
+        for (Entry entry : missing) {
+            trash.putBack(entry.place(), entry.path());
         }
     }
 

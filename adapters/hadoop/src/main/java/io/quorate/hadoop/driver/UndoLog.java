@@ -33,7 +33,9 @@ record UndoLog(Path log) {
         CLOSED,
         /** The driver makes or writes a file with this path, or renames something to it. */
         ADDED,
-        /** A job is about to write this folder. */
+        /** The driver starts a program, or a job makes a dataset. No repeat can undo that. */
+        LASTING,
+        /** A job is about to write this folder, which is new or empty. */
         OUTPUT,
         /** The command has failed, but has judged the files that were open. */
         ENDED

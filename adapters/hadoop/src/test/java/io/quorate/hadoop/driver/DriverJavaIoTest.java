@@ -375,6 +375,17 @@ class DriverJavaIoTest implements Backend {
     }
 
     @Test
+    void aFileDoesNotComeBackBesideTheCopyThatAProgramHasMade() throws IOException, InterruptedException {
+        assertThat(new ProcessBuilder("cp", input.toString(), input + "-merged")
+                        .start()
+                        .waitFor())
+                .isZero();
+        cluster.delete(at("in/amounts"), false);
+        runTheCommand();
+        assertThat(cluster.listStatus(at("in"))).hasSize(1);
+    }
+
+    @Test
     void aLogThatOnlyGrowsIsNotCopied() throws IOException {
         change("append");
         assertThat(contentsOfTrash()).isEmpty();

@@ -145,6 +145,30 @@ class SessionTest implements Backend {
     }
 
     @Test
+    void aRemovedInputComesBackWithoutTheOutputThatSucceededIt() throws IOException {
+        aRemovedInputComesBack();
+        assertThat(folder.resolve("next")).doesNotExist();
+        submit("in", "next");
+        assertThat(folder.resolve("next/part-r-00000")).exists();
+    }
+
+    @Test
+    void anOutputThatWasThereBeforeStays() throws IOException {
+        submit("in", "next");
+        end.close();
+        runTheCommand();
+        aRemovedInputComesBack();
+        assertThat(folder.resolve("next/part-r-00000")).exists();
+    }
+
+    private void aRemovedInputComesBack() throws IOException {
+        submit("in", "next");
+        FileSystem.newInstance(new JobConf()).delete(at("in"), true);
+        Session.open(Session.current().program, this);
+        assertThat(folder.resolve("in")).hasContent("700");
+    }
+
+    @Test
     void aThreadThatIsMadeDuringASubmitDoesNotSubmitForEver() throws IOException {
         ExecutorService pool = Executors.newSingleThreadExecutor();
         Supplier<Boolean> isSubmitting =
