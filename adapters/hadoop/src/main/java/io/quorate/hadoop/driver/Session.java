@@ -2,6 +2,7 @@ package io.quorate.hadoop.driver;
 
 import io.quorate.hadoop.driver.SharedDisk.Side;
 import io.quorate.hadoop.launch.Backend;
+import io.quorate.hadoop.launch.FileCalls;
 import io.quorate.hadoop.launch.Program;
 import io.quorate.hadoop.launch.Step;
 import io.quorate.hadoop.task.Description;
@@ -22,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.io.MD5Hash;
 import org.apache.hadoop.mapred.FileInputFormat;
@@ -41,14 +43,14 @@ public final class Session {
     final Program program;
     final Namespace namespace = new Namespace(name -> filesOf(name).isPresent());
     final SharedDisk disk;
+    final SeenOutputs seen = new SeenOutputs();
     private final Backend backend;
-    private final UndoLog log;
     private final Map<String, NavigableMap<String, Long>> datasets = new ConcurrentHashMap<>();
     private final Map<Path, Integer> stepsByOutput = new HashMap<>();
     private final Set<String> datasetsOfMaps = ConcurrentHashMap.newKeySet();
     private final BitSet steps = new BitSet();
 
-    /** An earlier run's jobs that this one has passed over. It is another command unless it submits them too. */
+    /** An earlier run's jobs that this one has passed over. It is another command unless it submits them too, or has seen their results. */
     private final NavigableMap<Integer, Backend.Conflict> owed = new ConcurrentSkipListMap<>();
 
     /** The last job that has read the output of one that this run skipped. Those before it are not owed. */
@@ -63,11 +65,27 @@ public final class Session {
         // Only a repeat undoes a run. A command with another ID may have been given other files in the same folder.
         String command = List.of(backend.nameOfUpload(1), ShownPaths.HERE, program.arguments())
                 .toString();
-        log = new UndoLog(program.trash().resolveSibling(".quorate-undo-" + MD5Hash.digest(command)));
+        UndoLog log = new UndoLog(program.trash().resolveSibling(".quorate-undo-" + MD5Hash.digest(command)));
         Trash trash = new Trash(program.trash(), log);
         Function<String, IOException> refusal = reason -> refuseInput(new IOException(reason));
-        new Undo(log, trash, refusal).run();
-        disk = new SharedDisk(trash, refusal);
+        Path marks = program.trash().resolveSibling(".quorate-local");
+        String jar = program.userJars().stream().limit(1).toList().toString();
+        Originals originals = new Originals(
+                trash, file -> marks.resolve(MD5Hash.digest(jar + file).toString()));
+        for (UndoLog.Entry entry : new Undo(log, trash, refusal).run()) {
+            if (entry.kind() == UndoLog.Kind.KEPT) {
+                originals.inherit(entry.path(), entry.place());
+                continue;
+            }
+            if (!trash.hasInherited()) {
+                backend.warn("what an earlier run of this command has removed stays away, as on a cluster, unless the"
+                        + " driver copies it from the other file system. It is kept in the trash, such as "
+                        + entry.place());
+            }
+            trash.inherit(entry.side(), entry.path(), entry.place());
+        }
+        disk = new SharedDisk(trash, originals, refusal);
+        FileCalls.listen(new JavaIoWatch(program, disk, seen, refusal));
     }
 
     /** The launcher calls this, once for each class loader. */
@@ -91,11 +109,7 @@ public final class Session {
             return;
         }
         owed.tailMap(resumedAt).values().stream().findFirst().ifPresent(backend::giveUp);
-        try {
-            disk.settle(ShownPaths.HERE.getRoot());
-        } finally {
-            log.discard();
-        }
+        disk.end(backend.hasFailed());
     }
 
     /** Whether this thread works for an input format, which may look into every file of a large input. */
@@ -167,7 +181,9 @@ public final class Session {
                     steps.set(number);
                     owed.remove(number);
                     for (int passed = lowest; passed < number; passed = steps.nextClearBit(passed + 1)) {
-                        owed.putIfAbsent(passed, conflict);
+                        if (!hasSeenResultOf(passed)) {
+                            owed.putIfAbsent(passed, conflict);
+                        }
                     }
                     return result.get();
                 }
@@ -175,6 +191,12 @@ public final class Session {
             backend.giveUp(conflict);
             throw conflict;
         }
+    }
+
+    /** If so, the driver has had a reason to skip that job. */
+    private boolean hasSeenResultOf(int number) {
+        return Stream.concat(seen.folders(), datasets.keySet().stream().map(Step.Dataset::new))
+                .anyMatch(place -> backend.holdsResult(number, place));
     }
 
     /** Empty if that number is another job's. A driver that resumes reads an output which an earlier run has left. */
@@ -203,6 +225,8 @@ public final class Session {
             Step step = new Translation(this, job).step(number);
             if (step.output().orElse(null) instanceof Step.Folder folder) {
                 disk.jobWillWrite(folder.path());
+            } else if (step.output().isPresent()) {
+                disk.willLast();
             }
             Backend.Result result = backend.run(step);
             if (step.output().orElse(null) instanceof Step.Folder folder) {

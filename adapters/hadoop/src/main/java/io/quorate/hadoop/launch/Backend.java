@@ -40,8 +40,20 @@ public interface Backend {
         return false;
     }
 
+    /** Whether that folder or dataset holds the committed result of the earlier run's job with this number. */
+    default boolean holdsResult(int step, Step.Output place) {
+        return false;
+    }
+
     /** Notes that the job conflicts under every number. */
     default void giveUp(Conflict conflict) {}
+
+    /** Whether anything has gone wrong so far. */
+    default boolean hasFailed() {
+        return false;
+    }
+
+    default void warn(String text) {}
 
     /** Throws, for a job that cannot be submitted. */
     void refuse(String reason);

@@ -1,6 +1,7 @@
 package io.quorate.hadoop.driver;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.quorate.hadoop.launch.Backend;
@@ -85,7 +86,6 @@ class SessionTest implements Backend {
     }
 
     @Test
-    @ExpectedToFail(value = "that looks like another command", withExceptions = AssertionError.class)
     void orOneWhoseOutputNoLaterJobHasAsItsInputFolder() throws IOException {
         submit("in", "east");
         submit("in", "west");
@@ -94,6 +94,26 @@ class SessionTest implements Backend {
         submit("in", "west");
         end.close();
         assertThat(problems).isEmpty();
+    }
+
+    @Test
+    void butNotOneWhoseOutputItHasNotSeen() throws IOException {
+        submit("in", "east");
+        submit("in", "west");
+        runTheCommand();
+        assertThat(FileSystem.newInstance(new JobConf()).exists(at("west/_SUCCESS")))
+                .isTrue();
+        submit("in", "west");
+        end.close();
+        assertThat(problems).containsExactly("job 1 is another");
+    }
+
+    @Test
+    @ExpectedToFail(value = "that looks like another command", withExceptions = AssertionError.class)
+    void itMayAlsoSkipAJobBeforeOneThatNoRunHasSubmitted() throws IOException {
+        submit("in", "first");
+        runTheCommand();
+        assertThatCode(() -> submit("first", "second")).doesNotThrowAnyException();
     }
 
     @Test
@@ -108,6 +128,44 @@ class SessionTest implements Backend {
         assertThatIOException().isThrownBy(() -> submit("in", "out")).withMessage("killed");
         runTheCommand();
         assertThat(out.toFile().list()).containsExactly("part-r-00000");
+    }
+
+    @Test
+    void aRepeatCanUploadAnEarlierOutputThatWasClearedBesideItsOwn() throws IOException {
+        Path part = Files.createDirectories(folder.resolve("work/opening")).resolve("part-r-00000");
+        Files.writeString(part, "600");
+        FileSystem cluster = FileSystem.newInstance(new JobConf());
+        cluster.delete(at("work"), true);
+        Session.current().disk.jobWillWrite(folder.resolve("work/mid"));
+        Files.writeString(Files.createDirectories(folder.resolve("work/mid")).resolve("part-r-00000"), "100");
+        runTheCommand();
+        cluster.delete(at("work"), true);
+        cluster.copyFromLocalFile(at("work/opening"), at("work/opening"));
+        assertThat(part).hasContent("600");
+    }
+
+    @Test
+    void aRemovedInputComesBackWithoutTheOutputThatSucceededIt() throws IOException {
+        aRemovedInputComesBack();
+        assertThat(folder.resolve("next")).doesNotExist();
+        submit("in", "next");
+        assertThat(folder.resolve("next/part-r-00000")).exists();
+    }
+
+    @Test
+    void anOutputThatWasThereBeforeStays() throws IOException {
+        submit("in", "next");
+        end.close();
+        runTheCommand();
+        aRemovedInputComesBack();
+        assertThat(folder.resolve("next/part-r-00000")).exists();
+    }
+
+    private void aRemovedInputComesBack() throws IOException {
+        submit("in", "next");
+        FileSystem.newInstance(new JobConf()).delete(at("in"), true);
+        Session.open(Session.current().program, this);
+        assertThat(folder.resolve("in")).hasContent("700");
     }
 
     @Test
@@ -152,6 +210,11 @@ class SessionTest implements Backend {
     @Override
     public boolean hasEarlierJob(int step) {
         return bound.containsKey(step);
+    }
+
+    @Override
+    public boolean holdsResult(int step, Step.Output place) {
+        return ((List<?>) bound.get(step)).get(0).equals(((Step.Folder) place).path());
     }
 
     @Override
