@@ -23,4 +23,4 @@ Before `_SUCCESS`, each part must have the inode, length and time with which it 
 
 ## What it costs, and what remains
 
-A few more `stat` calls for each file. Lookups, and the errands of a closed `QuorumCall`, are not awaited; they touch only their own temporary files. Hashing local files is still not cut short by a timeout.
+A few more `stat` calls for each file. Lookups, and the errands of a closed `QuorumCall`, are not awaited; they touch only their own temporary files.

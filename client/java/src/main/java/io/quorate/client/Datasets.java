@@ -69,13 +69,13 @@ final class Datasets {
 
     Holding put(String name, Path folder, Deadline deadline) {
         CompletableFuture<Optional<Proposal>> earlier = sites.meanwhile(() -> earlier(name, deadline));
-        LocalDataset local = LocalDataset.read(folder);
+        LocalDataset local = LocalDataset.read(folder, Optional.of(deadline));
         return put(name, local, earlier, Optional.empty(), deadline);
     }
 
     /** The files are hashed first, so that the time for an answer is not used up. */
     boolean isBoundTo(String name, Path folder) {
-        ByteString digest = LocalDataset.read(folder).manifestDigest();
+        ByteString digest = LocalDataset.read(folder, Optional.empty()).manifestDigest();
         return register.lookup(
                         Names.DATASET + name, Patience.after(sites.patience().answer()))
                 .map(binding -> Requests.datasetOf(binding.value().getDataset()).getManifestDigest())
@@ -103,7 +103,8 @@ final class Datasets {
                                     .sum()
                             > roomBytes
                     ? new ResultRelay(sites, result.outcome(), folder, deadline).describe()
-                    : LocalDataset.ofResult(folder, jobs.get(result, destination, Optional.of(deadline)));
+                    : LocalDataset.ofResult(
+                            folder, jobs.get(result, destination, Optional.of(deadline)), Optional.of(deadline));
         } catch (QuorateException failure) {
             if (failure.kind() != QuorateException.Kind.REFUSED) {
                 throw failure;
@@ -158,7 +159,7 @@ final class Datasets {
         if (bound.isEmpty() && Sites.join(removal).isPresent()) {
             throw removed(baseName);
         }
-        LocalDataset local = LocalDataset.derive(base, manifestOf(base, deadline), put, without);
+        LocalDataset local = LocalDataset.derive(base, manifestOf(base, deadline), put, without, Optional.of(deadline));
         if (bound.isEmpty()) {
             TemporaryFiles.refuseToUnmark(name, local, without);
         }

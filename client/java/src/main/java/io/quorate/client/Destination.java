@@ -60,7 +60,7 @@ record Destination(Path folder, Naming naming, Optional<WithheldReceipts> withhe
         // Also before the lock, whose file the driver would see.
         requireNoOtherDriver();
         try (FolderLock lock = FolderLock.take(folder, deadline)) {
-            PlacedFiles placed = new PlacedFiles(lock::requireHeld);
+            PlacedFiles placed = new PlacedFiles(lock::requireHeld, deadline);
             requireNoOtherDriver();
             Set<String> names = ResultFolder.names(folder);
             // Without either mark, parts of maps may be Hadoop's own.

@@ -1,8 +1,10 @@
 package io.quorate.client;
 
 import com.google.protobuf.ByteString;
+import io.grpc.Deadline;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 
 /** A file as it was when it was read. Jobs that ship it mean those bytes, and a site takes no others in their name. */
 public final class HashedFile {
@@ -15,8 +17,12 @@ public final class HashedFile {
     }
 
     public static HashedFile read(Path file) {
+        return read(file, Optional.empty());
+    }
+
+    static HashedFile read(Path file, Optional<Deadline> deadline) {
         try {
-            return new HashedFile(file, Content.of(file).sha256());
+            return new HashedFile(file, Content.of(file, deadline).sha256());
         } catch (IOException e) {
             throw QuorateException.refused("read " + file, e);
         }

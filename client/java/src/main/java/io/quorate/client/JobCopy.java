@@ -39,7 +39,7 @@ record JobCopy(BindDataset dataset, Manifest manifest, Outcome outcome, Receipt 
             // A correct site is among those that served other bytes, and it serves only the manifest's.
             throw failure.kind() == QuorateException.Kind.UNVERIFIED ? conflict() : failure;
         }
-        return LocalDataset.ofResult(destination.folder(), outcome);
+        return LocalDataset.ofResult(destination.folder(), outcome, Optional.of(deadline));
     }
 
     private DownloadRequest request(int file) {

@@ -6,6 +6,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Iterables;
 import com.google.common.math.IntMath;
 import com.google.protobuf.ByteString;
+import io.grpc.Deadline;
 import io.quorate.api.Plan;
 import io.quorate.api.RejectLimit;
 import io.quorate.api.Round;
@@ -37,11 +38,18 @@ final class JobProgram {
 
     private final JobRequest request;
     private final Federation federation;
+    private final Optional<Deadline> deadline;
     private final Map<ByteString, Path> blobs = new LinkedHashMap<>();
     private final Specification code;
     private final Supplier<Plan> plan;
 
     JobProgram(JobRequest request, Federation federation) {
+        this(request, federation, Optional.empty());
+    }
+
+    /** @param deadline ends the hashing of the jar and the files */
+    JobProgram(JobRequest request, Federation federation, Optional<Deadline> deadline) {
+        this.deadline = deadline;
         this.request = request;
         this.federation = federation;
         code = describeCode().build();
@@ -69,7 +77,8 @@ final class JobProgram {
     }
 
     private ByteString addBlob(Path file) {
-        ByteString digest = Optional.ofNullable(request.hashed.get(file)).orElseGet(() -> HashedFile.read(file)).sha256;
+        ByteString digest =
+                Optional.ofNullable(request.hashed.get(file)).orElseGet(() -> HashedFile.read(file, deadline)).sha256;
         blobs.put(digest, file);
         return digest;
     }

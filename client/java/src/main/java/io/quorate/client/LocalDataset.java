@@ -1,6 +1,7 @@
 package io.quorate.client;
 
 import com.google.protobuf.ByteString;
+import io.grpc.Deadline;
 import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Hasher;
@@ -44,7 +45,7 @@ record LocalDataset(Path folder, Manifest manifest, ByteString manifestDigest, F
         this(folder, manifest, manifestDigest, (path, use) -> use.accept(folder.resolve(path)));
     }
 
-    static LocalDataset read(Path folder) {
+    static LocalDataset read(Path folder, Optional<Deadline> deadline) {
         if (!Files.isDirectory(folder)) {
             throw QuorateException.refused(folder + " is not a folder; name the folder that holds the dataset's files");
         }
@@ -59,11 +60,11 @@ record LocalDataset(Path folder, Manifest manifest, ByteString manifestDigest, F
         if (files.isEmpty()) {
             throw QuorateException.refused(folder + " holds no file, and a dataset needs one; it may be empty");
         }
-        return of(folder, files);
+        return of(folder, files, deadline);
     }
 
     /** The parts that {@code get} has left in the folder. */
-    static LocalDataset ofResult(Path folder, Outcome outcome) {
+    static LocalDataset ofResult(Path folder, Outcome outcome, Optional<Deadline> deadline) {
         List<Path> parts = outcome.files().stream()
                 .map(file -> folder.resolve(file.path()))
                 .toList();
@@ -72,14 +73,19 @@ record LocalDataset(Path folder, Manifest manifest, ByteString manifestDigest, F
                     "job " + outcome.job().getId()
                             + " has written no file, and a dataset needs one; run it without LazyOutputFormat to get an empty one");
         }
-        LocalDataset local = of(folder, parts);
+        LocalDataset local = of(folder, parts, deadline);
         // Checked after the manifest is made, so that the receipt vouches for the bytes that it describes.
-        ResultFolder.requireParts(folder, outcome);
+        ResultFolder.requireParts(folder, outcome, deadline);
         return local;
     }
 
     /** The files of a base, with those under {@code put} added or in their place, and without some. */
-    static LocalDataset derive(BindDataset base, Manifest ofBase, Optional<Path> put, Collection<String> without) {
+    static LocalDataset derive(
+            BindDataset base,
+            Manifest ofBase,
+            Optional<Path> put,
+            Collection<String> without,
+            Optional<Deadline> deadline) {
         Map<String, ManifestFile> files = new HashMap<>();
         ofBase.getFilesList()
                 .forEach(file -> files.put(
@@ -93,8 +99,9 @@ record LocalDataset(Path folder, Manifest manifest, ByteString manifestDigest, F
                         .formatted(base.getName(), Untrusted.line(path), base.getName()));
             }
         }
-        for (ManifestFile file :
-                put.map(folder -> read(folder).manifest().getFilesList()).orElse(List.of())) {
+        for (ManifestFile file : put.map(
+                        folder -> read(folder, deadline).manifest().getFilesList())
+                .orElse(List.of())) {
             if (without.contains(file.getPath())) {
                 throw QuorateException.refused(file.getPath() + " is both put and left out; choose one");
             }
@@ -111,9 +118,10 @@ record LocalDataset(Path folder, Manifest manifest, ByteString manifestDigest, F
         return new LocalDataset(put.orElse(Path.of("")), manifest, Digests.sha256(manifest.toByteString()));
     }
 
-    private static LocalDataset of(Path folder, List<Path> files) {
-        Manifest manifest = Manifests.of(
-                files.parallelStream().map(file -> describe(folder, file)).toList());
+    private static LocalDataset of(Path folder, List<Path> files, Optional<Deadline> deadline) {
+        Manifest manifest = Manifests.of(files.parallelStream()
+                .map(file -> describe(folder, file, deadline))
+                .toList());
         return new LocalDataset(folder, manifest, Digests.sha256(manifest.toByteString()));
     }
 
@@ -127,7 +135,7 @@ record LocalDataset(Path folder, Manifest manifest, ByteString manifestDigest, F
                 .sum();
     }
 
-    static ManifestFile describe(Path folder, Path file) {
+    static ManifestFile describe(Path folder, Path file, Optional<Deadline> deadline) {
         // A link that leads nowhere may stand for a whole bank's payments.
         if (!Files.isRegularFile(file)) {
             throw QuorateException.refused(
@@ -146,6 +154,7 @@ record LocalDataset(Path folder, Manifest manifest, ByteString manifestDigest, F
                 chunk.update(buffer, 0, read);
                 whole.update(chunk.digest());
                 length += read;
+                Content.requireTimeLeft(file, deadline);
             }
         } catch (IOException e) {
             throw QuorateException.refused("read " + file, e);

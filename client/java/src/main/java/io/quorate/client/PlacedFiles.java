@@ -1,5 +1,6 @@
 package io.quorate.client;
 
+import io.grpc.Deadline;
 import io.quorate.transport.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,6 +12,7 @@ import java.nio.file.attribute.FileTime;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -33,15 +35,18 @@ final class PlacedFiles {
     }
 
     private final Ownership ownership;
+    private final Optional<Deadline> deadline;
     private final Map<Path, Seen> verified = new ConcurrentHashMap<>();
 
-    PlacedFiles(Ownership ownership) {
+    /** @param deadline ends the hashing of files that are there already */
+    PlacedFiles(Ownership ownership, Optional<Deadline> deadline) {
+        this.deadline = deadline;
         this.ownership = ownership;
     }
 
     /** For temporary files whose paths nobody else knows. */
     static PlacedFiles unshared() {
-        return new PlacedFiles(() -> {});
+        return new PlacedFiles(() -> {}, Optional.empty());
     }
 
     static Path temporaryFor(Path target) {
@@ -79,7 +84,7 @@ final class PlacedFiles {
             return false;
         }
         Seen seen = Seen.at(file);
-        if (!seen.equals(verified.get(file)) && !Content.of(file).equals(content)) {
+        if (!seen.equals(verified.get(file)) && !Content.of(file, deadline).equals(content)) {
             return false;
         }
         verified.put(file, seen);

@@ -74,7 +74,7 @@ final class Preparation {
         this.federation = sites.federation();
         this.root = root;
         this.request = request;
-        this.program = new JobProgram(request, federation);
+        this.program = new JobProgram(request, federation, Optional.of(deadline));
         this.deadline = deadline;
     }
 

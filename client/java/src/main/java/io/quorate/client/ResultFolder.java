@@ -4,6 +4,7 @@ import static io.quorate.transport.DurableFiles.sync;
 
 import com.google.common.base.CharMatcher;
 import com.google.protobuf.ByteString;
+import io.grpc.Deadline;
 import io.quorate.api.FolderNames;
 import io.quorate.api.HiddenFiles;
 import io.quorate.protocol.evidence.Limits;
@@ -127,7 +128,7 @@ public final class ResultFolder {
                 }
                 expected.put(path, file.content());
             }
-            requireContents(folder, expected);
+            requireContents(folder, expected, Optional.empty());
             for (Path stranger : new FileTree(
                             FileTree.resolve(folder, only),
                             expected.keySet().stream()
@@ -151,14 +152,18 @@ public final class ResultFolder {
     public static boolean hasPartsOf(Outcome outcome, Path folder) throws IOException {
         boolean ofMaps = hasPartsOfMaps(names(folder), outcome);
         return outcome.files().stream()
-                .allMatch(file -> check(folder, ofMaps ? nameOfMapsPart(file.part()) : file.path(), file.content())
+                .allMatch(file -> check(
+                                folder,
+                                ofMaps ? nameOfMapsPart(file.part()) : file.path(),
+                                file.content(),
+                                Optional.empty())
                         .isEmpty());
     }
 
-    static void requireParts(Path folder, Outcome outcome) {
+    static void requireParts(Path folder, Outcome outcome, Optional<Deadline> deadline) {
         Map<String, Content> expected = new LinkedHashMap<>();
         outcome.files().forEach(file -> expected.put(file.path(), file.content()));
-        requireContents(folder, expected);
+        requireContents(folder, expected, deadline);
     }
 
     private static Outcome readReceipt(SignatureVerifier verifier, Path folder, String only) throws IOException {
@@ -207,9 +212,9 @@ public final class ResultFolder {
     }
 
     /** Hashes on all cores, and reports the first bad file in the order given. */
-    private static void requireContents(Path folder, Map<String, Content> expected) {
+    private static void requireContents(Path folder, Map<String, Content> expected, Optional<Deadline> deadline) {
         Optional<QuorateException> failure = List.copyOf(expected.keySet()).parallelStream()
-                .map(name -> check(folder, name, expected.get(name)))
+                .map(name -> check(folder, name, expected.get(name), deadline))
                 .flatMap(Optional::stream)
                 .findFirst();
         if (failure.isPresent()) {
@@ -217,9 +222,10 @@ public final class ResultFolder {
         }
     }
 
-    private static Optional<QuorateException> check(Path folder, String name, Content expected) {
+    private static Optional<QuorateException> check(
+            Path folder, String name, Content expected, Optional<Deadline> deadline) {
         try {
-            return Optional.of(Content.of(FileTree.resolve(folder, name)))
+            return Optional.of(Content.of(FileTree.resolve(folder, name), deadline))
                     .filter(found -> !found.equals(expected))
                     .map(found -> unverified(
                             folder, name + " has " + describe(found) + ", and the receipt says " + describe(expected)));

@@ -22,14 +22,16 @@ final class ResultRelay implements LocalDataset.FileSource {
 
     private final Path folder;
     private final SharedCopies copies;
+    private final Optional<Deadline> deadline;
     private final PartFetcher fetcher;
     private final Map<String, ResultFile> partsByName;
 
     ResultRelay(Sites sites, Outcome outcome, Path folder, Deadline deadline) {
 
         this.folder = folder;
+        this.deadline = Optional.of(deadline);
         copies = new SharedCopies(folder);
-        fetcher = new PartFetcher(sites, outcome, Optional.of(deadline));
+        fetcher = new PartFetcher(sites, outcome, this.deadline);
         partsByName = Maps.uniqueIndex(outcome.files(), ResultFile::path);
     }
 
@@ -37,7 +39,8 @@ final class ResultRelay implements LocalDataset.FileSource {
         List<ManifestFile> files = new ArrayList<>();
         partsByName
                 .keySet()
-                .forEach(name -> lend(name, file -> files.add(LocalDataset.describe(file.getParent(), file))));
+                .forEach(name ->
+                        lend(name, file -> files.add(LocalDataset.describe(file.getParent(), file, deadline))));
         Manifest manifest = Manifests.of(files);
         return new LocalDataset(folder, manifest, Digests.sha256(manifest.toByteString()), this);
     }
@@ -55,7 +58,7 @@ final class ResultRelay implements LocalDataset.FileSource {
                     path, part.lengthBytes(), file -> fetcher.fetchOne(part, file, PlacedFiles.unshared()), file -> {
                         use.accept(file);
                         // Checked afterwards, so that the receipt vouches for the bytes that were used.
-                        if (!Content.of(file).equals(part.content())) {
+                        if (!Content.of(file, deadline).equals(part.content())) {
                             throw new IOException("it has changed on this machine's disk");
                         }
                     });

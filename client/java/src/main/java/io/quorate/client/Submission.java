@@ -87,7 +87,7 @@ final class Submission {
         Supplier<List<BindDataset>> bindings = askForEach(
                 request.datasets,
                 name -> Requests.datasetOf(datasets.find(name, deadline).getDataset()));
-        JobProgram program = new JobProgram(request, sites.federation());
+        JobProgram program = new JobProgram(request, sites.federation(), callersDeadline);
         try (QuorumCall<SiteView> views =
                         sites.quorumCall(site -> site.ask().describeSite(Nothing.getDefaultInstance()));
                 QuorumCall<Set<ByteString>> missing = sites.quorumCall(program::missingAt);

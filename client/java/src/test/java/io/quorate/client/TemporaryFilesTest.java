@@ -80,8 +80,9 @@ class TemporaryFilesTest extends WithFakeSites {
         Manifest delivered = federation.site("a").roots.get("inbox");
         List<String> both = List.of("b.csv", "b.csv.aria2");
         TemporaryFiles.refuseToUnmark(
-                "third", LocalDataset.derive(base, delivered, Optional.of(input), marker), marker);
-        TemporaryFiles.refuseToUnmark("third", LocalDataset.derive(base, delivered, Optional.empty(), both), both);
+                "third", LocalDataset.derive(base, delivered, Optional.of(input), marker, Optional.empty()), marker);
+        TemporaryFiles.refuseToUnmark(
+                "third", LocalDataset.derive(base, delivered, Optional.empty(), both, Optional.empty()), both);
     }
 
     @Test
