@@ -19,4 +19,4 @@ A model that searched the journal listed these. A model that mended the engine g
 | A refused `submit` [printed gRPC's stack trace](bugs/closing-a-client-logged-a-panic.md) | The fix is unconfirmed, since the race never recurred even without it. Not tried again |
 | An `adopt` of very many files [was stopped after eight minutes](ten-times-the-night.md), where later ones took under four | A busy disk is a guess. Not tried again |
 | With one site dead, [nothing was acknowledged for twelve minutes](outside-check.md) (seed 61207) | A bug of the lab was mended. The seed was not run again, so the fix is unconfirmed |
-| CI refused commit c6108da7 for an unnamed error in the engine's tier 2 | [Two tests that end so on a starved host](bugs/a-test-held-the-wrong-task.md) were reproduced and mended. That either was CI's is not shown |
+| CI refused commit c6108da7 for an unnamed error in the engine's tier 2 | [Three tests ended so on a starved host](bugs/a-test-held-the-wrong-task.md), and were mended, one by an inferred cause. That any of them was CI's is not shown |

@@ -17,3 +17,10 @@ If the empty task that ends a stage was held instead, the test passed without it
 The fault now marks a task as it starts, and only one of the job's own. A reduce first shows that Spark has ended the round before. The test passes with the same delay.
 
 `Rig.kill` also listed the descendants of processes that had long ended. Where numbers are reused within a minute, those can be a stranger's. That was found by reading, and it now kills only for a living process.
+
+## Two more tests
+
+In one of four such runs, `HarmfulTaskTest.takesNeitherAKilledEngineNorAKilledChildForAFailure` ended with "the engine is silent". It held one of two reduces, and killed every child of the engine. Only one reduce ran again, and the engine then had no stage.
+Probably the other's sandbox was being built, and its task was reported as trouble, which a coordinator would retry and the test does not. That is inferred: 18 repeats did not show it. The test now holds both reduces, and `Rig` names the troubles that preceded a silence.
+
+`DynamicAllocationIT` asked `sites` as soon as no executor had a process. The engine hears of that 5 s later, and the test failed so in two runs. It passed once on the refused commit, whose logs show the same delay. It now waits for the report.

@@ -143,22 +143,29 @@ class HarmfulTaskTest {
     void takesNeitherAKilledEngineNorAKilledChildForAFailure() throws Exception {
         try (Rig rig = start("cores=2")) {
             TestJob job = new TestJob(rig, "interrupted", 2, TestJob.ordinaryFiles(4));
+            // Both reduces are held. A child that is killed while its sandbox is being built may be trouble, which only
+            // a coordinator retries.
             job.arm(4, "HOLD");
+            job.arm(5, "HOLD");
             job.ask(job.all(), false);
             job.awaitHeld(4);
+            job.awaitHeld(5);
             rig.process().destroyForcibly().waitFor();
             List<Path> stale = rig.files(".data");
             Files.delete(job.fault(4, "HELD"));
+            Files.delete(job.fault(5, "HELD"));
 
             rig.start();
             assertThat(stale).isNotEmpty().noneMatch(Files::exists);
             job.open();
             job.ask(job.all(), false);
             job.awaitHeld(4);
+            job.awaitHeld(5);
             List<ProcessHandle> children = rig.process().children().toList();
             assertThat(children).isNotEmpty();
             children.forEach(ProcessHandle::destroyForcibly);
             Files.delete(job.fault(4, "HOLD"));
+            Files.delete(job.fault(5, "HOLD"));
             job.await(job.all());
 
             job.assertRightAndNeverFailed();

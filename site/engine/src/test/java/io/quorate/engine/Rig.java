@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.quorate.engine.task.MachineSettings;
 import io.quorate.prerequisites.Prerequisites;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.EngineEvent;
 import io.quorate.protocol.wire.SurveyFiles;
@@ -172,10 +173,18 @@ final class Rig implements Closeable {
             events.add(event);
             return event;
         } catch (SocketTimeoutException e) {
-            throw new UncheckedIOException("the engine is silent:\n" + logWithThreads(), e);
+            throw new UncheckedIOException(
+                    "the engine is silent, after these troubles: " + troubles() + "\n" + logWithThreads(), e);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private List<Attempt> troubles() {
+        return events.stream()
+                .map(EngineEvent::getAttempt)
+                .filter(Attempt::hasTrouble)
+                .toList();
     }
 
     String logWithThreads() {

@@ -37,6 +37,11 @@ class DynamicAllocationIT {
 
     @Test
     void sitesWithoutExecutorsAreReadyAndOnlyTheActiveOnesRunAJob() {
+        // Spark tells the engine that an executor is gone 5 s after its process has ended.
+        Lab.awaitUntil("the engines know that", () -> {
+            String sites = lab.run("sites").out();
+            return sites.contains("a: has given back") && sites.contains("d: has given back");
+        });
         assertThat(lab.run("sites").expect(0).out())
                 .contains("a: has given back its executors", "d: has given back its executors")
                 .doesNotContain("not ready");
