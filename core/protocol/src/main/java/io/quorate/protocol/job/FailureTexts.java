@@ -2,6 +2,7 @@ package io.quorate.protocol.job;
 
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
+import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.FailureKind;
 import io.quorate.protocol.wire.TaskResult;
@@ -13,11 +14,14 @@ import java.util.Map;
  * what a task is counted for. So an attempt keeps only the start of its text, and the rest is here while there is room.
  */
 public final class FailureTexts {
-    /** 32 MiB at most. It is a trace for each of the 4,000 tasks that a large site runs at once. */
+    /** 32 MiB at most. It is a trace of 4,000 characters for each of the 4,000 tasks that a large site runs at once. */
     private static final long MAX_CHARACTERS = 16 << 20;
 
-    /** As much as a statement carries. */
-    public static final int MAX_DETAIL_CHARACTERS = 4_000;
+    /** A long text's start says what has failed. Little more is kept, since a small job's whole traffic floor is 256 KB. */
+    public static final int START_CHARACTERS = 4_000;
+
+    /** Its end says why: a trace's last cause, or the last 4 KiB of a command's stderr. */
+    private static final int END_CHARACTERS = 4_200;
 
     private static final int ENTRY_CHARACTERS = 100;
     private static final int ABRIDGED_CHARACTERS = 100;
@@ -38,6 +42,16 @@ public final class FailureTexts {
     private final Map<Key, Text> oldestFirst = new LinkedHashMap<>();
     private long characters;
 
+    /** As much of a failure's text as a statement carries. */
+    public static String shorten(String detail) {
+        int end = detail.length() - END_CHARACTERS;
+        if (end <= START_CHARACTERS) {
+            return Limits.clipFailureText(detail);
+        }
+        return Limits.clipFailureText(Texts.cut(detail, START_CHARACTERS)
+                + detail.substring(Character.isLowSurrogate(detail.charAt(end)) ? end + 1 : end));
+    }
+
     /** The attempt as its task keeps it. Equal texts are shared. */
     public Attempt abridge(BoundStripe job, Attempt attempt) {
         FailureKind kind = attempt.getResult().getFailure();
@@ -55,7 +69,7 @@ public final class FailureTexts {
             // The sites vote on these very words, so none can sign without them.
             return failed.setDetail(attempt.getDetail().intern()).build();
         }
-        keep(keyOf(job, attempt), new Text(attempt.getInput(), Texts.cut(attempt.getDetail(), MAX_DETAIL_CHARACTERS)));
+        keep(keyOf(job, attempt), new Text(attempt.getInput(), shorten(attempt.getDetail())));
         return failed.clearInput()
                 .setDetail(Texts.cut(attempt.getDetail(), ABRIDGED_CHARACTERS).intern())
                 .build();

@@ -42,9 +42,6 @@ import java.util.stream.Stream;
 
 /** Each site's best statement on one stripe, and the certificate or the failure that they add up to. */
 public final class CertificateBuilder {
-    /** A stack trace's top says what matters, and a small job's whole traffic floor is 256 KB. */
-    private static final int MAX_DETAIL_CHARACTERS = FailureTexts.MAX_DETAIL_CHARACTERS;
-
     private static final int MAX_INPUT_CHARACTERS = 300;
 
     /**
@@ -190,7 +187,7 @@ public final class CertificateBuilder {
     /** Sites vote on what is said of invalid input, in the very words that they would sign. Other attempts stay as they are. */
     public static void coverText(Attempt.Builder attempt) {
         if (attempt.getResult().getFailure() == FailureKind.FAILURE_KIND_INVALID_INPUT) {
-            String detail = Texts.cut(attempt.getDetail(), MAX_DETAIL_CHARACTERS);
+            String detail = Texts.cut(attempt.getDetail(), FailureTexts.START_CHARACTERS);
             attempt.clearInput()
                     .setDetail(detail)
                     .getResultBuilder()
@@ -238,7 +235,7 @@ public final class CertificateBuilder {
                 .setKindValue(failure.getFailureValue())
                 .setDigest(failure.getDigest())
                 .setInput(Texts.cut(input, MAX_INPUT_CHARACTERS))
-                .setDetail(Texts.cut(detail, MAX_DETAIL_CHARACTERS))
+                .setDetail(FailureTexts.shorten(detail))
                 .build();
     }
 

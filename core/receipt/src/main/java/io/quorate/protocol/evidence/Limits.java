@@ -50,6 +50,9 @@ public final class Limits {
     /** For each of a failure statement's two texts: a stack trace of about 200 frames. */
     public static final int MAX_FAILURE_TEXT_BYTES = 16 << 10;
 
+    /** Of a longer text. It leaves room for a command's last 4 KiB of stderr, even if each byte has become three. */
+    private static final int FAILURE_START_BYTES = 4_000;
+
     /** A year, so that adding a deadline to a time cannot overflow. */
     public static final long MAX_DEADLINE_MILLIS = 365L * 24 * 3_600_000;
 
@@ -85,13 +88,17 @@ public final class Limits {
         return BYTES_PER_COUNTER + counter.getNameBytes().size();
     }
 
-    /** As much of the text as a failure statement may carry. */
+    /** As much of the text as a failure statement may carry: its start and its end. */
     public static String clipFailureText(String text) {
         ByteString bytes = ByteString.copyFromUtf8(text);
         if (bytes.size() <= MAX_FAILURE_TEXT_BYTES) {
             return text;
         }
-        // A character that is cut in two becomes a replacement character of three bytes.
-        return bytes.substring(0, MAX_FAILURE_TEXT_BYTES - 3).toStringUtf8();
+        // The pieces of a character that is cut in two become up to four replacement characters of three bytes.
+        String gap = "...";
+        int endBytes = MAX_FAILURE_TEXT_BYTES - FAILURE_START_BYTES - gap.length() - 4 * 3;
+        return bytes.substring(0, FAILURE_START_BYTES).toStringUtf8()
+                + gap
+                + bytes.substring(bytes.size() - endBytes).toStringUtf8();
     }
 }
