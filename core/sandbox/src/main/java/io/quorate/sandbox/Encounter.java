@@ -33,6 +33,8 @@ record Encounter(Kind kind, String what) {
         MOVE,
         /** A file with several hard links that the task has changed. */
         LINKED,
+        /** The path by which it has called Hadoop's program, or has searched for that in vain. */
+        HADOOP,
         /** No further task should run in this sandbox. */
         SPENT
     }
@@ -72,6 +74,8 @@ record Encounter(Kind kind, String what) {
                         + useACopy;
             case LINKED ->
                 "changed " + what + ", which has other hard links. Its sandbox shows the old file there." + useACopy;
+            case HADOOP ->
+                "tried to run " + what + ", but tasks have no Hadoop file system. Ship what it needs with the job.";
             case SPENT -> "";
         };
         return deed.isEmpty()

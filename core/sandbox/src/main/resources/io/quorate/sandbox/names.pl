@@ -1,5 +1,7 @@
 # Follows each path before Linux does, and compares every name on the way with the machine's.
 my ($FSCONFIG_CMD_RECONFIGURE, $MOST_LINKS, $LOOKS) = (7, 40, 3);
+# The programs by which a task would reach Hadoop's files. Every site lacks those files alike.
+my $HADOOP = qr{(?:hadoop|hdfs)\z};
 # What the machine had under a name: when the sandbox was built from it, and when the task last used it.
 my (%fixed, %seen);
 # The machine's version of a file when it was copied, and of a folder when it was listed.
@@ -88,14 +90,20 @@ sub note_read { $was_read{$_[0]} = 1 if is_shown(@_) }
 sub look {
     my ($folder, $address, $flags) = @_;
     my $name = string_at($address);
-    note_read(follow($folder, $name, $flags)) if length $name;
+    length $name or return;
+    my $path = follow($folder, $name, $flags);
+    note_read($path);
+    # A shell that searches its PATH in vain executes nothing.
+    meet(HADOOP => $name) if $name =~ m{/bin/$HADOOP} && is_shown($path) && !-e $path;
     return;
 }
 
 # Linux opens a script's interpreter by itself.
 sub execute {
     my ($folder, $address) = @_;
-    my $path = follow($folder, string_at($address));
+    my $name = string_at($address);
+    my $path = follow($folder, $name);
+    meet(HADOOP => $name) if $name =~ m{(?:^|/)$HADOOP} && is_shown($path);
     for (1 .. $LOOKS) {
         note_read($path);
         -f $path and sysopen my $file, $path, O_RDONLY | O_NONBLOCK or return;

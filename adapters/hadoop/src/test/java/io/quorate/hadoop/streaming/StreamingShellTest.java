@@ -427,7 +427,10 @@ class StreamingShellTest {
             one.input("a", "").with(name, "/usr/bin:/bin");
             try {
                 assertThat(one.result("echo $" + name + "; printenv " + name, "NONE")
-                                .lines())
+                                .lines()
+                                .map(line -> name.equals("PATH")
+                                        ? line.replaceFirst("^[^:]*/quorate-hadoop/bin:", "")
+                                        : line))
                         .as(name)
                         .containsExactly("/usr/bin:/bin", "/usr/bin:/bin");
             } catch (IllegalArgumentException refused) {

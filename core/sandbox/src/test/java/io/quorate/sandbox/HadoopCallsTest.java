@@ -1,0 +1,62 @@
+package io.quorate.sandbox;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A task that calls Hadoop's program does not count, even if it goes on without the files that it wanted. */
+class HadoopCallsTest {
+    private static final List<String> CALLS = List.of(
+            "/no/hadoop/bin/hadoop fs -cat /blocked",
+            "PATH=/no/hadoop/bin:/usr/bin; hdfs dfs -cat /blocked",
+            "env PATH=/no/tools hadoop fs -cat /blocked",
+            "perl -e 'system q(/no/hadoop/bin/hadoop), q(fs)'",
+            "installed/bin/hadoop fs -cat /blocked");
+
+    private static final List<String> SOUND =
+            List.of("ls -l installed/bin; cat installed/bin/hadoop", "test -d /no/hadoop; /no/bin/not-hadoop");
+
+    static final class RunsTasks {
+        private RunsTasks() {}
+
+        public static void main(String[] arguments) throws IOException {
+            Path here = Path.of("").toAbsolutePath();
+            for (String task : Files.readAllLines(here.resolve("../tasks"))) {
+                ProcessBuilder builder = new ProcessBuilder(
+                                "sh", "-c", "echo; read go; (" + task + ") > /dev/null 2>&1; echo; read end")
+                        .directory(here.toFile());
+                Path control = Files.createTempDirectory(here.resolve("control"), "");
+                try (ConfinedProcess child = ChildSandbox.WHOLE.start(builder, control, List.of(), List.of())) {
+                    child.process().inputReader().readLine();
+                    child.watch(Long.MAX_VALUE);
+                    child.process().outputWriter().append('\n').flush();
+                    child.process().inputReader().readLine();
+                    System.out.println(child.refusal().orElse("counts"));
+                }
+            }
+        }
+    }
+
+    @Test
+    void aCallByAnyPathFailsTheTask(@TempDir Path folder) throws Exception {
+        Path tasks = Files.createDirectory(folder.resolve("tmp")).resolve("tasks");
+        Files.write(tasks, CALLS);
+        Files.write(tasks, SOUND, StandardOpenOption.APPEND);
+        String script = """
+                mkdir -p installed/bin; cp /bin/false installed/bin/hadoop; chmod a+r ../tasks
+                $java "$1" > verdicts
+                """;
+
+        List<String> verdicts =
+                Files.readAllLines(Stage.run(folder, script, RunsTasks.class).resolve("verdicts"));
+
+        assertThat(verdicts.subList(0, CALLS.size())).allMatch(verdict -> verdict.contains("no Hadoop file system"));
+        assertThat(verdicts.subList(CALLS.size(), verdicts.size())).containsExactly("counts", "counts");
+    }
+}
