@@ -117,12 +117,13 @@ public final class QueryPlanner implements AutoCloseable {
                 tablesByFile.put(file.toString(), table);
             }
         }
-        requireAllowedFunctions(query, tablesByFile.values());
+        PlanNode bound = checkedPlan(query, tablesByFile.values());
         tablesByFile.values().stream()
                 .filter(table -> table.schema().headerInDoubt())
                 .forEach(table -> StatementCheck.requireKnownHeader(syntaxOf(query), table));
         requireNoClock(query);
-        PlanNode root = optimisedPlan(query);
+        PlanNode root =
+                new FoldedConstants(db, bound).plan(disabled -> optimisedPlan(query, disabledOptimizers + disabled));
         DecimalRemainders.mark(root, query, this::syntaxOf, text -> logicalPlan(text, false));
         List<String> names = TableColumn.names(ask(() -> db.describe(query)));
         // Only a finished plan shows which columns are read, and so break ties.
@@ -162,8 +163,8 @@ public final class QueryPlanner implements AutoCloseable {
                 + Math.max(1, table.schema().rows()) + ")");
     }
 
-    /** On the plan as it is bound, since the optimiser turns {@code current_date} into a constant. */
-    private void requireAllowedFunctions(String query, Collection<QueryTable> tables) {
+    /** The plan as it is bound. Its functions are checked, since the optimiser turns {@code current_date} into a constant. */
+    private PlanNode checkedPlan(String query, Collection<QueryTable> tables) {
         PlanNode bound;
         try {
             bound = logicalPlan(query, false);
@@ -179,6 +180,7 @@ public final class QueryPlanner implements AutoCloseable {
                 AllowedFunctions.requireScalar(node.text("name"));
             }
         });
+        return bound;
     }
 
     /**
@@ -199,16 +201,15 @@ public final class QueryPlanner implements AutoCloseable {
     }
 
     /** DuckDB cannot show a plan in which it has inlined a WITH whose filter has a correlated subquery. */
-    private PlanNode optimisedPlan(String query) {
+    private PlanNode optimisedPlan(String query, String disabled) {
         try {
+            disable(disabled);
             return logicalPlan(query, true);
         } catch (RefusedQueryException e) {
-            disable(disabledOptimizers + ",cte_inlining");
-            try {
-                return logicalPlan(query, true);
-            } finally {
-                disable(disabledOptimizers);
-            }
+            disable(disabled + ",cte_inlining");
+            return logicalPlan(query, true);
+        } finally {
+            disable(disabledOptimizers);
         }
     }
 

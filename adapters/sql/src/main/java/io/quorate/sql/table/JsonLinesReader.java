@@ -113,7 +113,12 @@ final class JsonLinesReader implements FormatReader {
         if (column.type().equals("DOUBLE")) {
             return withSignedExponent(member);
         }
-        return column.type().startsWith("TIME") ? member : JsonText.asWritten(member, "json", literal(pointer(column)));
+        if (column.type().startsWith("TIME")) {
+            return member;
+        }
+        // Zeros are common, and few lines need a second look for the sign of one.
+        return "CASE WHEN " + member + " = '0' AND NOT regexp_matches(json, '-0\\b') THEN '0' ELSE "
+                + JsonText.asWritten(member, "json", literal(pointer(column))) + " END";
     }
 
     /** DuckDB gives JSON's number 1e+21 as the text 1e21, which {@link TextTypes} would take for a code. */
