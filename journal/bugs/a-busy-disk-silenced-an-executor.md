@@ -21,7 +21,7 @@ The driver gives an executor up after 8 s. Coordinators of a release, clients an
 
 Executors and engines get the option, and so does a coordinator that runs from a checkout. An operator's own options come later, and can take it back.
 
-`SecurityIT` also took for granted that no executor is replaced on a host with a load of 300. Its lab now bears 120 s of silence, so that a missing executor can only have been ended. It counts the ports at every use, and prints the engine's log if one is missing.
+`SecurityIT` now counts the ports at every use, and prints the engine's log if one is missing. We had also let its lab bear 120 s of silence. A model that reviewed the change found that an attack which silences an executor would then pass, so that is undone.
 
 ## The test
 

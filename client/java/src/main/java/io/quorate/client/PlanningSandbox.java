@@ -5,11 +5,11 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.quorate.api.Job;
 import io.quorate.api.Plan;
 import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.ObjectOutputStream;
 import java.net.URISyntaxException;
 import java.nio.file.FileSystemNotFoundException;
 import java.nio.file.Path;
@@ -78,8 +78,8 @@ final class PlanningSandbox {
     }
 
     private static boolean hasStarted(Process child, JarPlanning request) throws IOException {
-        try (ObjectOutputStream out = new ObjectOutputStream(child.getOutputStream())) {
-            out.writeObject(request);
+        try (DataOutputStream out = new DataOutputStream(child.getOutputStream())) {
+            request.write(out);
         } catch (IOException hasEnded) {
             // Its output tells how far it got.
         }

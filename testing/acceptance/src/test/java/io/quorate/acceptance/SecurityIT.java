@@ -93,8 +93,7 @@ class SecurityIT {
 
     @BeforeAll
     static void admitAClientOfEachRole() {
-        // An executor that is gone must have been ended by an attack, not replaced because the host kept it waiting.
-        lab = Lab.shared(Labs.CLUSTER + " --set engine.spark.spark.storage.blockManagerHeartbeatTimeoutMs=120s");
+        lab = Lab.shared(Labs.CLUSTER);
         folder = lab.home().resolve("sites/a");
         operator = Identity.load(lab.home().resolve(Identity.CLIENT_FOLDER));
         submitter = Identity.create(lab.file("submitter"), "submitter");
