@@ -15,6 +15,26 @@ Models that had not written the code tested `a76fefc3` from outside, and others 
 
 No cost in time shows. With a site dark, the core-seconds a GB were 11.2 to 11.8 before and 11.4 to 11.9 after. HDFS was not timed in this way.
 
+The same at `a800e1f4`, which has the second wave's fixes, on JDK 17 with seed 5301 and site a as the victim:
+
+| Seconds | `a76fefc3` | `a800e1f4` |
+|---|---|---|
+| 16 GiB, no fault | 7.93, 7.59, 7.25 | 7.76, 7.80, 7.73 |
+| 16 GiB, a site dark at its first statement | 10.4, 9.33, 9.41 | 10.1, 9.84, 9.20 |
+| The same, at its last statement | 9.30, 9.52, 9.70 | 9.61, 10.3, 9.59 |
+| 256 MiB, no fault | 1.31, 1.31, 1.36 | 1.30, 1.33, 1.31 |
+| 256 MiB, a site dark | 5.85, 5.98, 6.04 | 5.99, 5.92, 5.92 |
+
+`e4f8e918` adds a pass over settlement's lines, and listings of the store's owner. With seed 5302, its host was busy:
+
+| Seconds | `a76fefc3` | `e4f8e918` |
+|---|---|---|
+| 16 GiB, no fault | 8.23, 7.52, 8.87 | 8.10, 8.19, **15.2** |
+| 16 GiB, a site dark at its first statement | 15.7, 16.1, 12.7 | 10.2, 15.3, 16.8 |
+| Core-seconds a GB, no fault | 12.3, 11.4, 12.9 | 12.1, 12.5, 13.1 |
+
+In the run of 15.2 s a standby took over without a fault, and one untimed run of that commit took 15 s too. Both commits lost about 5 s in most runs with a dark site, so we suspect the host, but have not shown it.
+
 `LARGE=128 SEED=4703 testing/bench/commands`, three times in turn, shows what a JVM for each task costs a Hadoop job. The other commands took about as long as before.
 
 | Seconds | `a76fefc3` | `9703419e` |
@@ -31,6 +51,10 @@ No cost in time shows. With a site dark, the core-seconds a GB were 11.2 to 11.8
 | `df876b5b` | The four generated nights, 200 MB each, with a site cut off, paused or killed, on local stores and on HDFS | 91101 to 91104, 91201 to 91204 | All right |
 | `9703419e` | 532 jobs, 3,596 calls and 925 downloads on six and seven sites, with wipes, cuts and liars | 1090602, 1090701 | No wrong download and no loss. 99 promises and clauses held; 153 were not tested in these runs |
 | `9703419e` | 346 commands, many killed or overlapping, on a failing S3 and HDFS | | All 46 results right |
+| `c6108da7` | 268 jobs, 1,516 calls and 370 downloads on local stores and HDFS, with a lost store, a rotten journal, garbage, invented names and a lost quorum; drills with two JDKs, a new key and a rebuild | 2010901 to 2010903 | No wrong download and no loss. The first run ended when [every site halted](bugs/dataset-removal-halted-every-site.md), and the second was stopped in its last step |
+| `c6108da7` | Upgrades from 0.1.0, directly (16 jobs) and through `a76fefc3` (38 jobs), by the release's archive | | All bytes equal, and old receipts verify |
+| `c6108da7` | About 70 jobs on S3, HDFS and a folder, with a third of multipart requests failing | | No loss; three wrong answers by directed trials |
+| `c6108da7` | The first 40 scripts of the known bugs | | 38 held. One cannot set up since tasks have a sandbox, and one ran out of time at a load of 160. We then stopped the run |
 | `d19b22b8` | The first 20 or so scripts of the known bugs | | All held but one, which could not set up at a load of over 300. We then stopped the run |
 
 ## What we learned
@@ -63,5 +87,5 @@ Seven of the nine came from the fixes, one of them a wrong answer. A further gro
 | `HdfsAnswersIT` | **Weaker still.** No lab has a DataNode that does not sync |
 | `HeapScenarioTest`, the tenfold night | **Weaker still.** The limits are no longer tried in 1 GiB, and that night gets 16 GiB for 4 |
 
-No tester has run the fixes of the Hadoop driver, of `get`, `refill` and audits, of takeovers, of the console or of shared locks, nor the mending of the nine.
+Only 13 of the 16 were really mended in that wave: `refill --priority` was a mere option, and a job with a deadline could still be refused. A cap of 32 such jobs remains.
 A whole build beside eight other builds and labs drove the load over 400, and two of the testers got little done.

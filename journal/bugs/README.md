@@ -2,6 +2,7 @@
 
 One file for each bug that was fixed: how it showed, who found it, the cause, the fix, the test, and what the fix costs. The open ones are in [the known issues](../../docs/known-issues.md).
 
+- [A busy disk could silence an executor](a-busy-disk-silenced-an-executor.md)
 - [A job's word could blame a machine, or make its disk count as full](a-childs-word-blamed-its-machine.md)
 - [A file that expanded without end](a-file-that-expanded-without-end.md)
 - [A full scratch disk was voted on](a-full-disk-was-voted-on.md)
@@ -18,6 +19,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A mute holder kept a site from ever being ready](a-mute-holder-kept-a-site-unready.md)
 - [A jar for a newer Java failed for good at older sites](a-newer-jar-failed-at-older-sites.md)
 - [With seven sites, lost disks could bind a name twice](a-peer-that-missed-an-era.md)
+- [A job's plan ran with its submitter's rights](a-plan-ran-with-its-submitters-rights.md)
 - [A pledge told a liar which of its guesses was right](a-pledge-confirmed-a-guess.md)
 - [After a power cut at all sites, no NameNode started](a-power-cut-tore-the-namenodes-image.md)
 - [A task was answered about its own process when it meant the site's](a-process-with-a-tasks-number.md)
@@ -29,12 +31,15 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A task went on without a folder of the site](a-task-went-on-without-a-folder.md)
 - [A task went on without the network](a-task-went-on-without-the-network.md)
 - [A task's own server could draw a port of the site's](a-tasks-server-drew-a-sites-port.md)
+- [A test held the wrong task](a-test-held-the-wrong-task.md)
+- [A timeout did not end the hashing of local files](a-timeout-did-not-end-hashing.md)
 - [A task went on without a folder that its sandbox hides](a-write-to-a-hidden-folder.md)
 - [`adopt` was answered by an earlier survey](adopt-answered-by-an-earlier-survey.md)
 - [`dataset adopt` confirmed a folder to which the name was not bound](adopt-confirmed-another-folder.md)
 - [`adopt` shared a survey that had listed other files](adopt-shared-another-listing.md)
 - [A cached file with an alias was listed twice](aliased-cached-file-is-listed-twice.md)
 - [The allowances of many jobs added up](allowances-added-up.md)
+- [Closing an ended child could kill a stranger's processes](an-ended-childs-number-killed-strangers.md)
 - [An endless job starved its equals](an-endless-job-starved-its-equals.md)
 - [An executor that was killed at its start stopped all tidying](an-executor-killed-at-its-start.md)
 - [An ignored alarm slowed every call](an-ignored-alarm-slowed-every-call.md)
@@ -69,6 +74,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [Closing a client now and then logged a stack trace](closing-a-client-logged-a-panic.md)
 - [A class that a Hadoop task loaded itself went on without a file](code-loaded-by-a-task.md)
 - [Netting sets that were chosen to collide](colliding-netting-sets.md)
+- [A colon in one file's name kept `prepare` from mapping the night](colon-in-a-name-stopped-prepare.md)
 - [A repeat keeps the old paths that a combined split showed](combined-split-repeat-keeps-old-paths.md)
 - [A combiner's lines were cut at the mapper's separator](combiner-cut-at-the-wrong-separator.md)
 - [A comparison of intervals was refused](comparing-intervals-is-refused.md)
@@ -90,6 +96,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [The nightly script could not correct a refused night](cron-could-not-correct-a-refused-night.md)
 - [A daemon outlived its task](daemon-outlived-its-task.md)
 - [A damaged page of Parquet was summed](damaged-parquet-page-is-summed.md)
+- [The removal of a dataset halted every site](dataset-removal-halted-every-site.md)
 - [Deflate that was appended to text dropped payments](deflate-appended-to-text.md)
 - [Joined deflate with a small window dropped payments](deflate-with-a-small-window.md)
 - [Three delays that stay](delays-that-stay.md)
@@ -108,12 +115,17 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A driver could delete what its repeat was reading](drivers-take-turns.md)
 - [A driver's upload emptied its own input](drivers-upload-emptied-its-input.md)
 - [A job was bound to the parts that a second driver had not yet deleted](drivers-with-two-homes-bind-a-part-of-the-files.md)
+- [EBCDIC without digits passed for text](ebcdic-without-digits-passed-for-text.md)
 - [Silence gave an empty log](empty-log-from-silence.md)
 - [Empty partitions added to a streaming counter](empty-partitions-added-to-counters.md)
+- [The end of a failed command's stderr was cut off](end-of-stderr-was-cut-off.md)
+- [An engine ended while its next executor was starting](engine-ended-before-its-executor-came.md)
 - [The engine kept a store that had been swapped or mounted over](engine-kept-a-replaced-store.md)
 - [An engine kept a forgotten job through a rebuild](engine-outlived-a-rebuild.md)
+- [The engine wrote to another site's store](engine-wrote-to-anothers-store.md)
 - [Equal files could not be hashed on HDFS](equal-files-failed-on-hdfs.md)
 - [Equal jobs stopped each other's tasks](equal-jobs-stopped-each-others-tasks.md)
+- [Streaming keys with equal numbers came in another order than Hadoop's](equal-numbers-in-another-order.md)
 - [Passing errors used up the tries that the right result needed](errors-used-up-the-tries.md)
 - [An executor could read the site's keys, and nothing said so](executors-that-can-read-the-keys.md)
 - [Executors that Spark has set aside go unnoticed](executors-that-spark-set-aside.md)
@@ -122,6 +134,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [An extra field shifted a row of CSV](extra-field-shifts-a-row.md)
 - [Failed runs outlived a rescue](failed-runs-outlived-a-rescue.md)
 - [A failed stage of an earlier pipeline passed](failed-stage-of-an-earlier-pipeline.md)
+- [A site whose whole store failed went on counting as a copy](failing-store-counted-as-a-copy.md)
 - [Failed attempts kept their stack traces](failures-kept-their-stack-traces.md)
 - [A client with a file from before `replace-key` blamed correct sites](file-from-before-a-new-key.md)
 - [A Hadoop task went on without a file that only a document named](file-named-by-a-document.md)
@@ -129,6 +142,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A stripe key of varying length failed a sound job](first-field-failed-a-striped-job.md)
 - [A part's first row was taken for a header](first-row-of-a-part-is-taken-for-a-header.md)
 - [A flipped counter was certified, or stalled its job](flipped-counter.md)
+- [Constants were computed by DuckDB's rules](folded-constants.md)
 - [`from-job` needed more room than the whole result](from-job-needed-more-room-than-the-result.md)
 - [A full state folder ended systemd's restarts](full-disk-ended-the-restarts.md)
 - [A full queue refused a job with a deadline](full-queue-refused-a-deadline.md)
@@ -145,6 +159,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A liar seconded a peer's flipped bit](guessing-an-error.md)
 - [A gzip file that was appended to text was read as lines](gzip-appended-to-text.md)
 - [A gzip file with a comment was refused](gzip-comment-was-refused.md)
+- [A task ran `hadoop` by its path, and went on](hadoop-by-its-path.md)
 - [Half a file was settled once its marker was left out](half-file-beside-its-marker.md)
 - [Half an upload was settled](half-upload-was-settled.md)
 - [Half-written shuffle files stayed on the disks](half-written-shuffle-files-stayed.md)
@@ -169,6 +184,8 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [The jars in a job's `lib/` lost their names](jars-in-lib-lost-their-names.md)
 - [The Java client could not fetch a folder with an accent in the C locale](java-client-crashed-in-the-c-locale.md)
 - [Java code hid a refused write](java-code-hid-a-refused-write.md)
+- [A driver's `java.io` destroyed files that a cluster would have kept](java-io-destroyed-closed-files.md)
+- [A driver's `java.io` missed a local file that its default file system had cleared](java-io-missed-a-cleared-file.md)
 - [Only a JVM's first Hadoop task found the job's JDBC driver](jdbc-driver-is-lost-after-the-first-task.md)
 - [A job was bound after its input was deleted](job-bound-after-its-input-was-deleted.md)
 - [`mapreduce.job.classloader` lets a jar replace Hadoop's classes](job-classloader-lets-a-jar-replace-hadoop.md)
@@ -185,6 +202,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A large part could not be fetched](large-part-could-not-be-fetched.md)
 - [Large parts were never restored](large-parts-were-never-restored.md)
 - [A file's last CR was dropped](last-lone-cr-was-dropped.md)
+- [A start before the store's disk was mounted ended systemd's restarts](late-disk-ended-the-restarts.md)
 - [A link that a bank added later made every site give a dataset up](late-link-hid-a-dataset.md)
 - [A command with only a later job of its ID passed for a repeat](later-job-alone-passed-for-a-repeat.md)
 - [A name in Latin-1 held up adopt](latin1-name-held-up-adopt.md)
@@ -269,12 +287,15 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A site called itself ready because time had passed](ready-by-the-clock.md)
 - [A site with a new disk was ready without its input](ready-without-its-input.md)
 - [A store that 0.1.0 had run last passed for whole](rebuild-after-going-back.md)
+- [A rebuild forgot which jobs an earlier release had computed](rebuild-forgot-which-jobs-are-old.md)
 - [A rebuild from backups did not wait for the one current store](rebuild-from-backups.md)
 - [A rebuild with a former federation's file forgot names](rebuild-with-a-former-file.md)
 - [A Hadoop driver found the receipt among its output](receipt-among-a-drivers-output.md)
+- [The engine kept a record of each retry](records-of-retries-grew.md)
 - [`refill` called a damaged correction intact](refill-called-a-rotten-correction-intact.md)
 - [Refill called a whole copy lacking](refill-called-a-whole-copy-lacking.md)
 - [`dataset refill` skipped datasets that the site had lost](refill-skipped-lost-datasets.md)
+- [A refill waited for a high job that had no task at its site](refill-waited-at-an-idle-standby.md)
 - [On a default HDFS, a refill waited 45 s for every intact dataset](refill-waited-for-every-old-dataset.md)
 - [A site forgot what a failed refill had found](refills-findings-were-not-kept.md)
 - [A `hadoop` command that was refused had bound its input](refused-driver-bound-its-input.md)
@@ -286,11 +307,15 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A command hid a refused write that no trial met](refused-write-of-a-command.md)
 - [A remainder beside two spellings of a cast is refused](remainder-beside-two-spellings-of-a-cast.md)
 - [A remainder by a decimal zero was NaN](remainder-by-zero-is-nan.md)
+- [A liar could have a removal take effect at any later time](removal-never-expired.md)
 - [A removed base kept its disk space after its last correction was removed](removed-base-kept-its-disk-space.md)
+- [Removed output came back with an older store](removed-output-returned-with-a-store.md)
 - [A renamed output had no `part-m-` files](renamed-output-had-no-parts.md)
 - [A renamed temporary file stalled the night](renamed-temporary-file-stalled-the-night.md)
+- [A site that had repaired a chunk could not sign for a correction](repaired-site-could-not-sign-a-correction.md)
 - [A repeat after an upgrade was a conflict](repeat-after-an-upgrade.md)
 - [A Hadoop command could not be repeated without its upload](repeat-after-the-upload-was-removed.md)
+- [The repeat of a driver counted files twice, or not at all](repeat-counted-files-and-their-successors.md)
 - [A Hadoop command in another folder got the first folder's records](repeat-from-another-folder-keeps-old-paths.md)
 - [The repeat of a killed driver put back too much](repeat-put-back-too-much.md)
 - [A repeated `adopt` was called a bad request](repeated-adopt-was-refused.md)
@@ -300,6 +325,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A job that resumed had forgotten its peers' claims](resumed-job-forgot-claims.md)
 - [Every retry left a shuffle on the disk](retries-left-their-shuffles.md)
 - [Retries that the coordinator never saw](retries-that-the-coordinator-never-saw.md)
+- [A correction held a whole shuffle on full disks](reused-shuffle-filled-the-disks.md)
 - [Two changes of the federation's file at once lost one](revocation-could-be-lost.md)
 - [A revoked client's cancellation left a finished job without an outcome](revoked-cancellation-stranded-a-job.md)
 - [A revoked client's open calls went on](revoked-clients-calls-went-on.md)
@@ -317,14 +343,16 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [Two ways to a site's secrets were left open](secrets-that-a-job-could-read.md)
 - [A mapper or reducer that drives itself got another context](self-driving-tasks-got-another-context.md)
 - [A Hadoop job's own setting was dropped](setting-dropped-by-its-prefix.md)
+- [A shipped file named `cat` filtered every output](shipped-cat-rewrote-the-output.md)
 - [A short archive passed for the last field](short-archive-passed-for-a-last-field.md)
 - [A short hidden file no longer stopped a settlement](short-hidden-file-passed.md)
 - [Input that was away for seconds stayed lost for an hour](short-outage-lasted-an-hour.md)
 - [A short pause earned a site a demerit](short-pause-earned-a-demerit.md)
-- [A shuffle service is never probed](shuffle-service-is-never-probed.md)
+- [A shuffle service was never probed](shuffle-service-is-never-probed.md)
 - [A signer can delete its parts after its audit](signer-deletes-after-its-audit.md)
 - [A site hung up on a slow download](site-hung-up-on-a-slow-download.md)
 - [A site that was down for two changes of a key was locked out](site-that-missed-two-key-changes.md)
+- [A site went on blaming a store that was back](site-went-on-blaming-its-store.md)
 - [Sites that could not recompute](sites-that-could-not-recompute.md)
 - [A slow answer was taken for "no"](slow-answer-taken-for-no.md)
 - [A slow link was taken for stalled sites](slow-link-taken-for-stalled-sites.md)
@@ -373,12 +401,14 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [The hourly tidying exhausted the coordinator's heap](tidying-exhausted-the-heap.md)
 - [One map's time zone stayed for the next](time-zone-leaks-between-maps.md)
 - [TIMESTAMPTZ read a day as a year](timestamptz-reads-day-as-year.md)
+- [A task's TMPDIR was too long for a socket](tmpdir-was-too-long-for-a-socket.md)
 - [A job with too many counters killed every coordinator](too-many-counters.md)
 - [Two sites restored an old job's counters for ever](too-many-old-counters.md)
 - [A command that made many files crawled](trace-was-read-in-quadratic-time.md)
 - [Transfers ignored the timeout](transfers-ignored-the-timeout.md)
 - [`try` left out a link whose target was away](try-skipped-a-broken-link.md)
 - [Two sites with one store counted one disk as two copies](two-sites-shared-a-store.md)
+- [A job that could never be bound kept its other datasets from being pruned](unbindable-job-kept-its-datasets.md)
 - [A file that was delivered again with other bytes counted as a copy](unread-redelivery-counted-as-a-copy.md)
 - [A file that the site could not read counted as a copy](unreadable-input-counted-as-a-copy.md)
 - [A task went on without a file that was not shipped](unshipped-files.md)
