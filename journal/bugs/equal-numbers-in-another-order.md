@@ -6,6 +6,8 @@
 
 **The cause and the fix.** Only values were compared. Equal ones are now ordered by the byte that Hadoop looks at, and parts that end early by how early.
 
-**What is left.** Hadoop ties `5.0` with both `5` and `05`, which it orders. No sort can follow that, so here `5.0` goes with `5`.
+**What is left.** Hadoop ties `5.0` with both `5` and `05`, which it orders. No sort can follow that, so here `5.0` goes with `5`, and so does a `5` that a separator or a space follows.
+The first fix lacked that last case, and put every `5` before every `5.0` under `-k1n -k2,2`. A model that tested it from outside found that before any release.
+If a numeric part runs past its number, Hadoop also orders equal fractions by their trailing zeros and by digits in later fields. Quorate ties them: `KeyFieldsTest.exceptWhereHadoopReadsPastThem` is expected to fail.
 
-**The test.** `KeyFieldsTest.soAreFieldsWithLeadingZerosOrLettersAndThoseThatEndEarly`.
+**Tests.** `KeyFieldsTest.soAreFieldsWithLeadingZerosOrLettersAndThoseThatEndEarly` and `equalDecimalsLeaveItToTheNextPart`.

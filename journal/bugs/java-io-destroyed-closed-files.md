@@ -21,7 +21,7 @@ The repeat of a killed command inherits the copies, or it would take an emptied 
 | **An agent, and a refusal at the next use** | Chosen |
 
 A driver for Hadoop's local runner writes a file with `java.io` and gives it to a job, which no cluster would find. That still runs. Its next run finds the file there, like any input,
-so a mark beside the trash remembers that this jar had made it.
+so a mark in Quorate's home remembers that a driver had made it.
 
 **What it costs.** The first overwrite of a file waits for a copy. A deletion makes a hard link, or a copy if the home is on another disk. Appends and renames copy nothing.
 A driver that overwrites last night's report now gets a warning, and the trash grows. A driver for the local runner whose file is left from an earlier release is refused until that file is deleted once.

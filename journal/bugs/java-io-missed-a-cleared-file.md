@@ -11,6 +11,6 @@ Exempt are files that the default file system had read, the looks of `mkdirs`, a
 
 **What it costs.** A driver that clears a folder of one name on both sides, and lists it with `java.io` to do so, is refused while old files lie there.
 
-**What is left.** Files that are named like an output's are exempt too, since many a driver clears its output's place and then looks at it. `DriverJavaIoTest.notEvenIfThatIsNamedLikeAPart` is expected to fail.
+**What is left.** The files in a folder of parts are exempt too, since many a driver clears its output's place and then looks at it. `DriverJavaIoTest.notEvenIfThatIsNamedLikeAPart` is expected to fail.
 
 **Tests.** `DriverJavaIoTest.javaIoIsNotShownWhatTheDefaultFileSystemHasDoneToALocalFile`, and those after it for drivers that must run.

@@ -7,8 +7,8 @@
 **The cause.** Only the process's memory knew which files of the trash had to come back.
 
 **The fix.** Each move or copy into the trash is first noted in an `UndoLog`, which is named after the command's ID, folder and arguments. A driver that ends by itself deletes the log.
-A repeat that finds it puts back what was removed, [if nothing has taken its place](repeat-put-back-too-much.md). Another ID does not, since its folder may hold another day's files.
+A repeat that finds it [can upload what was removed](repeat-counted-files-and-their-successors.md). Another ID does not, since its folder may hold another day's files.
 
-**What is left.** Until the repeat, the files stay in the trash, and any other command sees the folder without them. The log is not synced, so it may not survive a power cut.
+**What is left.** Until that upload, the files stay in the trash, and any other command sees the folder without them. The log is not synced, so it may not survive a power cut.
 
 **Tests.** `DriverFileSystemTest.theRepeatOfAKilledDriverFindsTheFilesThatItHadCleared` and `whatADriverThatEndedHasDeletedStaysAway`.

@@ -40,8 +40,11 @@ final class Originals {
 
     private final Set<Path> written = new HashSet<>();
 
+    /** The copies that an earlier run has made. */
+    private final Set<Path> inherited = new HashSet<>();
+
     /**
-     * @param marks gives the file whose presence says that this driver has made a file through one file system and then used it
+     * @param marks gives the file whose presence says that a driver has made a file through one file system and then used it
      *     through the other. A driver that was written for Hadoop's local runner does that in every run
      */
     Originals(Trash trash, Function<Path, Path> marks) {
@@ -52,6 +55,7 @@ final class Originals {
     /** Takes over the copy that a run which was broken off has made. */
     void inherit(Path file, Path copy) throws IOException {
         originals.put(file.toString(), new Original(file, Optional.of(copy), Files.size(copy), false));
+        inherited.add(copy);
     }
 
     void madeLocally(Path file) {
@@ -79,6 +83,9 @@ final class Originals {
         if (known.copy().isEmpty()) {
             Optional<Path> copy = Optional.of(trash.keep(file, !inPlace));
             originals.put(file.toString(), new Original(file, copy, known.lengthBytes(), known.isOfThisRun()));
+            if (!known.isOfThisRun()) {
+                trash.clears(file);
+            }
         } else if (inPlace && isLinked(known)) {
             // The deletion that the link was made for has failed.
             drop(known, true);
@@ -185,7 +192,8 @@ final class Originals {
     }
 
     boolean isEarlierOutput(Path file) {
-        return !originals.get(file.toString()).isOfThisRun() && Trash.isOfAnOutput(file.getFileName());
+        return !originals.get(file.toString()).isOfThisRun()
+                && (Trash.isOfAnOutput(file.getFileName()) || trash.wasInAnOutput(file));
     }
 
     Optional<Long> lengthOf(Path file) {
@@ -194,10 +202,19 @@ final class Originals {
                 .map(Original::lengthBytes);
     }
 
-    /** Says whether there was a copy to put back. Whatever has the file's path goes to the trash. */
+    /** Says what the user must do, if the bytes that have replaced the file may be the user's own. */
+    Optional<String> doubtAbout(Path file) {
+        return originals
+                .get(file.toString())
+                .copy()
+                .filter(copy -> inherited.contains(copy) && Files.exists(file))
+                .map(copy -> trash.doubtAboutChanged(file, copy));
+    }
+
+    /** Says whether a copy was put back. Whatever the driver has left at the file's path goes to the trash. */
     boolean putBack(Path file) throws IOException {
         Original original = originals.get(file.toString());
-        if (original.copy().isEmpty()) {
+        if (original.copy().isEmpty() || doubtAbout(file).isPresent()) {
             return false;
         }
         trash.putBack(original.copy().get(), file);

@@ -62,27 +62,33 @@ public final class Session {
     private Session(Program program, Backend backend) throws IOException {
         this.program = program;
         this.backend = backend;
-        // Only a repeat undoes a run. A command with another ID may have been given other files in the same folder.
+        // Only a repeat inherits from a run. A command with another ID may have been given other files in the same
+        // folder.
         String command = List.of(backend.nameOfUpload(1), ShownPaths.HERE, program.arguments())
                 .toString();
         UndoLog log = new UndoLog(program.trash().resolveSibling(".quorate-undo-" + MD5Hash.digest(command)));
         Trash trash = new Trash(program.trash(), log);
         Function<String, IOException> refusal = reason -> refuseInput(new IOException(reason));
-        Path marks = program.trash().resolveSibling(".quorate-local");
-        String jar = program.userJars().stream().limit(1).toList().toString();
+        // The user may empty the trash of Quorate's home.
+        Path around = program.trash().getParent();
+        Path marks = (around.endsWith("trash") ? around.getParent() : around).resolve(".quorate-local");
         Originals originals = new Originals(
-                trash, file -> marks.resolve(MD5Hash.digest(jar + file).toString()));
-        for (UndoLog.Entry entry : new Undo(log, trash, refusal).run()) {
-            if (entry.kind() == UndoLog.Kind.KEPT) {
-                originals.inherit(entry.path(), entry.place());
-                continue;
+                trash, file -> marks.resolve(MD5Hash.digest(file.toString()).toString()));
+        for (UndoLog.Entry entry : new Undo(log, refusal).run()) {
+            switch (entry.kind()) {
+                case KEPT -> originals.inherit(entry.path(), entry.place());
+                case CLEARED -> trash.inheritCleared(entry.path());
+                case INHERITED -> {
+                    if (!trash.hasInherited()) {
+                        backend.warn(
+                                "what an earlier run of this command has removed stays away, as on a cluster, unless the"
+                                        + " driver copies it from the other file system. It is kept in the trash, such as "
+                                        + entry.place());
+                    }
+                    trash.inherit(entry.side(), entry.path(), entry.place());
+                }
+                default -> {}
             }
-            if (!trash.hasInherited()) {
-                backend.warn("what an earlier run of this command has removed stays away, as on a cluster, unless the"
-                        + " driver copies it from the other file system. It is kept in the trash, such as "
-                        + entry.place());
-            }
-            trash.inherit(entry.side(), entry.path(), entry.place());
         }
         disk = new SharedDisk(trash, originals, refusal);
         FileCalls.listen(new JavaIoWatch(program, disk, seen, refusal));
@@ -225,8 +231,6 @@ public final class Session {
             Step step = new Translation(this, job).step(number);
             if (step.output().orElse(null) instanceof Step.Folder folder) {
                 disk.jobWillWrite(folder.path());
-            } else if (step.output().isPresent()) {
-                disk.willLast();
             }
             Backend.Result result = backend.run(step);
             if (step.output().orElse(null) instanceof Step.Folder folder) {

@@ -103,13 +103,20 @@ final class SharedDisk {
 
     private void refuseIfDiffering(Path path, Predicate<Path> isWanted) throws IOException {
         List<Path> files = originals.differing(path, isWanted);
+        Optional<String> doubt = files.stream()
+                .flatMap(file -> originals.doubtAbout(file).stream())
+                .findFirst();
+        if (doubt.isPresent()) {
+            throw refusal.apply(doubt.get());
+        }
         for (Path file : files) {
             boolean unused = originals.putBack(file);
         }
         if (!files.isEmpty()) {
             throw refusal.apply("the driver has changed " + files.get(0) + " with java.io, and then uses it through the"
                     + " default file system, where a cluster would still have the old file. Both are this machine's disk,"
-                    + " so give the two different paths, or name the local file with file:");
+                    + " so give the two different paths, name the local file with file:, or have the driver delete the"
+                    + " old one through the default file system first");
         }
     }
 
@@ -127,7 +134,6 @@ final class SharedDisk {
 
     synchronized void javaChanges(FileCalls.Call call) throws IOException {
         switch (call.action()) {
-            case START -> willLast();
             case DELETE -> javaRemoves(entry(call.path()));
             case RENAME -> javaRenames(entry(call.path()), entry(call.target().orElseThrow()));
             default -> javaWrites(call.action(), canonical(call.path()));
@@ -197,13 +203,13 @@ final class SharedDisk {
             return;
         }
         Path path = canonical(named);
-        refuseIfInherited(Side.LOCAL, path);
+        refuseIfInherited(Side.LOCAL, path, file -> !trash.wasInAnOutput(file));
         Optional<Path> missed = trash.removedUnder(
                 Side.DEFAULT,
                 path,
                 file -> (file.equals(path) || isGapIn(path, file))
                         && !consumed.contains(file)
-                        && !Trash.isOfAnOutput(file.getFileName())
+                        && !trash.wasInAnOutput(file)
                         && !originals.isMarked(file));
         if (missed.isPresent()) {
             throw conflict("deleting or overwriting", Side.DEFAULT, missed.get());
@@ -223,8 +229,8 @@ final class SharedDisk {
     }
 
     /** The file would be on that side of a cluster, unless it was only ever on the other. Putting it back would decide that. */
-    private void refuseIfInherited(Side side, Path path) throws IOException {
-        Optional<String> doubt = trash.doubtAbout(side.other(), path, file -> isGapIn(path, file));
+    private void refuseIfInherited(Side side, Path path, Predicate<Path> isWanted) throws IOException {
+        Optional<String> doubt = trash.doubtAbout(side.other(), path, isWanted.and(file -> isGapIn(path, file)));
         if (doubt.isPresent()) {
             throw refusal.apply(doubt.get());
         }
@@ -304,11 +310,6 @@ final class SharedDisk {
         if (filesUnder(canonical(folder)).isEmpty()) {
             trash.expect(UndoLog.Kind.OUTPUT, canonical(folder));
         }
-    }
-
-    /** Call before something is done that no repeat can undo. */
-    synchronized void willLast() throws IOException {
-        trash.expect(UndoLog.Kind.LASTING, ShownPaths.HERE);
     }
 
     synchronized void creates(Side side, Path file) throws IOException {
@@ -408,7 +409,11 @@ final class SharedDisk {
         Path folder = canonical(path);
         refuseIfRemoved(side, folder);
         if (side == Side.DEFAULT && !Session.isSubmitting()) {
-            refuseIfDiffering(folder, file -> isGapIn(folder, file));
+            // An output's place may be missing, as it may when it is looked at.
+            refuseIfDiffering(
+                    folder,
+                    file -> isGapIn(folder, file)
+                            && (folder.equals(file.getParent()) || !originals.isEarlierOutput(file)));
         }
         Path namesake = folder.resolve(folder.toFile().getName());
         if (madeFolders.remove(namesake, side.other()) && namesake.toFile().delete()) {
@@ -424,7 +429,7 @@ final class SharedDisk {
     }
 
     private void refuseIfRemoved(Side side, Path path) throws IOException {
-        refuseIfInherited(side, path);
+        refuseIfInherited(side, path, file -> true);
         if (trash.restore(side.other(), path, false)) {
             throw conflict("deleting or overwriting", side.other(), path);
         }

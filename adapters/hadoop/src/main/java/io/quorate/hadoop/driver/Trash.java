@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +37,9 @@ final class Trash {
     /** Most runs remove nothing, so these wait for the first removal before they go to the log. */
     private final Set<Entry> additions = new LinkedHashSet<>();
 
+    private final Set<Path> clearedOutputs = new HashSet<>();
     private volatile boolean hasRemovals;
+    private boolean isLogging;
     private boolean hasEnded;
 
     /** @param folder is made when it is first needed */
@@ -50,26 +53,48 @@ final class Trash {
         if (files.isEmpty()) {
             return;
         }
-        makeFolder();
-        for (Entry addition : additions) {
-            note(addition);
-        }
-        additions.clear();
+        startLog();
         note(new Entry(Kind.REMOVED, removed));
         hasRemovals = true;
         for (Path file : files) {
+            clears(file);
             Path place = placeFor(file);
             note(new Entry(Kind.MOVED, side, file, place));
             kept.get(side).putIfAbsent(file.toString(), Files.move(file, place));
         }
     }
 
+    private void startLog() throws IOException {
+        makeFolder();
+        if (!isLogging) {
+            for (Entry addition : additions) {
+                note(addition);
+            }
+            isLogging = true;
+        }
+    }
+
+    /** Call when the driver removes a file that it has not made in this run. */
+    void clears(Path file) throws IOException {
+        if (isOfAnOutput(file.getFileName()) && clearedOutputs.add(file.getParent())) {
+            note(new Entry(Kind.CLEARED, file.getParent()));
+        }
+    }
+
+    void inheritCleared(Path output) {
+        clearedOutputs.add(output);
+    }
+
+    /** Whether the file lay in the folder of an earlier output that the driver has cleared. Many a driver adds files to one. */
+    boolean wasInAnOutput(Path file) {
+        return Undo.isAtOrUnder(file, clearedOutputs);
+    }
+
     /** Call before something comes to the path, where it may take the place of what was removed. */
     void expect(Kind kind, Path path) throws IOException {
-        if (hasRemovals) {
-            note(new Entry(kind, path));
-        } else {
-            additions.add(new Entry(kind, path));
+        Entry addition = new Entry(kind, path);
+        if (additions.add(addition) && isLogging) {
+            note(addition);
         }
     }
 
@@ -114,6 +139,7 @@ final class Trash {
      * @param mayLink whether nothing is going to be written to the file
      */
     Path keep(Path file, boolean mayLink) throws IOException {
+        startLog();
         Path place = placeFor(file);
         if (!mayLink || !link(place, file)) {
             Files.copy(file, place, StandardCopyOption.COPY_ATTRIBUTES);
@@ -178,15 +204,16 @@ final class Trash {
     /** Whatever has the file's path now comes here instead. */
     void putBack(Path place, Path file) throws IOException {
         if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
-            setAside(file);
+            Files.move(file, placeFor(file));
         }
         Files.createDirectories(file.getParent());
         Files.move(place, file);
     }
 
-    /** It never comes back. */
-    void setAside(Path file) throws IOException {
-        Files.move(file, placeFor(file));
+    /** What the user must do about a file that an earlier run has changed with {@code java.io}. */
+    String doubtAboutChanged(Path file, Path place) {
+        return log.advice(
+                "changed " + file + " with java.io, and the driver uses it through the default file system", place);
     }
 
     /** Returns a copy of the file, which has its name and a folder of its own. */

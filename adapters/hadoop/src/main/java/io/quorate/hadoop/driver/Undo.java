@@ -17,14 +17,12 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * Prepares the disk for the repeat of a command that was broken off. What that run had removed comes back only if all else that it did
- * can be undone too, since any file of its own may be the successor of a removed one. That holds if it has left only jobs' outputs,
- * which the repeat fetches again. Otherwise nothing is touched: the removals stand, as on a cluster, and the repeat inherits them.
- * It is refused if someone else has put files in their place.
+ * Reads what a command that was broken off has left to its repeat. Nothing is put back, since anything else that the run did may
+ * depend on a removal: the removals stand, as on a cluster, and the repeat inherits them. It is refused if someone else has put files
+ * in their place.
  */
 final class Undo {
     private final UndoLog log;
-    private final Trash trash;
     private final Function<String, IOException> refusal;
     private final Set<Path> added = new HashSet<>();
     private final Set<Path> outputs = new HashSet<>();
@@ -34,11 +32,9 @@ final class Undo {
 
     private final List<Entry> missing = new ArrayList<>();
     private final List<Entry> inherited = new ArrayList<>();
-    private boolean isLasting;
 
-    Undo(UndoLog log, Trash trash, Function<String, IOException> refusal) {
+    Undo(UndoLog log, Function<String, IOException> refusal) {
         this.log = log;
-        this.trash = trash;
         this.refusal = refusal;
     }
 
@@ -62,12 +58,17 @@ final class Undo {
                         throw refuse("had " + entry.path() + " open, which has changed or gone", entry.place());
                     }
                 }
-                case KEPT, INHERITED -> {
-                    if (counts && (entry.kind() == Kind.KEPT || !exists(entry.path()))) {
+                case INHERITED -> {
+                    if (counts && !exists(entry.path())) {
                         inherited.add(entry);
                     }
                 }
-                case LASTING -> isLasting = true;
+                case KEPT -> {
+                    if (counts) {
+                        judgeKept(entry);
+                    }
+                }
+                case CLEARED -> inherited.add(entry);
                 case OUTPUT -> outputs.add(entry.path());
                 case MOVED -> {
                     if (isLastWord) {
@@ -81,14 +82,9 @@ final class Undo {
                 case ADDED, CLOSED, RELEASED -> {}
             }
         }
-        if (!missing.isEmpty() && canUndoAll()) {
-            undoAll();
-        } else {
-            missing.stream()
-                    .filter(entry -> !isReplaced(entry.path()))
-                    .forEach(entry ->
-                            inherited.add(new Entry(Kind.INHERITED, entry.side(), entry.path(), entry.place())));
-        }
+        missing.stream()
+                .filter(entry -> !isReplaced(entry.path()))
+                .forEach(entry -> inherited.add(new Entry(Kind.INHERITED, entry.side(), entry.path(), entry.place())));
         log.replaceBy(inherited);
         return inherited;
     }
@@ -111,38 +107,24 @@ final class Undo {
         return outputs.contains(file.getParent()) && Trash.isOfAnOutput(file.getFileName());
     }
 
-    private boolean canUndoAll() throws IOException {
-        for (Path output : outputs) {
-            boolean isHalfReplaced = exists(output)
-                    && missing.stream().anyMatch(entry -> entry.path().startsWith(output));
-            if (isHalfReplaced
-                    || !SharedDisk.filesUnder(output).stream()
-                            .map(output::relativize)
-                            .allMatch(Trash::isOfAnOutput)) {
-                return false;
-            }
+    /** A file that someone else has put in the place of a deleted one is the original now. */
+    private void judgeKept(Entry entry) {
+        if (!exists(entry.path())) {
+            inherited.add(entry);
+        } else if (isAtOrUnder(entry.path(), added)) {
+            inherited.add(entry);
+            inherited.add(new Entry(Kind.ADDED, entry.path()));
         }
-        return added.isEmpty() && !isLasting;
     }
 
-    /** The outputs go first, so that this too may be broken off. */
-    private void undoAll() throws IOException {
-        for (Path output : outputs) {
-            for (Path file : SharedDisk.filesUnder(output)) {
-                trash.setAside(file);
-            }
-            boolean unused = output.toFile().delete();
-        }
-        for (Entry entry : missing) {
-            trash.putBack(entry.place(), entry.path());
-        }
+    static boolean isAtOrUnder(Path file, Set<Path> paths) {
+        return Stream.iterate(file, Objects::nonNull, Path::getParent).anyMatch(paths::contains);
     }
 
     private boolean hasStranger(Path removed, Map<Path, Entry> moved) throws IOException {
         for (Path file : SharedDisk.filesUnder(removed)) {
             Entry old = moved.get(file);
-            boolean isOwn = Stream.iterate(file, Objects::nonNull, Path::getParent)
-                    .anyMatch(path -> added.contains(path) || outputs.contains(path));
+            boolean isOwn = isAtOrUnder(file, added) || isAtOrUnder(file, outputs);
             // One that has left its place was put back.
             boolean isOld = old != null
                     && (!exists(old.place())

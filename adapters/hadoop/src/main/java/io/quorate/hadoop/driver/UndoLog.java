@@ -33,8 +33,8 @@ record UndoLog(Path log) {
         CLOSED,
         /** The driver makes or writes a file with this path, or renames something to it. */
         ADDED,
-        /** The driver starts a program, or a job makes a dataset. No repeat can undo that. */
-        LASTING,
+        /** The driver has removed an earlier output from this folder. */
+        CLEARED,
         /** A job is about to write this folder, which is new or empty. */
         OUTPUT,
         /** The command has failed, but has judged the files that were open. */

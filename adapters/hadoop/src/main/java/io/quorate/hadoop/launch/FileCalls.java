@@ -40,9 +40,7 @@ public final class FileCalls {
         APPEND,
         WRITE,
         DELETE,
-        RENAME,
-        /** Starts a program, which may do anything. The path is the working directory. */
-        START
+        RENAME
     }
 
     /** Only a rename has a target. */
@@ -106,7 +104,6 @@ public final class FileCalls {
             case "UnixNativeDispatcher.open" -> actionOf((Integer) values[1]);
             case "UnixNativeDispatcher.openat" -> actionOf((Integer) values[2]);
             case "FileInputStream.open", "File.normalizedList" -> Action.READ;
-            case "ProcessBuilder.start" -> Action.START;
             case JdkHooks.CREATE -> Action.CREATE;
             case "File.delete", "UnixNativeDispatcher.unlink", "UnixNativeDispatcher.unlinkat" -> Action.DELETE;
             case "File.renameTo", "UnixNativeDispatcher.rename", "UnixNativeDispatcher.renameat" -> Action.RENAME;
@@ -122,9 +119,6 @@ public final class FileCalls {
     }
 
     private static Call callOf(Action action, Object[] values) throws IOException {
-        if (action == Action.START) {
-            return new Call(action, Path.of("").toAbsolutePath(), Optional.empty());
-        }
         int width = values[0] instanceof Integer ? 2 : 1;
         return new Call(
                 action,

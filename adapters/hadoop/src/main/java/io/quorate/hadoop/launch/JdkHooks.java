@@ -48,7 +48,6 @@ final class JdkHooks implements ClassFileTransformer {
             "java.io.FileInputStream",
             "java.io.FileOutputStream",
             "java.io.RandomAccessFile",
-            "java.lang.ProcessBuilder",
             DISPATCHER);
 
     /** The JDK's classes see no class of ours, so they find the handle in one that is made beside them. */
@@ -70,7 +69,6 @@ final class JdkHooks implements ClassFileTransformer {
             "File.canExecute()",
             "File.normalizedList()",
             "FileInputStream.open(String)",
-            "ProcessBuilder.start(ProcessBuilder$Redirect[])",
             "FileOutputStream.open(String,boolean)",
             "RandomAccessFile.open(String,int)",
             "UnixNativeDispatcher.open(UnixPath,int,int)",

@@ -90,7 +90,7 @@ final class KeyFields implements KeyOrder {
             if (leftHasIt != rightHasIt) {
                 order = leftHasIt ? 1 : -1;
             } else if (leftHasIt && part.flags().indexOf('n') >= 0 && (order != 0 || one.length() == 0)) {
-                order = Amount.of(one).compareTo(Amount.of(other));
+                order = Amount.of(one, separator).compareTo(Amount.of(other, separator));
             } else if (leftHasIt && order == 0 && one.length() == 0) {
                 // In Hadoop, a part that starts beyond its own end has a negative length.
                 order = Integer.compare(
@@ -134,7 +134,7 @@ final class KeyFields implements KeyOrder {
      */
     private record Amount(BigDecimal value, int rank) implements Comparable<Amount> {
         /** @param text must start inside its key, even if it is empty */
-        static Amount of(Bytes text) {
+        static Amount of(Bytes text, Bytes separator) {
             byte first = text.array()[text.offset()];
             boolean isNegative = text.length() > 0 && first == '-';
             int end = isNegative ? 1 : 0;
@@ -156,7 +156,11 @@ final class KeyFields implements KeyOrder {
             // Hadoop ties these with every equal number, which no order can. They go with the plainest.
             boolean tiesWithAll = hasPoint || (isNegative && value.signum() == 0);
             int rank = end < text.length() ? text.byteAt(end) : first;
-            if (tiesWithAll) {
+            // So do those that end with their field or word, since Hadoop ties 5 with 5.0 there.
+            boolean endsWord = hasDigit
+                    && end < text.length()
+                    && (rank == ' ' || (separator.length() > 0 && rank == separator.byteAt(0)));
+            if (tiesWithAll || endsWord) {
                 rank = value.toPlainString().charAt(0);
             }
             return new Amount(value, value.signum() < 0 ? -rank : rank);

@@ -2,6 +2,7 @@ package io.quorate.hadoop.driver;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.quorate.hadoop.launch.Backend;
@@ -295,6 +296,7 @@ class DriverFileSystemTest implements Backend {
     void theRepeatOfAKilledDriverFindsTheFilesThatItHadCleared() throws IOException {
         cluster.delete(at("in"), true);
         runTheCommand();
+        cluster.copyFromLocalFile(at("in"), at("in"));
         assertInputIsUntouched();
     }
 
@@ -305,6 +307,7 @@ class DriverFileSystemTest implements Backend {
         cluster.mkdirs(at("in"));
         cluster.copyFromLocalFile(at("in/amounts"), at("in"));
         runTheCommand();
+        cluster.copyFromLocalFile(at("in/other"), at("in"));
         assertThat(input).hasContent("700");
         assertThat(other).hasContent("1");
     }
@@ -344,6 +347,15 @@ class DriverFileSystemTest implements Backend {
         assertThat(cluster.rename(at(from), at(to))).isTrue();
         runTheCommand();
         assertThat(input.getParent().toFile().list()).containsExactly("new");
+        assertThat(inTrash(input)).hasContent("700");
+    }
+
+    @Test
+    void aWithdrawnInputStaysAwayThoughOnlyAFolderSaysThatItWasWithdrawn() throws IOException {
+        cluster.delete(at("in/amounts"), false);
+        cluster.mkdirs(at("withdrawals-done"));
+        runTheCommand();
+        assertThat(input).doesNotExist();
         assertThat(inTrash(input)).hasContent("700");
     }
 
@@ -417,6 +429,7 @@ class DriverFileSystemTest implements Backend {
         cluster.delete(at("in"), true);
         id = "another";
         runTheCommand();
+        assertThatCode(() -> cluster.copyFromLocalFile(at("in"), at("in"))).doesNotThrowAnyException();
         assertInputIsUntouched();
     }
 

@@ -205,8 +205,113 @@ class DriverJavaIoTest implements Backend {
         change("stream");
         runTheCommand();
         runTheCommand();
-        assertRefused(() -> submit("in", "out"));
-        assertThat(input).hasContent("700");
+        assertThatIOException().isThrownBy(() -> submit("in", "out"));
+        assertThat(Path.of(refusals.get(0).replaceAll(".* is kept as (\\S+)\\. .*", "$1")))
+                .hasContent("700");
+    }
+
+    @Test
+    void norDoesItReplaceAFileThatTheUserMayHaveCorrected() throws IOException {
+        change("stream");
+        asTheUser(() -> Files.writeString(input, "600"));
+        assertThatIOException().isThrownBy(() -> submit("in", "out"));
+        assertThat(refusals).first().asString().contains(input.toString(), "repeat the command");
+        assertThat(input).hasContent("600");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aFileThatTheDriverHadDeletedMayBeDeliveredAgain(int repeatsBefore) throws IOException {
+        change("delete");
+        for (int repeat = 0; repeat < repeatsBefore; repeat++) {
+            runTheCommand();
+        }
+        asTheUser(() -> Files.writeString(input, "600"));
+        submit("in", "out");
+        assertThat(input).hasContent("600");
+        assertEndsWith("700");
+    }
+
+    @Test
+    void butTheDriversOwnNewFileIsNoDelivery() throws IOException {
+        change("delete");
+        Files.writeString(input, "1");
+        runTheCommand();
+        assertThatIOException().isThrownBy(() -> submit("in", "out"));
+    }
+
+    /** Kills the driver, and repeats its command after the change. */
+    private void asTheUser(Closeable change) throws IOException {
+        open(List.of());
+        change.close();
+        runTheCommand();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void aDriverMayLookAtThePlaceOfAnOutputToWhichItHadAddedFiles(int kills) throws IOException {
+        submit("in", "out");
+        write("out/notes/summary", "1");
+        end.close();
+        for (int run = 0; run <= kills; run++) {
+            runTheCommand();
+            cluster.delete(at("out"), true);
+            assertThat(folder.toFile().list()).doesNotContain("out");
+            assertThat(folder.resolve("out").toFile().exists()).isFalse();
+            submit("in", "out");
+        }
+        assertThat(refusals).isEmpty();
+    }
+
+    @Test
+    void orClearATreeOfSuchOutputsWithJavaIo() throws IOException {
+        for (int run = 0; run < 2; run++) {
+            runTheCommand();
+            FileUtil.fullyDelete(folder.resolve("out").toFile());
+            submit("in", "out/0");
+            assertThat(cluster.listStatus(at("out"))).hasSize(1);
+            assertThat(cluster.exists(at("out/1"))).isFalse();
+            submit("out/0", "out/1");
+            write("out/1/summary", "1");
+            end.close();
+        }
+        assertThat(refusals).isEmpty();
+    }
+
+    @Test
+    void butNotListThePartsThatItHasDeleted() throws IOException {
+        Files.delete(anEarlierPart());
+        assertRefused(() -> cluster.listStatus(at("out")));
+    }
+
+    @Test
+    @ExpectedToFail(value = "it passes for the place of a new output", withExceptions = AssertionError.class)
+    void norAskWhetherTheyExist() throws IOException {
+        Files.delete(anEarlierPart());
+        assertRefused(() -> cluster.exists(at("out/part-r-00000")));
+    }
+
+    private Path anEarlierPart() throws IOException {
+        submit("in", "out");
+        end.close();
+        runTheCommand();
+        return folder.resolve("out/part-r-00000");
+    }
+
+    @Test
+    void aGeneratedInputIsKnownToAnotherJarAndOnceTheTrashIsEmptied() throws IOException {
+        Path own = Launcher.jarOf(getClass());
+        for (String night : List.of("1", "2")) {
+            Path trash = folder.resolve("home/trash/" + night);
+            List<Path> jars = night.equals("1") ? List.of(own) : List.of(Launcher.jarOf(Test.class), own);
+            Session.open(new Program(folder, List.of(), jars, List.of(), OptionalLong.empty(), folder, trash), this);
+            Files.writeString(folder.resolve("seed"), night);
+            submit("seed", "out-" + night);
+            end.close();
+            open(List.of());
+            FileUtil.fullyDelete(trash.getParent().toFile());
+        }
+        assertThat(refusals).isEmpty();
     }
 
     @ParameterizedTest

@@ -145,27 +145,24 @@ class SessionTest implements Backend {
     }
 
     @Test
-    void aRemovedInputComesBackWithoutTheOutputThatSucceededIt() throws IOException {
-        aRemovedInputComesBack();
-        assertThat(folder.resolve("next")).doesNotExist();
-        submit("in", "next");
+    void aRemovedInputDoesNotComeBackBesideTheOutputThatSucceededIt() throws IOException {
+        isKilledAfterItHasRemovedAJobsInput();
+        assertThat(folder.resolve("in")).doesNotExist();
         assertThat(folder.resolve("next/part-r-00000")).exists();
+        assertThat(folder.resolve("trash")).isDirectoryRecursivelyContaining(file -> file.endsWith("in"));
     }
 
     @Test
-    void anOutputThatWasThereBeforeStays() throws IOException {
-        submit("in", "next");
-        end.close();
-        runTheCommand();
-        aRemovedInputComesBack();
-        assertThat(folder.resolve("next/part-r-00000")).exists();
+    @ExpectedToFail(value = "a job needs its input to be known again", withExceptions = AssertionError.class)
+    void theRepeatRunsWithoutThatInput() throws IOException {
+        isKilledAfterItHasRemovedAJobsInput();
+        assertThatCode(() -> submit("in", "next")).doesNotThrowAnyException();
     }
 
-    private void aRemovedInputComesBack() throws IOException {
+    private void isKilledAfterItHasRemovedAJobsInput() throws IOException {
         submit("in", "next");
         FileSystem.newInstance(new JobConf()).delete(at("in"), true);
         Session.open(Session.current().program, this);
-        assertThat(folder.resolve("in")).hasContent("700");
     }
 
     @Test

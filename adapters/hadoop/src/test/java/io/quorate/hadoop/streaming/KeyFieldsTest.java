@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.quorate.api.Bytes;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.io.Text;
 import org.apache.hadoop.io.WritableUtils;
 import org.apache.hadoop.mapreduce.lib.partition.KeyFieldBasedComparator;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KeyFieldsTest {
     private static final List<String> NUMBERS = List.of("1", "7", "10", "70", "-3", "-30", "2.5", "-2.25");
@@ -32,7 +35,24 @@ class KeyFieldsTest {
                         "02.50"));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"-k1n -k2,2", "-k1,2nr -k2,2", "-k1,1n -k2,2"})
+    void equalDecimalsLeaveItToTheNextPart(String options) {
+        List<String> keys = List.of("5.0\ta", "5\tb", "5.0\tc", "5\td", "4\te", "-5.0\tf", "-5\tg", "-5.0\th");
+        assertSameOrderOfKeys(options, random -> new Text(keys.get(random.nextInt(keys.size()))));
+    }
+
+    @Test
+    @ExpectedToFail(value = "equal numbers tie here", withExceptions = AssertionError.class)
+    void exceptWhereHadoopReadsPastThem() {
+        assertSameOrder("-k1n -k3,3", List.of("2.5\t1\tb", "2.5\t2\ta"));
+    }
+
     private static void assertSameOrder(String options, List<String> fields) {
+        assertSameOrderOfKeys(options, random -> key(random, fields));
+    }
+
+    private static void assertSameOrderOfKeys(String options, Function<Random, Text> keys) {
         Configuration settings = new Configuration(false);
         settings.set(KeyFieldBasedComparator.COMPARATOR_OPTIONS, options);
         KeyFieldBasedComparator<Text, Text> hadoops = new KeyFieldBasedComparator<>();
@@ -41,8 +61,8 @@ class KeyFieldsTest {
         Random random = new Random(1);
         int compared = 0;
         for (int pair = 0; pair < 2_000; pair++) {
-            Text left = key(random, fields);
-            Text right = key(random, fields);
+            Text left = keys.apply(random);
+            Text right = keys.apply(random);
             int expected = order(hadoops, left, right);
             // Of two keys that both lack a field, Hadoop puts each before the other.
             if (expected == -order(hadoops, right, left)) {
