@@ -15,7 +15,7 @@
 The default file system misses an earlier output that `java.io` has deleted, unless a job reads it: so is `DriverJavaIoTest.norAskWhetherTheyExist`.
 
 A driver that deletes any other old file with `java.io`, and then asks the default file system for it, is still refused, even if it means to write it anew.
-Up to that call it does the same as a driver that clears the way for a download, which would go on without its file.
+Up to that call it does the same as a driver that clears the way for a download, which would go on without its file. `DriverJavaIoTest.aDriverForTheLocalRunnerMayDeleteAnOldFileAndAskForIt` is expected to fail.
 A task's JVM still gets its agent by the jar's path, so a `=` there would fail a job that caches a file under another name. That was not tried.
 
 **Tests.** In `DriverJavaIoTest`, from `norDoesItReplaceAFileThatTheUserMayHaveCorrected` to `aGeneratedInputIsKnownToAnotherJarAndOnceTheTrashIsEmptied`.

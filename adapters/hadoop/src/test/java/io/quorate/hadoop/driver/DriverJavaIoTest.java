@@ -2,6 +2,7 @@ package io.quorate.hadoop.driver;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -289,6 +290,13 @@ class DriverJavaIoTest implements Backend {
     void norAskWhetherTheyExist() throws IOException {
         Files.delete(anEarlierPart());
         assertRefused(() -> cluster.exists(at("out/part-r-00000")));
+    }
+
+    @Test
+    @ExpectedToFail(value = "it may be clearing the way for a download", withExceptions = AssertionError.class)
+    void aDriverForTheLocalRunnerMayDeleteAnOldFileAndAskForIt() throws IOException {
+        Files.delete(input);
+        assertThatCode(() -> cluster.exists(at("in/amounts"))).doesNotThrowAnyException();
     }
 
     private Path anEarlierPart() throws IOException {
