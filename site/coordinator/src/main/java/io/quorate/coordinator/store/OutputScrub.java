@@ -2,7 +2,6 @@ package io.quorate.coordinator.store;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.protobuf.ByteString;
 import io.quorate.protocol.evidence.JobOutput;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.Decision;
@@ -15,7 +14,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.slf4j.Logger;
@@ -61,11 +59,12 @@ final class OutputScrub {
                 .anyMatch(copy -> copy.index() >= parts.size() || !copy.claimsToBe(parts.get(copy.index())));
     }
 
-    /** None for a job that was not committed, or until the store has its outcome. */
+    /** None for a job that was not committed. Fails until the store has its outcome, so that the scrub is tried again. */
     private static List<Part> removedParts(Store store, String jobId) throws IOException {
-        Optional<Decision> decision = store.decisions().read(Names.OUTCOME + jobId);
-        Proposal outcome =
-                Proposal.parseFrom(decision.map(Decision::getProposal).orElse(ByteString.EMPTY));
+        Decision decision = store.decisions()
+                .read(Names.OUTCOME + jobId)
+                .orElseThrow(() -> new IOException("the outcome of job " + jobId + " has not been copied to it yet"));
+        Proposal outcome = Proposal.parseFrom(decision.getProposal());
         return outcome.hasCommitted() ? new JobOutput(outcome.getCommitted()).parts() : List.of();
     }
 

@@ -90,6 +90,7 @@ class ForeignStoreTest {
         }
 
         scrub(NEW, NEW);
+        saveOutcome(NEW, NEW);
         scrub();
 
         assertThat(store.outputs().list("night"))
@@ -105,6 +106,23 @@ class ForeignStoreTest {
         scrub();
 
         assertThat(store.outputs().jobs()).isEmpty();
+    }
+
+    @Test
+    void itsRemovalFailsUntilTheStoreHasTheOutcomeSoThatItIsTriedAgain() throws IOException {
+        Path copy = writeAsAnEarlierRelease(0, OLD);
+        StoreCommand removal = StoreCommand.newBuilder()
+                .setFederationId(NEW)
+                .setSite("north")
+                .setScrub(Scrub.newBuilder().setJobId("night"))
+                .build();
+
+        assertThat(commands.perform(removal).getError()).contains("outcome of job night");
+        assertThat(copy).exists();
+
+        saveOutcome(OLD);
+        scrub();
+        assertThat(copy).doesNotExist();
     }
 
     @Test
