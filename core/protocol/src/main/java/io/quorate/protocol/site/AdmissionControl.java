@@ -4,6 +4,7 @@ import io.quorate.protocol.admission.JobManager;
 import io.quorate.protocol.admission.QueueLimits;
 import io.quorate.protocol.custody.Custody;
 import io.quorate.protocol.evidence.Requests;
+import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.register.Register;
@@ -30,6 +31,9 @@ final class AdmissionControl {
     /** So many jobs with a deadline take no place in the queue. Any further ones do, or the queue would have no bound. */
     private static final int MAX_JOBS_WITHOUT_A_PLACE = 32;
 
+    /** What a name that only says whether a request's condition is met leaves for good. */
+    private static final long CONDITION_BYTES = 512;
+
     private record Hold(long untilMillis, long specificationBytes, boolean hasDeadline) {}
 
     private final QueueLimits limits;
@@ -38,11 +42,26 @@ final class AdmissionControl {
     private final Register register;
     private final Map<String, Hold> holds = new HashMap<>();
 
+    private long conditions;
+
     AdmissionControl(QueueLimits limits, JobManager jobs, Custody custody, Register register) {
         this.limits = limits;
         this.jobs = jobs;
         this.custody = custody;
         this.register = register;
+        conditions = register.decidedNames(Names.EXPIRY).size();
+    }
+
+    /** For each new decision. */
+    void decided(String name) {
+        if (name.startsWith(Names.EXPIRY)) {
+            conditions++;
+        }
+    }
+
+    /** About the heap that all datasets, ended jobs, removals and cancellations take. */
+    long permanentBytes() {
+        return custody.permanentBytes() + CONDITION_BYTES * conditions;
     }
 
     /** Takes a valid proposal. Holds a job's place until its name is bound, or says why there is none. */
@@ -67,7 +86,7 @@ final class AdmissionControl {
     }
 
     Optional<String> objectionToAnyName() {
-        return custody.permanentBytes() >= limits.heap().permanentBytes()
+        return permanentBytes() >= limits.heap().permanentBytes()
                 ? Optional.of("the site remembers as many datasets and jobs as its memory allows; " + LARGER_HEAP)
                 : Optional.empty();
     }

@@ -66,6 +66,7 @@ public final class Site implements SiteCore {
     private final JobManager jobs;
     private final ExpiryGuard expiries;
     private final Timeliness timeliness;
+    private final AdmissionControl admissionControl;
     private final Proposals proposals;
     private final DecisionQueue decisions;
     private final Corrections corrections = new Corrections();
@@ -89,13 +90,14 @@ public final class Site implements SiteCore {
         DueOffers dueOffers = new DueOffers();
         timeliness = new Timeliness(context, register, dueOffers, nowMillis);
         expiries = new ExpiryGuard(register, new Evidence(context.verifier()), dueOffers);
+        admissionControl = new AdmissionControl(limits, jobs, custody, register);
         proposals = new Proposals(
                 context,
                 register,
                 mirror,
                 custody,
                 new SiteOrder(context.federation(), detector, trust),
-                new AdmissionControl(limits, jobs, custody, register),
+                admissionControl,
                 expiries,
                 timeliness,
                 dueOffers);
@@ -299,9 +301,9 @@ public final class Site implements SiteCore {
                 : new NotYet("site " + context.self() + " is catching up");
     }
 
-    /** About the heap that all datasets and ended jobs take. */
+    /** About the heap that all datasets, ended jobs, removals and cancellations take. */
     public long permanentBytes() {
-        return custody.permanentBytes();
+        return admissionControl.permanentBytes();
     }
 
     @Override
@@ -493,6 +495,7 @@ public final class Site implements SiteCore {
         @Override
         public void decided(Proposal proposal) {
             decisions.add(proposal.getName());
+            admissionControl.decided(proposal.getName());
             timeliness.decided(proposal);
             expiries.decided(proposal);
         }
