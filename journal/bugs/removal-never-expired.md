@@ -35,4 +35,4 @@ The same change mends a lead that had not been tried. If a pruning client was re
 ## What it costs
 
 A removal or a cancellation takes one more binding and one more lookup, and waits 0.3 s for a site that is silent. Each leaves one more name in every coordinator's memory.
-If sites restart during one, it can take over ten seconds more. An earlier release cannot read a request with moments, so it cannot verify the receipt of such a cancellation.
+If sites restart during one, or [one is slow beside a fault](slow-site-beside-a-fault-stopped-removals.md), it can take over ten seconds more. An earlier release cannot read a request with moments, so it cannot verify the receipt of such a cancellation.

@@ -13,26 +13,22 @@ final class RoleCheck {
 
     /** Returns once a quorum has confirmed the role or f+1 sites have denied it, or at the deadline. */
     static Replies<SiteView> ask(Sites sites, String client, ClientRole needed, String subject, Deadline deadline) {
-        return ask(sites, client, needed, subject, false, deadline);
+        try (QuorumCall<SiteView> roles = start(sites, client, needed)) {
+            return await(sites, roles, subject, deadline);
+        }
     }
 
-    /** The same, but the sites beyond the quorum get a grace to answer. */
-    static Replies<SiteView> askAll(Sites sites, String client, ClientRole needed, String subject, Deadline deadline) {
-        return ask(sites, client, needed, subject, true, deadline);
+    /** With {@link #await}, for a caller that wants later answers too. */
+    static QuorumCall<SiteView> start(Sites sites, String client, ClientRole needed) {
+        return sites.quorumCall(site -> requireRole(site, client, needed));
     }
 
-    private static Replies<SiteView> ask(
-            Sites sites, String client, ClientRole needed, String subject, boolean hearsAll, Deadline deadline) {
-        try (QuorumCall<SiteView> roles = sites.quorumCall(site -> requireRole(site, client, needed));
-                WaitReporter unused = WaitReporter.start(sites, subject, roles, "is up, but has not answered yet")) {
-            int quorum = sites.federation().quorum();
-            Replies<SiteView> replies = roles.await(
-                    so -> so.answers().size() >= quorum
+    static Replies<SiteView> await(Sites sites, QuorumCall<SiteView> roles, String subject, Deadline deadline) {
+        try (WaitReporter unused = WaitReporter.start(sites, subject, roles, "is up, but has not answered yet")) {
+            return roles.await(
+                    so -> so.answers().size() >= sites.federation().quorum()
                             || so.refusals().size() >= sites.federation().witnesses(),
                     deadline);
-            return hearsAll && replies.answers().size() >= quorum
-                    ? roles.await(Replies::allHeard, roles.grace())
-                    : replies;
         }
     }
 

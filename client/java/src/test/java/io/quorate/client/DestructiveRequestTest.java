@@ -72,6 +72,16 @@ class DestructiveRequestTest extends WithFakeSites {
         assertThat(federation.register).isEqualTo(bound);
     }
 
+    @Test
+    void aSiteThatAlwaysAnswersAfterTheGraceHasItsMomentInTheNextTry() {
+        federation.site("c").isSlowAndNeeded = true;
+
+        federation.client().remove("night");
+
+        assertThat(federation.register).containsKey("removal/night");
+        assertThat(federation.register.values()).filteredOn(Proposal::hasLate).hasSizeBetween(1, 3);
+    }
+
     /** The liar goes on saying that the client may do anything, and has whatever it is offered bound. */
     private void giveRole(ClientRole role) {
         List.of("b", "c", "d").forEach(site -> federation.site(site).role = role);

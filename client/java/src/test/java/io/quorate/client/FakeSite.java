@@ -123,6 +123,12 @@ final class FakeSite {
     volatile int firstTimelyMoment;
 
     final AtomicInteger moments = new AtomicInteger();
+
+    /** No request is timely without this site's moment, and the site describes itself only once another name has been bound. */
+    volatile boolean isSlowAndNeeded;
+
+    private volatile CompletableFuture<Boolean> nextBinding = new CompletableFuture<>();
+
     volatile Optional<Status> offerFailure = Optional.empty();
     /** What its clock shows. It dates every decision at {@link #DECIDED_AT}. */
     volatile Instant now = DECIDED_AT;
@@ -180,6 +186,17 @@ final class FakeSite {
         });
     }
 
+    private boolean isLate(Map<String, SiteMoment> named) {
+        return named.values().stream().anyMatch(moment -> moment.getMillis() < firstTimelyMoment)
+                || federation.sites.values().stream()
+                        .anyMatch(site -> site.isSlowAndNeeded && !named.containsKey(site.name));
+    }
+
+    private synchronized void noteBinding() {
+        nextBinding.complete(true);
+        nextBinding = new CompletableFuture<>();
+    }
+
     private final class Questions extends ClientServiceGrpc.ClientServiceImplBase {
         @Override
         public void checkOffer(OfferOutline outline, StreamObserver<Nothing> out) {
@@ -223,12 +240,13 @@ final class FakeSite {
                         .asException());
                 return;
             }
-            if (value.hasTimely()
-                    && Requests.momentsOf(value.getTimely()).values().stream()
-                            .anyMatch(moment -> moment.getMillis() < firstTimelyMoment)) {
+            if (value.hasTimely() && isLate(Requests.momentsOf(value.getTimely()))) {
                 value.setLate(value.getTimely());
             }
-            federation.register.putIfAbsent(value.getName(), value.build());
+            federation.register.computeIfAbsent(value.getName(), unused -> {
+                federation.sites.values().forEach(FakeSite::noteBinding);
+                return value.build();
+            });
             lookup(LookupRequest.newBuilder().setName(value.getName()).build(), out);
         }
 
@@ -269,6 +287,14 @@ final class FakeSite {
 
         @Override
         public void describeSite(Nothing request, StreamObserver<SiteView> out) {
+            if (isSlowAndNeeded) {
+                var unused = nextBinding.thenRun(() -> describe(out));
+            } else {
+                describe(out);
+            }
+        }
+
+        private void describe(StreamObserver<SiteView> out) {
             stream(
                     List.of(SiteView.newBuilder()
                             .setCaughtUp(true)

@@ -9,7 +9,10 @@ import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.protocol.wire.SiteMoment;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 
 /**
  * Keeps a liar from having a removal or a cancellation take effect long after its client has given up.
@@ -28,11 +31,19 @@ final class Timeliness {
      */
     private static final long PROTECTED_MILLIS = 10_000;
 
+    /**
+     * The same, once a request for the same thing has been turned down: slow sites may need this long to bind "timely". It leaves
+     * the client time for another try.
+     */
+    private static final long PROTECTED_AGAIN_MILLIS = 40_000;
+
     private final Context context;
     private final Register register;
     private final DueOffers dueOffers;
     /** The undecided values "timely" that this site has supported, by their names. */
     private final Map<String, Proposal> supported = new HashMap<>();
+    /** The undecided names that a late request was to bind. */
+    private final Set<String> turnedDown = new HashSet<>();
 
     private long shellMillis;
 
@@ -59,7 +70,7 @@ final class Timeliness {
 
     /** Takes a value that is valid otherwise. */
     Validity support(Proposal value) {
-        if (value.hasLate() && isYoungerThan(PROTECTED_MILLIS, value.getLate())) {
+        if (value.hasLate() && isYoungerThan(protectedMillis(value.getLate()), value.getLate())) {
             return new Validity.Waiting("the request was signed a moment ago");
         }
         if (value.hasTimely()) {
@@ -87,11 +98,25 @@ final class Timeliness {
     /** For each new decision. The sites carry out a timely request themselves, since its client may be gone. */
     void decided(Proposal value) {
         supported.remove(value.getName());
+        turnedDown.remove(value.getName());
         if (value.hasTimely()) {
-            Requests.effectOf(value.getTimely())
-                    .filter(effect -> !register.isDecided(effect.getName()))
-                    .ifPresent(dueOffers::add);
+            undecidedEffectOf(value.getTimely()).ifPresent(dueOffers::add);
+        } else if (value.hasLate()) {
+            undecidedEffectOf(value.getLate()).map(Proposal::getName).ifPresent(turnedDown::add);
         }
+    }
+
+    private Optional<Proposal> undecidedEffectOf(Signed request) {
+        return Requests.effectOf(request).filter(effect -> !register.isDecided(effect.getName()));
+    }
+
+    private long protectedMillis(Signed request) {
+        return Requests.effectOf(request)
+                        .map(Proposal::getName)
+                        .filter(turnedDown::contains)
+                        .isPresent()
+                ? PROTECTED_AGAIN_MILLIS
+                : PROTECTED_MILLIS;
     }
 
     private void turnDown(Proposal timely) {

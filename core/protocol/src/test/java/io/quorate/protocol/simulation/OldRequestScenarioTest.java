@@ -7,6 +7,7 @@ import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Expiries;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.site.Site;
 import io.quorate.protocol.wire.CancelJob;
 import io.quorate.protocol.wire.ExpiryCondition;
 import io.quorate.protocol.wire.PeerMessage;
@@ -99,6 +100,48 @@ class OldRequestScenarioTest {
         offerAt(SITES, timely(request));
 
         assertThat(awaitValue(removal).getRemoval()).isEqualTo(request);
+    }
+
+    /** A slow site can put off "timely" for so long, while "late" needs only the fast ones and the liar. */
+    @Test
+    void aLiarWhoHadOneTurnedDownMustGiveTheNextLonger() {
+        Signed first = sign(requestOf(Kind.DATASET), SITES);
+        scenario.pass(15_000);
+        offerAt(SITES, timely(first).toBuilder().setLate(first).build());
+        assertThat(awaitValue(Expiries.nameOf(first)).hasLate()).isTrue();
+
+        Signed second = sign(requestOf(Kind.DATASET), SITES);
+        scenario.pass(30_000);
+        offerAt(SITES, timely(second).toBuilder().setLate(second).build());
+        scenario.pass(3_000);
+        offerAt(SITES, timely(second));
+
+        assertThat(awaitValue(Expiries.nameOf(second)).hasTimely()).isTrue();
+    }
+
+    @Test
+    void theNamesOfRequestsTakeNoMoreMemoryThanTheyAreCountedFor() {
+        Node site = scenario.site("a");
+        turnDownRequests(5);
+        long used = site.bytesInMemory();
+        long counted = ((Site) site.core()).permanentBytes();
+
+        turnDownRequests(100);
+        long countedAfter = ((Site) site.core()).permanentBytes();
+
+        assertThat(site.bytesInMemory() - used).isPositive().isLessThan(countedAfter - counted);
+        site.crash();
+        site.start();
+        scenario.await(site::isCaughtUp);
+        assertThat(((Site) site.core()).permanentBytes()).isEqualTo(countedAfter);
+    }
+
+    private void turnDownRequests(int count) {
+        for (int number = 0; number < count; number++) {
+            offerAt(SITES, timely(sign(requestOf(Kind.DATASET), List.of("d"))));
+            scenario.pass(1_000);
+        }
+        scenario.pass(OVER_A_LIFETIME_MILLIS);
     }
 
     @Test
