@@ -30,4 +30,4 @@ Rejected, by reasoning:
 A valid last line without a LF stops the night if a field holds a whole header of compressed data.
 
 Each batch of lines is read once more, eight bytes at a time, and lines with other bytes than ASCII one byte at a time. That was not timed.
-Only an archive's first 64 KiB are judged. So that no bank can buy work with it, a split is refused once 256 MiB more than its lines have been decoded in vain. Opening bzip2, xz, LZMA or LZ4 counts as 256 KiB, so a split may have a thousand such fields.
+Only an archive's first 64 KiB are judged. So that no bank can buy work with it, a split is refused once 256 MiB more than its lines have been decoded in vain. Opening bzip2, xz, LZMA or LZ4 counts as 256 KiB [from a line's fifth on](packed-fields-stopped-the-night.md).

@@ -60,17 +60,27 @@ class ArchivesInLinesTest extends InputFixture {
         }
     }
 
-    @Test
-    void everyLineMayHoldOne() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"gzip", "zstd", "xz", "LZMA", "LZ4", "deflate", "zip"})
+    void everyLineMayHoldOne(String format) throws Exception {
         splitBytes = 1 << 20;
-        read(judging, "a", (VALID + withoutLineFeed("gzip", "a remark") + "\n").repeat(5_000) + AROUND);
+        read(judging, "a", (VALID + withoutLineFeed(format, "a remark") + "\n").repeat(5_000) + AROUND);
         assertThat(accepted).isEqualTo(5_003);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"xz", "LZMA"})
+    void anArchiveOfAValidLineIsStillFoundAfterOthers(String format) throws Exception {
+        String remarks = (VALID + withoutLineFeed(format, "a remark") + "\n" + AROUND).repeat(3);
+        splitBytes = 1 << 20;
+        assertThatThrownBy(() -> read(judging, "a", remarks + VALID + withoutLineFeed(format, VALID) + "\n" + AROUND))
+                .hasMessageContaining("compressed data");
     }
 
     @Test
     void butNoFileCanHaveCostlyOnesOpenedWithoutEnd() throws Exception {
         splitBytes = 1 << 20;
-        String file = (VALID + withoutLineFeed("LZ4", "a remark") + "\n").repeat(5_000) + AROUND;
+        String file = (VALID + withoutLineFeed("LZ4", "a remark").repeat(50) + "\n" + AROUND).repeat(100);
         assertThatThrownBy(() -> read(judging, "a", file)).hasMessageContaining("compressed data");
     }
 

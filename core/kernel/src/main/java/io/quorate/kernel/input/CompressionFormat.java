@@ -44,7 +44,7 @@ enum CompressionFormat {
     static final int HEADER_BYTES = 17;
 
     /** A window of 128 MiB, twice that of xz -9, and a mebibyte for the rest. It is fixed, so that all sites refuse alike. */
-    private static final int MAX_XZ_KIBIBYTES = 129 * 1024;
+    static final int MAX_XZ_KIBIBYTES = 129 * 1024;
 
     /** A frame of under 16 MiB that zstd and LZ4 skip. {@link CompressedMembers} finds out which of the two follows. */
     private static final Pattern SKIPPABLE_FRAME = Pattern.compile("[P-_]\\*M\\x18.{3}\\x00", Pattern.DOTALL);
