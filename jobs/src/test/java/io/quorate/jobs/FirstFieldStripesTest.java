@@ -23,6 +23,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FirstFieldStripesTest {
     private static final StripeKey ACCOUNT = (key, scratch) -> scratch.viewPart(key, 0, key.find((byte) '|', 0));
+    private static final StripeKey WITH_SEPARATOR =
+            (key, scratch) -> scratch.viewPart(key, 0, key.find((byte) '|', 0) + 1);
     private static final Reducer DISTINCT = (key, copies, context) -> context.emit(key, new Bytes());
     private static final List<List<Integer>> SIX_STRIPES = List.of(List.of(0, 1, 2, 3, 4, 5));
 
@@ -41,6 +43,31 @@ class FirstFieldStripesTest {
                 runInSixStripes(ACCOUNT, ACCOUNT, IntStream.range(1_000, 2_200).mapToObj(Integer::toString));
 
         assertThat(run.parts()).allMatch(part -> part.length > run.result().length / 8);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UNKNOWN", "DE00001", "DE000010000000", ""})
+    void soAreFieldsWithTheirSeparatorBesideAnOddOne(String odd) {
+        LocalRun run = runInSixStripes(WITH_SEPARATOR, WITH_SEPARATOR, accountsAnd(odd));
+
+        assertThat(run.parts()).allMatch(part -> part.length > run.result().length / 8);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the cuts end at the first byte in which the sampled keys differ",
+            withExceptions = AssertionError.class)
+    void anOddFieldWithoutItsSeparatorLeavesTheStripesEvenToo() {
+        LocalRun run = runInSixStripes(ACCOUNT, ACCOUNT, accountsAnd("UNKNOWN"));
+
+        assertThat(run.parts()).allMatch(part -> part.length > run.result().length / 8);
+    }
+
+    @Test
+    void aLastByteThatAllFieldsShareIsNoSeparatorIfItAlsoOccursInThem() {
+        Stream<String> accounts = IntStream.rangeClosed(1, 2_000).mapToObj(account -> account + "0");
+
+        assertThat(runInSixStripes(ACCOUNT, ACCOUNT, accounts).parts()).hasSize(6);
     }
 
     @Test
@@ -87,6 +114,10 @@ class FirstFieldStripesTest {
                         .parts())
                 .filteredOn(part -> part.length > 0)
                 .hasSizeGreaterThan(2);
+    }
+
+    private static Stream<String> accountsAnd(String odd) {
+        return Stream.concat(Stream.of(odd), IntStream.range(1_000, 1_300).mapToObj(account -> "DE0000" + account));
     }
 
     private static LocalRun runInSixStripes(StripeKey ofLine, StripeKey ofKey, Stream<String> accounts) {

@@ -54,7 +54,7 @@ record JobSample(List<byte[]> starts, StripeRanges ranges, List<Partitioner> par
      * Earlier rounds place a key by its stripe key, and the last round by the whole key, which may go on after that. The two
      * agree unless the stripe key is a shorter beginning of a cut: 3 is below the cut 39, but 3|EUR is above it. So no cut may be
      * longer than a stripe key that begins it. If their lengths vary, the sample may well lack the shortest, and so cuts end
-     * at the first byte in which its keys differ.
+     * at the first byte in which its keys differ. Keys that end in their separator begin no cut.
      */
     private static List<byte[]> safeToCutAt(List<byte[]> sortedKeys, Plan plan) {
         if (sortedKeys.isEmpty() || !mayGoOn(sortedKeys, plan)) {
@@ -62,8 +62,8 @@ record JobSample(List<byte[]> starts, StripeRanges ranges, List<Partitioner> par
         }
         IntSummaryStatistics lengths =
                 sortedKeys.stream().mapToInt(key -> key.length).summaryStatistics();
-        int sampled = lengths.getMin() == lengths.getMax()
-                ? lengths.getMin()
+        int sampled = lengths.getMin() == lengths.getMax() || endInASeparator(sortedKeys)
+                ? lengths.getMax()
                 : Math.min(
                         lengths.getMin(),
                         Arrays.mismatch(sortedKeys.get(0), sortedKeys.get(sortedKeys.size() - 1)) + 1);
@@ -73,6 +73,13 @@ record JobSample(List<byte[]> starts, StripeRanges ranges, List<Partitioner> par
         return sortedKeys.stream()
                 .map(key -> key.length > most ? Arrays.copyOf(key, most) : key)
                 .toList();
+    }
+
+    /** Whether all end in one byte, and have it nowhere else. */
+    private static boolean endInASeparator(List<byte[]> keys) {
+        byte[] first = keys.get(0);
+        return first.length > 0
+                && keys.stream().allMatch(key -> Bytes.of(key).find(first[first.length - 1], 0) == key.length - 1);
     }
 
     /** Where no round has a function, a reducer may still add to a field of the line. That matters if one begins another. */
