@@ -11,8 +11,10 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
 
 /** Looks at the watched roots in the site's store, while someone asks. No page or scrape waits long for the store. Thread-safe. */
 public final class DeliveryWatch {
@@ -83,18 +85,23 @@ public final class DeliveryWatch {
         List<Bound> datasets = chronicle.newest(Names.DATASET, Optional::of, RECENT_NAMES).stream()
                 .filter(bound -> isMadeOf(bound.request().getBindDataset(), told.getRoot()))
                 .toList();
-        List<WatchedNight.Reader> jobs = datasets.isEmpty()
+        Set<String> removed =
+                datasets.stream().map(Bound::subject).filter(this::isRemoved).collect(Collectors.toSet());
+        List<WatchedNight.Reader> jobs = datasets.size() == removed.size()
                 ? List.of()
                 : chronicle.newest(Names.JOB, job -> Optional.of(WatchedNight.Reader.of(job)), RECENT_NAMES);
-        return WatchedNight.of(told, datasets, jobs, this::isCommitted).report(store, bytes, now);
+        return WatchedNight.of(told, datasets, removed, jobs, this::isCommitted).report(store, bytes, now);
     }
 
-    private boolean isMadeOf(BindDataset dataset, String root) {
-        return (dataset.getRoot().equals(root)
-                        || dataset.getBaseRootsList().contains(root)
-                        || dataset.getAncestorsList().stream()
-                                .anyMatch(ancestor -> ancestor.getRoot().equals(root)))
-                && chronicle.find(Names.REMOVAL + dataset.getName()).isEmpty();
+    private static boolean isMadeOf(BindDataset dataset, String root) {
+        return dataset.getRoot().equals(root)
+                || dataset.getBaseRootsList().contains(root)
+                || dataset.getAncestorsList().stream()
+                        .anyMatch(ancestor -> ancestor.getRoot().equals(root));
+    }
+
+    private boolean isRemoved(String dataset) {
+        return chronicle.find(Names.REMOVAL + dataset).isPresent();
     }
 
     private boolean isCommitted(String jobId) {

@@ -21,9 +21,10 @@ import java.util.stream.Collectors;
  * What the register has made of one watched root.
  *
  * @param lineage the newest dataset, and then those that it was derived from. No other correction is in its result
+ * @param removed these stay in the lineage, but their manifests may be gone
  * @param result the newest committed job that settles the newest dataset
  */
-record WatchedNight(Deliveries told, List<Bound> lineage, Optional<String> result) {
+record WatchedNight(Deliveries told, List<Bound> lineage, Set<String> removed, Optional<String> result) {
     static final String SETTLEMENT = "io.quorate.jobs.Settlement";
 
     /** Of a listing, and of the one manifest beside it: some 100,000 files in a heap of 1 GiB. */
@@ -39,42 +40,59 @@ record WatchedNight(Deliveries told, List<Bound> lineage, Optional<String> resul
     }
 
     /** Both lists have the newest first, and the datasets are those that were made of the root. */
-    static WatchedNight of(Deliveries told, List<Bound> datasets, List<Reader> jobs, Predicate<String> isCommitted) {
-        if (datasets.isEmpty()) {
-            return new WatchedNight(told, List.of(), Optional.empty());
+    static WatchedNight of(
+            Deliveries told,
+            List<Bound> datasets,
+            Set<String> removed,
+            List<Reader> jobs,
+            Predicate<String> isCommitted) {
+        List<String> left = datasets.stream()
+                .map(Bound::subject)
+                .filter(name -> !removed.contains(name))
+                .toList();
+        if (left.isEmpty()) {
+            return new WatchedNight(told, List.of(), removed, Optional.empty());
         }
         Map<String, Bound> byName = new HashMap<>();
         datasets.forEach(dataset -> byName.put(dataset.subject(), dataset));
         // Other jobs read a night too, as to list its bad lines. They settle nothing.
         boolean hasSettlement = jobs.stream()
                 .anyMatch(job -> job.className().equals(SETTLEMENT)
-                        && job.inputs().stream().anyMatch(byName::containsKey));
+                        && job.inputs().stream().anyMatch(left::contains));
         String nightly = hasSettlement ? SETTLEMENT : told.getPreparedClass();
-        String newest = newestOf(datasets);
+        String newest = newestOf(left, byName);
         Optional<String> result = jobs.stream()
                 .filter(job -> job.className().equals(nightly) && job.inputs().contains(newest))
                 .map(Reader::id)
                 .filter(isCommitted)
                 .findFirst();
+        return new WatchedNight(told, takeLineage(newest, byName), removed, result);
+    }
+
+    /** Takes the dataset and those that it was derived from out of the map. */
+    private static List<Bound> takeLineage(String name, Map<String, Bound> byName) {
         List<Bound> lineage = new ArrayList<>();
-        for (Bound next = byName.remove(newest);
-                next != null;
-                next = byName.remove(next.request().getBindDataset().getBase())) {
+        for (Bound next = byName.remove(name); next != null; next = byName.remove(baseOf(next))) {
             lineage.add(next);
         }
-        return new WatchedNight(told, lineage, result);
+        return lineage;
+    }
+
+    private static String baseOf(Bound dataset) {
+        return dataset.request().getBindDataset().getBase();
     }
 
     /** A site that catches up may learn of a dataset after its corrections. */
-    private static String newestOf(List<Bound> datasets) {
-        Set<String> bases = datasets.stream()
-                .map(dataset -> dataset.request().getBindDataset().getBase())
-                .collect(Collectors.toSet());
-        return datasets.stream()
+    private static String newestOf(List<String> names, Map<String, Bound> byName) {
+        Map<String, Bound> unseen = new HashMap<>(byName);
+        Set<String> ancestors = names.stream()
+                .flatMap(name -> takeLineage(baseOf(byName.get(name)), unseen).stream())
                 .map(Bound::subject)
-                .filter(name -> !bases.contains(name))
+                .collect(Collectors.toSet());
+        return names.stream()
+                .filter(name -> !ancestors.contains(name))
                 .findFirst()
-                .orElse(datasets.get(0).subject());
+                .orElse(names.get(0));
     }
 
     DeliveryReport report(Store store, DeliveredBytes bytes, Instant now) {
@@ -85,6 +103,9 @@ record WatchedNight(Deliveries told, List<Bound> lineage, Optional<String> resul
             DeliveredFiles files = new DeliveredFiles(told, listing, bytes.lookAt(told.getRoot(), listing));
             for (Bound bound : lineage) {
                 BindDataset each = bound.request().getBindDataset();
+                if (removed.contains(bound.subject()) && !store.blobs().exists(each.getManifestDigest())) {
+                    continue;
+                }
                 files.addDataset(
                         each.getRoot(),
                         store.blobs().readManifest(each.getManifestDigest(), MAX_LIST_BYTES),

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.PathMarks;
@@ -22,14 +23,17 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DeliveriesTest {
     private static final Instant DUE = Instant.ofEpochMilli(100);
@@ -42,6 +46,7 @@ class DeliveriesTest {
                     .setDueEpochMillis(DUE.toEpochMilli()));
 
     private final List<Bound> datasets = new ArrayList<>();
+    private final Set<String> removed = new HashSet<>();
     private final List<WatchedNight.Reader> jobs = new ArrayList<>();
 
     @TempDir
@@ -86,10 +91,26 @@ class DeliveriesTest {
                 .setBase(base)
                 .setManifestDigest(
                         store.blobs().put(Manifests.of(List.of(files)).toByteString()));
+        datasets.add(0, bound(name, dataset));
+    }
+
+    private static Bound bound(String name, BindDataset.Builder dataset) {
         Bound.Order order = new Bound.Order(
                 "operator", Request.newBuilder().setBindDataset(dataset).build());
-        datasets.add(
-                0, new Bound(Names.DATASET + name, Optional.of(DUE), Optional.of(order), Optional.empty(), List.of()));
+        return new Bound(Names.DATASET + name, Optional.of(DUE), Optional.of(order), Optional.empty(), List.of());
+    }
+
+    private void removeWithItsManifest(String name) {
+        removed.add(name);
+        datasets.replaceAll(dataset -> {
+            if (!dataset.subject().equals(name)) {
+                return dataset;
+            }
+            return bound(
+                    name,
+                    dataset.request().getBindDataset().toBuilder()
+                            .setManifestDigest(ByteString.copyFrom(new byte[32])));
+        });
     }
 
     private void submit(String id, String className, String dataset) {
@@ -97,7 +118,7 @@ class DeliveriesTest {
     }
 
     private DeliveryReport report(Instant now) {
-        return WatchedNight.of(told.build(), datasets, jobs, id -> !id.equals("failed"))
+        return WatchedNight.of(told.build(), datasets, removed, jobs, id -> !id.equals("failed"))
                 .report(store, bytes, now);
     }
 
@@ -242,6 +263,52 @@ class DeliveriesTest {
         bind("c1", "night", kept);
 
         assertThat(states(DUE)).containsExactly("b/* LATE []", "a/* IN []");
+    }
+
+    private void correctTwice() throws IOException {
+        ManifestFile kept = deliver("a/1", "lines", 1);
+        bind("night", "", kept, deliver("b/1", "wrong", 1));
+        ManifestFile corrected = upload("b/1", "right");
+        bind("c1", "night", kept, corrected);
+        bind("c2", "c1", kept, corrected, upload("a/2", "more"));
+    }
+
+    @Test
+    void aCorrectedFileStaysInWhenEarlierDatasetsAreRemoved() throws IOException {
+        correctTwice();
+        removeWithItsManifest("c1");
+        assertThat(states(DUE)).containsExactly("a/* IN []", "b/* IN []");
+
+        removed.add("night");
+        assertThat(states(DUE)).containsExactly("a/* IN []", "b/* IN []");
+
+        deliver("b/1", "again", 200);
+        assertThat(states(DUE)).containsExactly("b/* AFTER_CLOSE [b/1]", "a/* IN []");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only that manifest knew the file as it was delivered",
+            withExceptions = AssertionError.class)
+    void evenOnceTheAdoptedDatasetsManifestIsDeleted() throws IOException {
+        correctTwice();
+        removeWithItsManifest("night");
+
+        assertThat(states(DUE)).containsExactly("a/* IN []", "b/* IN []");
+    }
+
+    @Test
+    void aRemovedDatasetIsNotTheNewest() throws IOException {
+        correctTwice();
+        datasets.add(0, datasets.remove(2));
+        removed.add("c1");
+        assertThat(report(DUE).dataset()).contains("c2");
+
+        removed.add("c2");
+        assertThat(report(DUE).dataset()).contains("night");
+
+        removed.add("night");
+        assertThat(report(DUE).dataset()).isEmpty();
     }
 
     @Test
