@@ -147,13 +147,19 @@ final class Overlays {
     }
 
     List<String> ofScratch(Path folder) {
-        ownFolders.add(folder);
+        cover(folder);
         return inMemory(newFolder(), folder);
     }
 
     List<String> ofShared(Path folder) {
-        ownFolders.add(folder);
+        cover(folder);
         return List.of("--bind", folder.toString(), folder.toString());
+    }
+
+    /** An overlay that was planned there ends up beneath another mount, which the keeper must not take for it. */
+    private void cover(Path folder) {
+        ownFolders.add(folder);
+        tops.removeIf(top -> top.startsWith(folder));
     }
 
     /** @param visible whether a mount above shows it already, to read */

@@ -10,9 +10,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -97,7 +100,10 @@ public final class Processes {
 
     /** Leaves alone whatever a supervisor starts in their place. False if there was nothing to kill. */
     public boolean killOnce(Predicate<LabProcess> which) throws IOException, InterruptedException {
-        List<LabProcess> victims = list(which);
+        return killAtOnce(list(which));
+    }
+
+    private static boolean killAtOnce(List<LabProcess> victims) throws IOException, InterruptedException {
         signal("KILL", victims);
         long deadlineNanos = System.nanoTime() + DEATH_LIMIT.toNanos();
         while (victims.stream().anyMatch(LabProcess::isAlive)) {
@@ -110,10 +116,28 @@ public final class Processes {
     }
 
     public void killAll() throws IOException, InterruptedException {
+        killAtOnce(withDescendants(list()));
         kill(process -> true);
         for (Path file : recordFiles()) {
             Files.deleteIfExists(file);
         }
+    }
+
+    /** A sandboxed engine has a session of its own, so only its parent tells whose it is. */
+    private static List<LabProcess> withDescendants(List<LabProcess> members) throws IOException {
+        List<ProcessTable.Entry> table = ProcessTable.all();
+        List<LabProcess> found = new ArrayList<>(members);
+        Set<Long> known = members.stream().map(LabProcess::pid).collect(Collectors.toCollection(HashSet::new));
+        for (int index = 0; index < found.size(); index++) {
+            LabProcess parent = found.get(index);
+            for (ProcessTable.Entry entry : table) {
+                if (entry.parent() == parent.pid() && parent.isAlive() && known.add(entry.pid())) {
+                    found.add(new LabProcess(
+                            Role.HELPER, parent.name(), entry.pid(), entry.startTicks(), entry.paused()));
+                }
+            }
+        }
+        return found;
     }
 
     public void pause(Predicate<LabProcess> which) throws IOException, InterruptedException {

@@ -118,6 +118,9 @@ public record SiteSetup(LabHome home, LabPlan plan, SitePlan site, Checkout chec
         file.put("engine.classpath", checkout.classpath("engine", labJars()));
         file.put(SitePlan.SPARK_HOME, spark().home());
         file.put("engine.jvm_options", List.of(processors));
+        if (site.settings().containsKey("engine.sandbox")) {
+            file.put("engine.sandbox_writable", List.of(folder().faults().toString()));
+        }
         if (plan.sites().stream().mapToInt(SitePlan::cores).sum() > host.cores()) {
             // Where sites share cores, an idle one's rehearsal would hold up another's start or work.
             file.put("engine.rehearsal_scenes", 0);

@@ -48,6 +48,22 @@ class ProcessesTest {
     }
 
     @Test
+    void anEngineInASessionOfItsOwnEndsWithTheLab() throws Exception {
+        start("setsid sh -c 'echo $$ > draft; mv draft engine; exec sleep 600' & wait");
+        while (!Files.exists(home.resolve("engine"))) {
+            Thread.sleep(10);
+        }
+        long pid = Long.parseLong(Files.readString(home.resolve("engine")).strip());
+        ProcessHandle engine = ProcessHandle.of(pid).orElseThrow();
+        try {
+            processes.killAll();
+            assertThat(ProcessTable.find(pid)).isEmpty();
+        } finally {
+            engine.destroyForcibly();
+        }
+    }
+
+    @Test
     void aStrangerThatGotARecordedPidIsLeftAlone() throws Exception {
         LabProcess stranger = start("exec sleep 600");
         String name = stranger.pid() + "-" + stranger.startTicks() + ".json";
