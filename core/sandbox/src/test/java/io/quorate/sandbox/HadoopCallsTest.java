@@ -5,10 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A task that calls Hadoop's program does not count, even if it goes on without the files that it wanted. */
 class HadoopCallsTest {
@@ -45,18 +46,30 @@ class HadoopCallsTest {
 
     @Test
     void aCallByAnyPathFailsTheTask(@TempDir Path folder) throws Exception {
-        Path tasks = Files.createDirectory(folder.resolve("tmp")).resolve("tasks");
-        Files.write(tasks, CALLS);
-        Files.write(tasks, SOUND, StandardOpenOption.APPEND);
+        List<String> verdicts =
+                verdictsOn(Stream.concat(CALLS.stream(), SOUND.stream()).toList(), folder);
+
+        assertThat(verdicts.subList(0, CALLS.size())).allMatch(verdict -> verdict.contains("no Hadoop file system"));
+        assertThat(verdicts.subList(CALLS.size(), verdicts.size())).containsExactly("counts", "counts");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a shell's search only looks for the file, and outside bin that is no sign of a call",
+            withExceptions = AssertionError.class)
+    void soDoesAShellsSearchInFoldersOfAnyName(@TempDir Path folder) throws Exception {
+        assertThat(verdictsOn(List.of("PATH=/no/tools; hadoop fs -cat /blocked"), folder))
+                .singleElement()
+                .asString()
+                .contains("no Hadoop file system");
+    }
+
+    private static List<String> verdictsOn(List<String> tasks, Path folder) throws Exception {
+        Files.write(Files.createDirectory(folder.resolve("tmp")).resolve("tasks"), tasks);
         String script = """
                 mkdir -p installed/bin; cp /bin/false installed/bin/hadoop; chmod a+r ../tasks
                 $java "$1" > verdicts
                 """;
-
-        List<String> verdicts =
-                Files.readAllLines(Stage.run(folder, script, RunsTasks.class).resolve("verdicts"));
-
-        assertThat(verdicts.subList(0, CALLS.size())).allMatch(verdict -> verdict.contains("no Hadoop file system"));
-        assertThat(verdicts.subList(CALLS.size(), verdicts.size())).containsExactly("counts", "counts");
+        return Files.readAllLines(Stage.run(folder, script, RunsTasks.class).resolve("verdicts"));
     }
 }

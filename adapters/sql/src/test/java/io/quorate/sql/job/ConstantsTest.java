@@ -2,11 +2,13 @@ package io.quorate.sql.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.quorate.sql.job.Warehouse.Cutting;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where a query differs from DuckDB's, it does so for a constant as for a column. */
 class ConstantsTest extends TableFixture {
@@ -50,6 +52,14 @@ class ConstantsTest extends TableFixture {
                                         + " doc LIKE '{%', 'a' SIMILAR TO 'a', split_part('a b', ' ', 2), extract(year FROM DATE '2027-01-31'),"
                                         + " (SELECT string_agg(n::VARCHAR, '-' || '-') FROM t) FROM t WHERE true ORDER BY 1 LIMIT 1 + 1"))
                 .isEqualTo("1.50,2027-02-28 00:00:00,1.26,true,7,1,0.25,,0,31.,true,true,b,2027,0");
+    }
+
+    @Test
+    @ExpectedToFail(value = "such a query is planned without folding", withExceptions = AssertionError.class)
+    void aFrameMayHaveAComputedBoundBesideAPrintedNegativeZero() {
+        String query = "(-0e0)::VARCHAR, sum(n) OVER (ORDER BY n ROWS 1 + 1 PRECEDING) FROM t";
+
+        assertThat(assertDoesNotThrow(() -> select(query))).isEqualTo("0.0,0");
     }
 
     @Test
