@@ -15,6 +15,7 @@ import java.nio.file.FileSystemNotFoundException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -37,33 +38,43 @@ final class PlanningSandbox {
         for (Path jar : jars) {
             shown.add(jar.toRealPath());
         }
+        try (ReadableJars readable = new ReadableJars()) {
+            Map<Path, Path> sources = new LinkedHashMap<>();
+            for (Path jar : shown) {
+                sources.put(jar, readable.sourceOf(jar));
+            }
+            return plan(sources, JarPlanning.of(shown, className, parameters), className);
+        }
+    }
+
+    private static Optional<Plan> plan(Map<Path, Path> sources, JarPlanning request, String className)
+            throws IOException {
         Process child;
         try {
-            ProcessBuilder builder = new ProcessBuilder(command(shown));
+            ProcessBuilder builder = new ProcessBuilder(command(sources));
             builder.environment().keySet().removeIf(name -> !name.matches("PATH|LANG|LC_.*"));
             child = builder.start();
         } catch (IOException | URISyntaxException | IllegalArgumentException | FileSystemNotFoundException none) {
             return Optional.empty();
         }
         try {
-            return hasStarted(child, JarPlanning.of(shown, className, parameters))
-                    ? Optional.of(answerOf(child, className))
-                    : Optional.empty();
+            return hasStarted(child, request) ? Optional.of(answerOf(child, className)) : Optional.empty();
         } finally {
             child.destroyForcibly();
         }
     }
 
-    private static List<String> command(List<Path> jars) throws IOException, URISyntaxException {
+    private static List<String> command(Map<Path, Path> sources) throws IOException, URISyntaxException {
         Path java = Path.of(System.getProperty("java.home")).toRealPath();
         List<Path> own = List.of(placeOf(JarPlanning.class), placeOf(Job.class));
         List<String> words = new ArrayList<>(List.of("bwrap", "--unshare-all", "--unshare-user", "--cap-drop", "ALL"));
         words.addAll(List.of("--new-session", "--die-with-parent", "--dev", "/dev", "--tmpfs", "/tmp"));
         // Root needs no capability to write the kernel's settings.
         words.addAll(List.of("--proc", "/proc", "--remount-ro", "/proc", "--chdir", "/tmp"));
-        for (List<?> paths : List.of(SYSTEM, List.of(java), own, jars)) {
+        for (List<?> paths : List.of(SYSTEM, List.of(java), own)) {
             paths.forEach(path -> words.addAll(List.of("--ro-bind-try", path.toString(), path.toString())));
         }
+        sources.forEach((jar, source) -> words.addAll(List.of("--ro-bind-try", source.toString(), jar.toString())));
         words.addAll(List.of(java.resolve("bin/java").toString(), "-Dfile.encoding=UTF-8", "-XX:+UseSerialGC"));
         // The JVM's own warnings would go between the answer's bytes.
         words.addAll(List.of("-Xlog:disable", "-XX:+DisplayVMOutputToStderr", "-XX:-UsePerfData"));

@@ -21,6 +21,8 @@ import java.util.jar.JarOutputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PlanningInTheClientTest {
@@ -79,6 +81,21 @@ class PlanningInTheClientTest {
                 .matches(Plan::mayHaveStripes)
                 .matches(Plan::judgesFiles)
                 .matches(each -> !each.hasFolders());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rootPlansAnotherUsersPrivateJarInTheSandboxToo(boolean closesItsFolder) throws Exception {
+        requireASandbox();
+        Prerequisites.require(System.getProperty("user.name").equals("root"), "a test that needs root");
+        Path closed = closesItsFolder ? code.jar().getParent() : code.jar();
+        Files.setAttribute(closed, "unix:uid", 4242);
+        Files.setAttribute(closed, "unix:mode", 0700);
+
+        Plan plan = code.plan(Map.of("folder", made.toString()), ImmutableSortedMap.of());
+
+        assertThat(plan.rounds()).hasSize(3);
+        assertThat(made).doesNotExist();
     }
 
     @Test
