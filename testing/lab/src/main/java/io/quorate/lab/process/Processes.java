@@ -115,9 +115,14 @@ public final class Processes {
         return !victims.isEmpty();
     }
 
-    public void killAll() throws IOException, InterruptedException {
+    /** Keeps the records, which only the holder of the lab's lock may delete. */
+    public void killAllWithoutForgetting() throws IOException, InterruptedException {
         killAtOnce(withDescendants(list()));
         kill(process -> true);
+    }
+
+    public void killAll() throws IOException, InterruptedException {
+        killAllWithoutForgetting();
         for (Path file : recordFiles()) {
             Files.deleteIfExists(file);
         }

@@ -91,7 +91,7 @@ public final class Lab {
     public void down() throws IOException, InterruptedException {
         if (home.hasLab()) {
             // A start that is still waiting holds the lock, and gives up when its processes die.
-            processes.kill(process -> true);
+            processes.killAllWithoutForgetting();
             try (LabLock unused = LabLock.onLab(home)) {
                 processes.killAll();
             }

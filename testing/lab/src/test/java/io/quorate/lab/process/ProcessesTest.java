@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class ProcessesTest {
@@ -49,18 +50,31 @@ class ProcessesTest {
 
     @Test
     void anEngineInASessionOfItsOwnEndsWithTheLab() throws Exception {
+        ProcessHandle engine = startEngineInASessionOfItsOwn();
+        try {
+            processes.killAll();
+            assertThat(ProcessTable.find(engine.pid())).isEmpty();
+        } finally {
+            engine.destroyForcibly();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "a lab knows its processes by their sessions", withExceptions = AssertionError.class)
+    void itCanBeKilledOrPausedByItselfToo() throws Exception {
+        ProcessHandle engine = startEngineInASessionOfItsOwn();
+
+        assertThat(processes.list()).extracting(LabProcess::pid).contains(engine.pid());
+    }
+
+    private ProcessHandle startEngineInASessionOfItsOwn() throws Exception {
         start("setsid sh -c 'echo $$ > draft; mv draft engine; exec sleep 600' & wait");
         while (!Files.exists(home.resolve("engine"))) {
             Thread.sleep(10);
         }
-        long pid = Long.parseLong(Files.readString(home.resolve("engine")).strip());
-        ProcessHandle engine = ProcessHandle.of(pid).orElseThrow();
-        try {
-            processes.killAll();
-            assertThat(ProcessTable.find(pid)).isEmpty();
-        } finally {
-            engine.destroyForcibly();
-        }
+        return ProcessHandle.of(
+                        Long.parseLong(Files.readString(home.resolve("engine")).strip()))
+                .orElseThrow();
     }
 
     @Test
