@@ -18,4 +18,4 @@ Cuts stay whole if all sampled keys end in one byte and have it nowhere else. Th
 
 ## What remains
 
-The cuts are still shortened if one sampled key lacks the separator, or has its last byte twice. Whole cuts could then fail the job.
+The cuts are still shortened if one sampled key lacks the separator, or has its last byte twice. So they are if a sampled key without one begins the others, though no reducer may in fact add to it. Whole cuts could fail such a job, and nothing tells beforehand whether they would.

@@ -64,6 +64,22 @@ class FirstFieldStripesTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "a reducer might add to the field that begins all others, and so pass every cut",
+            withExceptions = AssertionError.class)
+    void soDoesOneThatBeginsAllOthersIfNoReducerAddsToIt() {
+        Job job = parameters -> Plan.map(
+                        () -> (line, context) -> context.emit(ACCOUNT.of(line, new BytesBuilder()), new Bytes()))
+                .stripedBy(ACCOUNT)
+                .reduce(Round.of(() -> DISTINCT))
+                .reduce(Round.of(() -> DISTINCT).inPartitions(1))
+                .regroupable();
+        LocalRun run = runInSixStripes(job, accountsAnd("DE"));
+
+        assertThat(run.parts()).allMatch(part -> part.length > run.result().length / 8);
+    }
+
+    @Test
     void aLastByteThatAllFieldsShareIsNoSeparatorIfItAlsoOccursInThem() {
         Stream<String> accounts = IntStream.rangeClosed(1, 2_000).mapToObj(account -> account + "0");
 
@@ -112,6 +128,7 @@ class FirstFieldStripesTest {
 
         assertThat(runInSixStripes(job, IntStream.rangeClosed(1, accounts).mapToObj(Integer::toString))
                         .parts())
+                .hasSize(6)
                 .filteredOn(part -> part.length > 0)
                 .hasSizeGreaterThan(2);
     }
