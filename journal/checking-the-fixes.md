@@ -33,7 +33,18 @@ The same at `a800e1f4`, which has the second wave's fixes, on JDK 17 with seed 5
 | 16 GiB, a site dark at its first statement | 15.7, 16.1, 12.7 | 10.2, 15.3, 16.8 |
 | Core-seconds a GB, no fault | 12.3, 11.4, 12.9 | 12.1, 12.5, 13.1 |
 
-In the run of 15.2 s a standby took over without a fault, and one untimed run of that commit took 15 s too. Both commits lost about 5 s in most runs with a dark site, so we suspect the host, but have not shown it.
+In the run of 15.2 s a standby took over without a fault, and one untimed run of that commit took 15 s too. Both commits lost about 5 s in most runs with a dark site.
+
+`4872fb16`, with seed 5303, on such a host again:
+
+| Seconds | `a76fefc3` | `4872fb16` |
+|---|---|---|
+| 16 GiB, no fault | 7.92, 8.29, 7.78 | 8.11, 8.31, 8.24 |
+| 16 GiB, a site dark at its first statement | 13.9, 16.1, 15.4 | 15.3, 13.2, 16.1 |
+| 256 MiB, no fault | 1.32, 1.38, 1.34 | 1.37, 1.39, 1.40 |
+| 256 MiB, a site dark | 5.95, 6.04, 5.97 | 6.06, 6.16, 6.04 |
+
+So the fixes cost about 4% without a fault. One untimed run of `4872fb16` took 15 s again. **That makes 3 of 12 fault-free runs of the last two commits, against none of 12 of `a76fefc3` beside them.** The host alone does not explain that, and we have not found the cause.
 
 `LARGE=128 SEED=4703 testing/bench/commands`, three times in turn, shows what a JVM for each task costs a Hadoop job. The other commands took about as long as before.
 
@@ -89,3 +100,24 @@ Seven of the nine came from the fixes, one of them a wrong answer. A further gro
 
 Only 13 of the 16 were really mended in that wave: `refill --priority` was a mere option, and a job with a deadline could still be refused. A cap of 32 such jobs remains.
 A whole build beside eight other builds and labs drove the load over 400, and two of the testers got little done.
+
+## The third wave
+
+Three new testers found 12 bugs in `c6108da7`: four wrong answers, five stops and three others. Two more tried the second wave's fixes, and found three wrong answers of a killed Hadoop driver, and three lesser bugs.
+Three further models tried the mending of all those, and showed 12 bugs that it had brought, two of them wrong answers. Seven came from the watch on a driver's `java.io` alone.
+All 30 have fixes, several only in part; [known-issues.md](../docs/known-issues.md) has what remains. No tester has run the mending of those last 12 or of the three lesser bugs, nor the fixes of streaming, of SQL's constants, of the engine or of `--timeout`.
+
+The build of `c6108da7` failed, though its parent's tests had just passed here. [`SecurityIT` missed an executor](bugs/a-busy-disk-silenced-an-executor.md), and a test of the engine, whose name was lost, ended in an error.
+Starved on six cores, three of the engine's tests did so; [one](bugs/a-test-held-the-wrong-task.md) was new. Neither cause is proven. We also suspected a lack of process numbers: of 32,768, a build beside six other models took 28,926 at its peak, and no test failed for that.
+
+| Changed test | Verdict of a model that had not changed it |
+|---|---|
+| `SecurityIT` | Weaker with a longer limit on silence, which is undone. Its count of ports is stricter |
+| `DriverFileSystemTest`, `ReplicaWatchTest`, `Tools.start`, `ForeignStoreTest`, `OperatingIT`, `ContainerTest`, `OldRequestScenarioTest`, `RebuildScenarioTest`, `UnreportedOutputTest` | No weaker, by their diffs |
+| `ManifestCacheTest` | **Weaker still** for new manifests: 16 GiB for 4 |
+| `PreemptionTest.hashingStops...` | **Slightly weaker:** its high job now has a task |
+| `ShuffleServiceTest` | **Weaker:** the silent service comes last, so no later test sees the machine recover |
+| `FirstFieldStripesTest.aRoundWithoutAFunction...` | Weaker; its mending has not been judged |
+| `HarmfulTaskTest`, `DynamicAllocationIT`, `StreamingShellTest`, `SessionTest`, `KeyFieldsTest` | Their last changes have not been judged |
+
+Every seeded run now ends with the removal of its dataset. Its client still signs requests that never expire, so only scenarios cover their expiry.

@@ -238,6 +238,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [Moving unexplained output away hides journals that came from a backup](moved-output-hid-old-journals.md)
 - [A store that was moved with Hadoop's tools was called another federation's](moved-store-was-called-foreign.md)
 - [A command went on without a file whose name it had computed](name-computed-by-a-command.md)
+- [The names that say whether a request came in time were not counted against the heap](names-of-requests-were-not-counted.md)
 - [A store refused the names of uploaded files](names-that-a-store-refused.md)
 - [A new key voided a site's copies](new-key-voided-every-copy.md)
 - [Nine correlated subqueries were refused](nine-subqueries-are-refused.md)
@@ -247,6 +248,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [An offset with seconds fails a query](offset-with-seconds-is-refused.md)
 - [Output of an earlier release stayed at one copy](old-output-could-not-be-recomputed.md)
 - [One dispute at a time kept every standby from starting](one-dispute-at-a-time.md)
+- [One odd key put all work into one stripe](one-odd-key-emptied-the-stripes.md)
 - [A site with one sound machine could not vote by itself](only-steady-machine.md)
 - [On HDFS one abandoned upload made a site lose a whole dataset](open-file-hid-a-dataset.md)
 - [On HDFS a file that its writer had not closed passed for lost](open-file-passed-for-lost.md)
@@ -254,6 +256,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A repeat took the parts from under a running driver](overlapping-drivers.md)
 - [A format's own splits read an archive as lines](own-splits-read-an-archive-as-lines.md)
 - [A site that was handed its own statement never sent it](own-statement-handed-back.md)
+- [Valid lines with packed fields stopped the night](packed-fields-stopped-the-night.md)
 - [A padded dash was a decimal zero](padded-dash-is-decimal-zero.md)
 - [Bash replaced a parameter](parameter-that-bash-replaced.md)
 - [A column was dropped for the case of its name](parquet-column-is-dropped-for-its-case.md)
@@ -309,6 +312,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A remainder by a decimal zero was NaN](remainder-by-zero-is-nan.md)
 - [A liar could have a removal take effect at any later time](removal-never-expired.md)
 - [A removed base kept its disk space after its last correction was removed](removed-base-kept-its-disk-space.md)
+- [Removing a superseded correction raised a false alarm](removed-correction-raised-a-false-alarm.md)
 - [Removed output came back with an older store](removed-output-returned-with-a-store.md)
 - [A renamed output had no `part-m-` files](renamed-output-had-no-parts.md)
 - [A renamed temporary file stalled the night](renamed-temporary-file-stalled-the-night.md)
@@ -332,6 +336,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A site with a lost disk passed over a revoked client's open name](revoked-value-was-no-proof.md)
 - [A class that was rewritten behaved otherwise than on Hadoop](rewritten-class-differed.md)
 - [A rollback that no answering peer exposed](rollback-that-no-answering-peer-exposed.md)
+- [Root could not submit another user's private jar](root-could-not-plan-a-users-jar.md)
 - [On some S3 servers nothing was ever deleted](s3-deleted-nothing.md)
 - [An object whose key is no path was left out of a dataset](s3-key-that-is-no-path.md)
 - [An S3 object whose key leads to a folder was left out](s3-key-that-leads-to-a-folder.md)
@@ -339,6 +344,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [An object that was named as a folder's marker was left out of a dataset](s3-marker-that-held-data.md)
 - [Reading from S3 exhausted the engine's heap](s3-reads-exhausted-the-heap.md)
 - [A sample had too many counters](sample-had-too-many-counters.md)
+- [A lab with a sandboxed engine ran no streaming task](sandboxed-lab-ran-no-streaming-task.md)
 - [The second of two corrections could not be refilled](second-correction-not-refilled.md)
 - [Two ways to a site's secrets were left open](secrets-that-a-job-could-read.md)
 - [A mapper or reducer that drives itself got another context](self-driving-tasks-got-another-context.md)
@@ -358,6 +364,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A slow link was taken for stalled sites](slow-link-taken-for-stalled-sites.md)
 - [A slow outcome was taken for a running job](slow-outcome-taken-for-a-running-job.md)
 - [A slow client called a repeat a new job](slow-repeat-was-called-new.md)
+- [Beside one faulty site, a sound but slow one stopped every removal and cancellation](slow-site-beside-a-fault-stopped-removals.md)
 - [A slow uplink was taken for dead sites](slow-uplink-taken-for-dead-sites.md)
 - [A small correction was lost at every site, while each said `ready`](small-gap-counted-as-a-copy.md)
 - [Two kinds of sound job failed for good](sound-input-fails-the-job.md)
@@ -413,11 +420,13 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A file that the site could not read counted as a copy](unreadable-input-counted-as-a-copy.md)
 - [A task went on without a file that was not shipped](unshipped-files.md)
 - [An upgrade stranded a dataset of many files](upgrade-stranded-a-dataset.md)
+- [After the upgrade, a site kept removed output for an hour and called it another federation's](upgraded-site-kept-removed-output.md)
 - [UTF-16 that was appended to a text passed in streaming jobs](utf16-appended-passed-in-streaming.md)
 - [Valid lines were taken for tar](valid-lines-taken-for-a-format.md)
 - [`verify` accepted a renamed part](verify-accepted-a-renamed-part.md)
 - [`verify` accepted an empty lazy part that was added or removed](verify-ignored-an-empty-lazy-part.md)
 - [Votes outweighed small maps](votes-outweighed-small-maps.md)
+- [The watch on `java.io` refused sound drivers, and replaced a user's file](watch-on-java-io-refused-sound-drivers.md)
 - [A whole file was taken for a temporary one](whole-file-was-taken-for-a-temporary-one.md)
 - [A wide decimal of Parquet was garbage](wide-parquet-decimal-is-garbage.md)
 - [Wide rows made a query run out of memory](wide-rows-exhaust-a-query.md)
