@@ -105,7 +105,7 @@ A whole build beside eight other builds and labs drove the load over 400, and tw
 
 Three new testers found 12 bugs in `c6108da7`: four wrong answers, five stops and three others. Two more tried the second wave's fixes, and found three wrong answers of a killed Hadoop driver, and three lesser bugs.
 Three further models tried the mending of all those, and showed 12 bugs that it had brought, two of them wrong answers. Seven came from the watch on a driver's `java.io` alone.
-All 30 have fixes, several only in part; [known-issues.md](../docs/known-issues.md) has what remains. No tester has run the mending of those last 12 or of the three lesser bugs, nor the fixes of streaming, of SQL's constants, of the engine or of `--timeout`.
+Two of the 30 are open, and several are mended only in part; [known-issues.md](../docs/known-issues.md) has what remains. No tester has run the mending of those last 12 or of the three lesser bugs, nor the fixes of streaming, of SQL's constants, of the engine or of `--timeout`.
 
 The build of `c6108da7` failed, though its parent's tests had just passed here. [`SecurityIT` missed an executor](bugs/a-busy-disk-silenced-an-executor.md), and a test of the engine, whose name was lost, ended in an error.
 Starved on six cores, three of the engine's tests did so; [one](bugs/a-test-held-the-wrong-task.md) was new. Neither cause is proven. We also suspected a lack of process numbers: of 32,768, a build beside six other models took 28,926 at its peak, and no test failed for that.
@@ -117,7 +117,7 @@ Starved on six cores, three of the engine's tests did so; [one](bugs/a-test-held
 | `ManifestCacheTest` | **Weaker still** for new manifests: 16 GiB for 4 |
 | `PreemptionTest.hashingStops...` | **Slightly weaker:** its high job now has a task |
 | `ShuffleServiceTest` | **Weaker:** the silent service comes last, so no later test sees the machine recover |
-| `FirstFieldStripesTest.aRoundWithoutAFunction...` | Weaker; its mending has not been judged |
-| `HarmfulTaskTest`, `DynamicAllocationIT`, `StreamingShellTest`, `SessionTest`, `KeyFieldsTest` | Their last changes have not been judged |
+| `FirstFieldStripesTest.aRoundWithoutAFunction...` | Weaker; it has its count of parts back |
+| `HarmfulTaskTest`, `DynamicAllocationIT`, `StreamingShellTest`, `SessionTest`, `KeyFieldsTest`, `DriverJavaIoTest`, `ArchivesInLinesTest`, and again `DriverFileSystemTest` and `ForeignStoreTest` | Their last changes have not been judged |
 
 Every seeded run now ends with the removal of its dataset. Its client still signs requests that never expire, so only scenarios cover their expiry.

@@ -21,6 +21,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [With seven sites, lost disks could bind a name twice](a-peer-that-missed-an-era.md)
 - [A job's plan ran with its submitter's rights](a-plan-ran-with-its-submitters-rights.md)
 - [A pledge told a liar which of its guesses was right](a-pledge-confirmed-a-guess.md)
+- [A job whose pool loses every tie gets no core](a-pool-that-loses-every-tie.md)
 - [After a power cut at all sites, no NameNode started](a-power-cut-tore-the-namenodes-image.md)
 - [A task was answered about its own process when it meant the site's](a-process-with-a-tasks-number.md)
 - [A write that a quota refused was voted on](a-quota-was-voted-on.md)

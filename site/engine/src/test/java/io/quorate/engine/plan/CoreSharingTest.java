@@ -24,8 +24,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Jobs of one priority on a Spark that, like the real one, gives a free core to the job with the fewest, and else to the oldest. */
+/** Jobs of one priority on a Spark that, like the real one, gives a free core to the job with the fewest. */
 class CoreSharingTest {
     private static final int ENDLESS = Integer.MAX_VALUE;
     private static final int MINUTE = 120;
@@ -46,6 +47,8 @@ class CoreSharingTest {
     private final List<Run> queued = new ArrayList<>();
     private final List<Run> running = new ArrayList<>();
     private Map<String, String> waits = Map.of();
+    private Comparator<Run> tieBreak =
+            Comparator.comparingInt(run -> run.stage.job().serial());
     private long lastRun;
     private int stops;
     private int lostTicks;
@@ -158,6 +161,29 @@ class CoreSharingTest {
     }
 
     @Test
+    void aJobEndsThoughOthersAlwaysWaitForTheCores() {
+        join("a1", 2);
+        submit("first", 2, 50);
+
+        for (int tick = 0; tick < 15 * MINUTE && tasksLeft.get("first") > 0; tick++) {
+            if (tasksLeft.values().stream().filter(left -> left > 0).count() < 8) {
+                submit("later-" + tick, 2, 30);
+            }
+            pass(1);
+        }
+
+        assertThat(tasksLeft.get("first")).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "Spark breaks a tie by its pools' names", withExceptions = AssertionError.class)
+    void evenIfItsPoolLosesEveryTie() {
+        tieBreak = tieBreak.reversed();
+
+        aJobEndsThoughOthersAlwaysWaitForTheCores();
+    }
+
+    @Test
     void theCoreIsFreedOnAMachineThatTheWaitingTaskMayUse() {
         join("a1", 4);
         join("a2", 4);
@@ -244,7 +270,7 @@ class CoreSharingTest {
                             || run.stage.machines().contains(machine))
                     .min(Comparator.<Run>comparingLong(
                                     run -> coresOf(run.stage.job().id()))
-                            .thenComparingInt(run -> run.stage.job().serial()));
+                            .thenComparing(tieBreak));
             if (next.isEmpty()) {
                 return;
             }
