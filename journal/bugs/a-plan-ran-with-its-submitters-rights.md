@@ -31,3 +31,7 @@ The first submission of a jar with its parameters starts a JVM. Built-in, stream
 ## What remains
 
 A client that cannot make this sandbox plans in its own JVM, as before: `andItsFilesAreSafeToo` is expected to fail. A Hadoop driver is meant to use its user's files.
+
+## A slip
+
+The sandbox turned the documented exit code 70 of a `plan` that calls `System.exit` into 2. `JobsIT.aJobThatExitsWhileItIsPlannedCannotPassForCommitted` showed it, and it is 70 again.

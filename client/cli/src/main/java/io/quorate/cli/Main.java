@@ -3,6 +3,7 @@ package io.quorate.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.quorate.client.Client;
+import io.quorate.client.PlanExitedException;
 import io.quorate.client.QuorateException;
 import io.quorate.client.Untrusted;
 import io.quorate.transport.ConfigurationException;
@@ -199,8 +200,11 @@ public final class Main {
             return failed(QuorateException.refused(mistake.getMessage()));
         }
         if (problem instanceof QuorateException known) {
-            terminal().error(known.getMessage(), known.kind().exitCode());
-            return known.kind().exitCode();
+            int exitCode = known.getCause() instanceof PlanExitedException
+                    ? INTERNAL_ERROR
+                    : known.kind().exitCode();
+            terminal().error(known.getMessage(), exitCode);
+            return exitCode;
         }
         terminal().error("internal error; please report it: " + problem, INTERNAL_ERROR);
         problem.printStackTrace(err);

@@ -109,7 +109,11 @@ final class PlanningSandbox {
             }
             return PlanOutline.read(answer);
         } catch (EOFException e) {
-            throw QuorateException.refused(className + " failed to make its plan: its JVM has ended");
+            QuorateException refusal = QuorateException.refused(
+                    className
+                            + " failed to make its plan: its JVM has ended, as after System.exit; have it throw an exception instead");
+            refusal.initCause(new PlanExitedException(e));
+            throw refusal;
         } finally {
             Uninterruptibles.joinUninterruptibly(copier, Duration.ofSeconds(1));
         }
