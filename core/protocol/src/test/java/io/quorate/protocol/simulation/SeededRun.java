@@ -225,6 +225,8 @@ final class SeededRun {
 
     /** As every night's input goes in the end, however its jobs have ended, and whether they are awake or at rest. */
     private void demandRemovalOf(FakeDataset dataset, List<Node> living) {
+        // Output that is still short of copies can no longer be recomputed, and may rightly be rescued.
+        world.oracle().traffic().someInputIsMissing = true;
         world.client().remove(dataset);
         String removal = Names.REMOVAL + dataset.name();
         demand(
