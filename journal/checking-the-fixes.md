@@ -118,6 +118,11 @@ Starved on six cores, three of the engine's tests did so; [one](bugs/a-test-held
 | `PreemptionTest.hashingStops...` | **Slightly weaker:** its high job now has a task |
 | `ShuffleServiceTest` | **Weaker:** the silent service comes last, so no later test sees the machine recover |
 | `FirstFieldStripesTest.aRoundWithoutAFunction...` | Weaker; it has its count of parts back |
-| `HarmfulTaskTest`, `DynamicAllocationIT`, `StreamingShellTest`, `SessionTest`, `KeyFieldsTest`, `DriverJavaIoTest`, `ArchivesInLinesTest`, and again `DriverFileSystemTest` and `ForeignStoreTest` | Their last changes have not been judged |
+| `HarmfulTaskTest` | **Weaker:** no child is killed while its sandbox starts |
+| `DriverFileSystemTest`, again | **Weaker, by design:** a killed driver's files no longer come back by themselves |
+| `DynamicAllocationIT`, `StreamingShellTest`, `SessionTest`, `KeyFieldsTest`, `DriverJavaIoTest`, `ArchivesInLinesTest`, `ForeignStoreTest`, `SiteFilesTest`, `SeededRun` | As strict, by their diffs. The last relied on a rescue that the documents did not describe, and now do |
 
 Every seeded run now ends with the removal of its dataset. Its client still signs requests that never expire, so only scenarios cover their expiry.
+
+A full build of the commit before the last follow-ups, beside six other models, failed three tests: [a job that got no core](bugs/a-pool-that-loses-every-tie.md), [an exit code](bugs/a-plan-ran-with-its-submitters-rights.md#a-slip) and [the simulation's new last step](bugs/dataset-removal-halted-every-site.md).
+We lost its last acceptance classes, `ApacheHadoopIT` among them, most likely by pointing `jcmd` at the shells around their JVMs, which its signal ends.
