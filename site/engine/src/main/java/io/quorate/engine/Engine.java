@@ -22,6 +22,7 @@ import io.quorate.protocol.wire.RunTasks;
 import io.quorate.protocol.wire.SurveyFiles;
 import io.quorate.protocol.wire.Surveyed;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.List;
@@ -29,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -48,6 +50,7 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
     private final EngineProperties settings;
     private final Planner planner;
     private final CrashMarkers markers;
+    private final KeptListFile keptList;
     private final ExpectedPriority expected;
     private final SplitLocator locator;
     private final Preparer preparer;
@@ -67,6 +70,9 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
                 settings.machinesPerSpeculation(),
                 settings.keeping(),
                 new SecureRandom().nextLong());
+        this.keptList = new KeptListFile(
+                work.keptList(), KeptListFile.contextOf(settings.machineSettings()), ForkJoinPool.commonPool());
+        keptList.read().ifPresent(planner.kept()::restore);
         planner.kept().setTime(System.currentTimeMillis());
         this.markers = new CrashMarkers(work.markers());
         this.expected = new ExpectedPriority(work.highMarker());
@@ -100,6 +106,9 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
 
         planner.tick();
         planner.openJobs().forEach(job -> lookUp(job, job.batching().takeDue()));
+        if (!keptList.isWriting()) {
+            planner.kept().takeList().ifPresent(keptList::write);
+        }
         if (!planner.slowHolders().equals(loggedAsSlow)) {
             loggedAsSlow = planner.slowHolders();
             LOG.info("Machines that get no task, since reduces wait for their outputs: {}", loggedAsSlow);
@@ -122,11 +131,17 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
             planner.setHashing(spark != null && spark.isHashing());
             T result = decision.apply(planner);
             PlannerEffects effects = planner.step();
+            if (planner.kept().takeVoid()) {
+                keptList.remove();
+            }
             effects.events().forEach(this::send);
             effects.slots().forEach(request -> spark.submit(request));
             effects.endedRuns()
                     .forEach(run -> Optional.ofNullable(markedRuns.remove(run)).ifPresent(markers::clear));
             return Optional.of(result);
+        } catch (IOException e) {
+            Main.halt("The list of prepared maps names one that is in doubt, and cannot be removed", e);
+            throw new UncheckedIOException(e);
         } catch (RuntimeException | Error e) {
             Main.halt("The engine broke", e);
             throw e;

@@ -2,6 +2,7 @@ package io.quorate.engine;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.quorate.engine.spark.ExchangeFolders;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -19,7 +20,8 @@ import java.util.Optional;
  * control    how to reach the engine; appears when it is ready
  * running/   see {@link CrashMarkers}
  * high       see {@link ExpectedPriority}
- * spark/     the embedded machine's spills and outputs; useless to the next engine
+ * kept       see {@link KeptListFile}
+ * spark/     the embedded machine's files. Only its {@link ExchangeFolders} are of use to the next engine
  * </pre>
  */
 final class WorkDirectory implements Closeable {
@@ -42,15 +44,20 @@ final class WorkDirectory implements Closeable {
         }
         WorkDirectory work = new WorkDirectory(folder, lock);
         Files.deleteIfExists(work.control());
-        if (Files.exists(work.scratch())) {
-            MoreFiles.deleteRecursively(work.scratch(), RecursiveDeleteOption.ALLOW_INSECURE);
+        for (Path stale : MoreFiles.listFiles(Files.createDirectories(work.scratch()))) {
+            if (!stale.getFileName().toString().startsWith(ExchangeFolders.PREFIX)) {
+                MoreFiles.deleteRecursively(stale, RecursiveDeleteOption.ALLOW_INSECURE);
+            }
         }
-        Files.createDirectories(work.scratch());
         return Optional.of(work);
     }
 
     Path scratch() {
         return folder.resolve("spark");
+    }
+
+    Path keptList() {
+        return folder.resolve("kept");
     }
 
     Path markers() {

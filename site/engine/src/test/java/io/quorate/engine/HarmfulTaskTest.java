@@ -143,7 +143,7 @@ class HarmfulTaskTest {
 
     @Test
     void takesNeitherAKilledEngineNorAKilledChildForAFailure() throws Exception {
-        try (Rig rig = start("cores=2", Rig.ON_DISK)) {
+        try (Rig rig = start("cores=2", "machine=a1", Rig.ON_DISK)) {
             TestJob job = new TestJob(rig, "interrupted", 2, TestJob.ordinaryFiles(4));
             // Both reduces are held. A child that is killed while its sandbox is being built may be trouble, which only
             // a coordinator retries.
@@ -157,7 +157,7 @@ class HarmfulTaskTest {
             Files.delete(job.fault(4, "HELD"));
             Files.delete(job.fault(5, "HELD"));
 
-            rig.start();
+            rig.start().awaitMachines("a1");
             assertThat(stale).isNotEmpty().noneMatch(Files::exists);
             job.open();
             job.ask(job.all(), false);

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Kept outputs go with their machines, and stay within their limit. A machine keeps 1 MiB here. */
+/** Kept outputs go with their disks, and stay within their limit. A machine keeps 1 MiB here. */
 class KeptMapsClusterTest {
     private static StandaloneCluster cluster;
     private static Rig rig;
@@ -42,6 +42,23 @@ class KeptMapsClusterTest {
         rig.awaitMachines("a1", "a2");
     }
 
+    @Test
+    void aNewExecutorFindsItsPredecessorsPreparedOutputs() throws Exception {
+        Night night = new Night(rig, "found").deliver("b", lines("b", 25_000));
+        List<Path> earlier = rig.files(".kept");
+        night.prepare();
+        Rig.eventually(() -> rig.files(".kept").stream()
+                        .filter(file -> !earlier.contains(file))
+                        .count()
+                == 8);
+
+        replaceTheExecutorOf("a1");
+
+        Night.Run job = night.run().end(false);
+        assertThat(job.reused()).hasSize(8);
+        assertThat(mapsOf(job, "a1")).isNotEmpty();
+    }
+
     private static List<Integer> mapsOf(Night.Run job, String machine) {
         return job.reused().stream()
                 .filter(map -> job.latest.get(map).getMachine().equals(machine))
@@ -57,6 +74,13 @@ class KeptMapsClusterTest {
         List<Integer> surviving = mapsOf(early, "a2");
         assertThat(surviving).isNotEmpty().hasSizeLessThan(8);
 
+        // The disk goes too.
+        Path disk = rig.files(".cells").stream()
+                .filter(file -> file.toString().contains("a1-scratch"))
+                .findFirst()
+                .orElseThrow()
+                .getParent();
+        Files.move(disk, rig.folder.resolve("lost-disk"));
         replaceTheExecutorOf("a1");
         Night.Run late = night.open(opening -> {}).ask(maps, false);
         assertThat(late.reused()).isEqualTo(surviving);
@@ -90,14 +114,13 @@ class KeptMapsClusterTest {
 
     @Test
     void aDeadExecutorsFilesGo() throws Exception {
+        List<Path> earlier = rig.files(".cells");
         TestJob job = new TestJob(rig, "orphaned", 1, TestJob.ordinaryFiles(1));
         job.run(0, false, "a2");
         Path own = rig.files(".cells").stream()
-                .filter(file -> file.startsWith(rig.folder.resolve("spark/a1-scratch")))
+                .filter(file -> file.startsWith(rig.folder.resolve("spark/a1-scratch")) && !earlier.contains(file))
                 .findFirst()
-                .orElseThrow()
-                .getParent()
-                .getParent();
+                .orElseThrow();
 
         replaceTheExecutorOf("a1");
 

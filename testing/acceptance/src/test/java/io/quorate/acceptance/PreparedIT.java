@@ -247,10 +247,10 @@ class PreparedIT {
         String options = " --job wordcount --partitions 2 --prefer c,d";
         assertThat(maps(prepare("forgotten", options), "new"))
                 .isEqualTo(Map.of("a", 0, "b", 0, "c", files.size(), "d", files.size()));
-        restart("c");
+        restartWithoutOutputs("c");
         assertThat(maps(prepare("forgotten", " --job wordcount"), "new"))
                 .isEqualTo(Map.of("a", 0, "b", 0, "c", files.size(), "d", lab.remembersDigests() ? 0 : files.size()));
-        restart("d");
+        restartWithoutOutputs("d");
         lab.run("dataset adopt forgotten forgotten").expect(0);
 
         Finished.Status status = lab.commit("forgotten", "--input forgotten --job wordcount");
@@ -342,8 +342,9 @@ class PreparedIT {
         assertThat(lab.result("mended")).isEqualTo(expected);
     }
 
-    private static void restart(String site) {
+    private static void restartWithoutOutputs(String site) throws IOException {
         lab.run("lab kill %s", site).expect(0);
+        Files.deleteIfExists(lab.home().resolve("sites/%s/machines/%s1/kept".formatted(site, site)));
         Drill.restore(lab);
     }
 

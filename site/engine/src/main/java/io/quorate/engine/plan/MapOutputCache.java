@@ -3,11 +3,14 @@ package io.quorate.engine.plan;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import com.google.common.math.LongMath;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.quorate.api.RejectLimit;
 import io.quorate.engine.model.JobHandle;
 import io.quorate.engine.model.MachineInfo;
+import io.quorate.exchange.OutputId;
 import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Hasher;
@@ -19,6 +22,7 @@ import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.Specification;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,13 +31,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * The map outputs that have outlived their jobs. An output is found by two digests, which together cover all that it can
- * depend on: that of the program and its layout, and that of its splits. Only this
- * process knows them, so a new release starts with none.
+ * depend on: that of the program and its layout, and that of its splits. A prepared output outlives its executor, and with the {@link KeptList} its engine. It is <em>away</em> until an
+ * executor of the same machine has found it on the disk. No job gets it or waits for it meanwhile, but it can be voided.
  */
 public final class MapOutputCache {
     /** They take as much of the driver's heap as the largest job does. */
@@ -53,6 +58,10 @@ public final class MapOutputCache {
         Key(ByteString layout, String root, ByteString manifest) {
             this(layout, root, manifest, false);
         }
+
+        boolean isPrepared() {
+            return !root.isEmpty();
+        }
     }
 
     /**
@@ -69,6 +78,10 @@ public final class MapOutputCache {
             long setAsideBytes) {
         Output(List<Integer> stripes, List<KeptAttempt> attempts, RoundState.Place place, long bytes) {
             this(stripes, attempts, place, bytes, Optional.empty(), 0);
+        }
+
+        Output at(MachineInfo holder) {
+            return new Output(stripes, attempts, new RoundState.Place(place.id(), place.task(), holder), bytes);
         }
 
         Output withoutRecords() {
@@ -96,6 +109,14 @@ public final class MapOutputCache {
     private Set<String> quarantined = Set.of();
     private long nowEpochMillis;
     private boolean changed;
+
+    /** Since the list was last taken. */
+    private boolean listChanged;
+
+    /** Those that a list on the disk may name, even if their outputs have been dropped since. */
+    private final Set<ByteString> listedLayouts = new HashSet<>();
+
+    private boolean voided;
 
     /** As of the last change that was taken. */
     private Set<MachineInfo> holders = Set.of();
@@ -154,7 +175,7 @@ public final class MapOutputCache {
 
     /** How much more may be kept under this key, if all others give way. */
     long roomBytes(Key key) {
-        return limitBytes() - bytesOf(outputs(key::equals));
+        return limitBytes() - bytesOf(atHand(key));
     }
 
     boolean hasAny(Predicate<Key> usable) {
@@ -169,6 +190,7 @@ public final class MapOutputCache {
     Optional<Output> find(Predicate<Key> usable, ByteString map, Predicate<Output> fits) {
         return groups(usable)
                 .flatMap(group -> group.outputs().get(map).stream())
+                .filter(this::isAtHand)
                 .filter(fits)
                 .findFirst();
     }
@@ -216,6 +238,7 @@ public final class MapOutputCache {
             }
         });
         groups.put(key, group);
+        listChanged |= key.isPrepared();
         long forOutputsBytes = limitBytes() - bytesForRecords(key);
         // The latest may pass the limit in bytes by the maps that were running when it was reached.
         while (groups.size() > Limits.MAX_KEPT_LAYOUTS
@@ -239,6 +262,7 @@ public final class MapOutputCache {
 
     /** The map's result is in doubt for these stripes, so no job gets a kept output of it again, or any of its records. */
     void drop(ByteString layout, ByteString map, List<Integer> stripes) {
+        voided |= !stripes.isEmpty() && listedLayouts.contains(layout);
         groups(key -> key.layout().equals(layout))
                 .map(group -> group.outputs().get(map))
                 .forEach(outputs -> {
@@ -250,11 +274,84 @@ public final class MapOutputCache {
 
     void quarantine(List<String> machines) {
         quarantined = Set.copyOf(machines);
-        dropUnsound();
+        voided |= !machines.isEmpty() && !listedLayouts.isEmpty();
+        dropIf(
+                any -> true,
+                output -> quarantined.contains(output.place().holder().name()));
     }
 
-    void dropUnsound() {
-        dropIf(output -> !isSound(output.place().holder()));
+    /** Set-aside records go with their executor. */
+    void executorsChanged() {
+        dropIf(key -> !key.isPrepared(), output -> !isAtHand(output));
+        replacePrepared(output -> isAtHand(output) ? output : output.withoutRecords());
+    }
+
+    private void replacePrepared(UnaryOperator<Output> replacement) {
+        groups(Key::isPrepared).forEach(group -> {
+            Multimaps.asMap(group.outputs()).values().forEach(outputs -> outputs.replaceAll(replacement));
+            changed = true;
+        });
+    }
+
+    /** An executor that is about to join has found these on its disks. */
+    public void found(MachineInfo executor, Set<OutputId> ids) {
+        replacePrepared(output -> ids.contains(output.place().id())
+                        && output.place().holder().name().equals(executor.name())
+                ? output.at(executor)
+                : output);
+    }
+
+    /** Takes over an earlier engine's list, before anything else is kept. */
+    public void restore(KeptList list) {
+        for (KeptList.Group saved : list.groups) {
+            Group group = new Group(
+                    saved.summary().toBuilder(),
+                    ArrayListMultimap.create(saved.outputs().size(), 1));
+            saved.outputs().forEach(entry -> group.outputs().put(entry.getKey(), entry.getValue()));
+            groups.put(saved.key(), group);
+            listedLayouts.add(saved.key().layout());
+        }
+    }
+
+    /** Whether an output has come into doubt since this was last asked. No earlier list may outlast what is said next. */
+    public boolean takeVoid() {
+        boolean was = voided;
+        if (was) {
+            voided = false;
+            listChanged = true;
+            listedLayouts.clear();
+        }
+        return was;
+    }
+
+    /** Empty unless there is a reason to write it.  An output that was dropped for room or age may stay in it, since it is not in doubt. */
+    public Optional<KeptList> takeList() {
+        if (!listChanged) {
+            return Optional.empty();
+        }
+        listChanged = false;
+        groups.keySet().stream().filter(Key::isPrepared).forEach(key -> listedLayouts.add(key.layout()));
+        return Optional.of(new KeptList(groups.entrySet().stream()
+                .filter(group -> group.getKey().isPrepared())
+                .map(group -> new KeptList.Group(
+                        group.getKey(),
+                        group.getValue().summary().build(),
+                        group.getValue().outputs().entries().stream()
+                                .map(Map.Entry::copyOf)
+                                .toList()))
+                .toList()));
+    }
+
+    private boolean isAtHand(Output output) {
+        return executors.isAlive(output.place().holder());
+    }
+
+    private Stream<Output> atHand(Key key) {
+        return outputs(key::equals).filter(this::isAtHand);
+    }
+
+    Stream<OutputId> preparedIds() {
+        return outputs(Key::isPrepared).map(output -> output.place().id());
     }
 
     private boolean isSound(MachineInfo holder) {
@@ -262,11 +359,19 @@ public final class MapOutputCache {
     }
 
     void freeDisk(String machine) {
-        dropIf(output -> output.place().holder().name().equals(machine));
+        listChanged |=
+                dropIf(any -> true, output -> output.place().holder().name().equals(machine));
     }
 
-    private void dropIf(Predicate<Output> unwanted) {
-        groups.values().forEach(group -> changed |= group.outputs().values().removeIf(unwanted));
+    /** Returns whether there were any. */
+    @CanIgnoreReturnValue
+    private boolean dropIf(Predicate<Key> among, Predicate<Output> unwanted) {
+        boolean dropped = false;
+        for (Group group : groups(among).toList()) {
+            dropped |= group.outputs().values().removeIf(unwanted);
+        }
+        changed |= dropped;
+        return dropped;
     }
 
     /** Drops what has been kept for too long. */
@@ -282,7 +387,9 @@ public final class MapOutputCache {
         boolean was = changed;
         changed = false;
         if (was) {
-            holders = places().map(RoundState.Place::holder).collect(Collectors.toSet());
+            holders = places().map(RoundState.Place::holder)
+                    .filter(executors::isAlive)
+                    .collect(Collectors.toSet());
             trimRecords();
         }
         return was;
@@ -299,7 +406,7 @@ public final class MapOutputCache {
     Kept describe() {
         Kept.Builder kept = Kept.newBuilder().setLimitBytes(limitBytes());
         groups.forEach((key, group) -> kept.addLayouts(
-                0, group.summary().setOutputs(countOf(outputs(key::equals))).setBytes(bytesOf(outputs(key::equals)))));
+                0, group.summary().setOutputs(countOf(atHand(key))).setBytes(bytesOf(atHand(key)))));
         return kept.build();
     }
 

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -25,6 +26,7 @@ final class OutputSweeps {
     }
 
     private Optional<Live> live = Optional.empty();
+    private Optional<Set<OutputId>> prepared = Optional.empty();
     private int generation;
     private long ticks;
 
@@ -35,6 +37,7 @@ final class OutputSweeps {
 
     void outputsWereDropped() {
         generation++;
+        prepared = Optional.empty();
         live = Optional.empty();
     }
 
@@ -47,7 +50,12 @@ final class OutputSweeps {
         }
     }
 
-    List<OutputId> obsoleteAmong(List<OutputId> held, long lastRun, Collection<JobStages> jobs, MapOutputCache kept) {
+    List<OutputId> obsoleteAmong(
+            List<OutputId> held,
+            Predicate<OutputId> isOwn,
+            long lastRun,
+            Collection<JobStages> jobs,
+            MapOutputCache kept) {
         if (live.isEmpty()) {
             live = Optional.of(new Live(
                     lastRun,
@@ -60,6 +68,18 @@ final class OutputSweeps {
                                     kept.places().map(RoundState.Place::id))
                             .collect(Collectors.toSet())));
         }
-        return held.stream().filter(live.orElseThrow()::lacks).toList();
+        Live now = live.orElseThrow();
+        // An earlier engine's runs had numbers of their own, and are all over.
+        return held.stream()
+                .filter(output ->
+                        isOwn.test(output) ? now.lacks(output) : !now.outputs().contains(output))
+                .toList();
+    }
+
+    List<OutputId> preparedAmong(List<OutputId> held, MapOutputCache kept) {
+        if (prepared.isEmpty()) {
+            prepared = Optional.of(kept.preparedIds().collect(Collectors.toSet()));
+        }
+        return held.stream().filter(prepared.orElseThrow()::contains).toList();
     }
 }

@@ -186,7 +186,16 @@ public final class Planner {
 
     /** Those of an executor's outputs that nothing will read again. */
     public List<OutputId> obsoleteAmong(List<OutputId> held) {
-        return sweeps.obsoleteAmong(held, lastId, jobs.values(), kept);
+        return sweeps.obsoleteAmong(held, this::isOwn, lastId, jobs.values(), kept);
+    }
+
+    private boolean isOwn(OutputId output) {
+        return Long.compareUnsigned(output.owner() - firstOwner, lastSerial) <= 0;
+    }
+
+    /** Those of an executor's outputs that should outlast it. */
+    public List<OutputId> preparedAmong(List<OutputId> held) {
+        return sweeps.preparedAmong(held, kept);
     }
 
     public Optional<Share> shareOf(long snapshot, String executor) {
@@ -338,6 +347,7 @@ public final class Planner {
         boolean joins = health.isJudged(machine) && !executors.isAlive(machine);
         if (joins) {
             executors.add(machine);
+            kept.executorsChanged();
             slots.executorAdded(machine.executor(), machine.cores());
         }
         // This looks at every machine, and a thousand machines beat two thousand times a second.
@@ -411,7 +421,7 @@ public final class Planner {
         scheduler.executorRemoved(executor);
         slots.executorRemoved(executor);
         executors.remove(executor);
-        kept.dropUnsound();
+        kept.executorsChanged();
         lost.ifPresent(machine -> jobs.values().forEach(job -> job.executorLost(machine)));
         reviewSuspects();
         announceChanges();

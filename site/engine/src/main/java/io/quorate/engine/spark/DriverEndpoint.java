@@ -109,8 +109,13 @@ final class DriverEndpoint extends SparkListener implements DriverPlugin {
                     .map(Object.class::cast)
                     .orElseGet(Messages.Refused::new);
         }
+        if (message instanceof Messages.OutputsFound found) {
+            planner.kept().found(found.machine(), found.outputs());
+            return true;
+        }
         if (message instanceof Messages.OutputsHeld held) {
-            return new Messages.Verdict(planner.obsoleteAmong(held.outputs()), planner.openOwners());
+            return new Messages.Verdict(
+                    planner.obsoleteAmong(held.outputs()), planner.preparedAmong(held.outputs()), planner.openOwners());
         }
         if (message instanceof Messages.SampleWanted wanted) {
             return planner.find(wanted.job())

@@ -16,7 +16,6 @@ import io.quorate.exchange.Exchange;
 import io.quorate.exchange.Share;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -143,8 +142,10 @@ final class ExecutorAgent implements ExecutorPlugin {
 
     /** Returns when this executor should end. */
     private void live(PluginContext driver) throws Exception {
-        List<Path> ownFolders = createFolders(driver);
-        Path scratch = ownFolders.get(0).resolve("tasks");
+        List<Path> disks = disks(driver);
+        disks.forEach(ExecutorFolders::pinSparksFolders);
+        Path scratch = folders.createOn(disks.get(0)).resolve("tasks");
+        folders.orphans().forEach(ExecutorFolders::delete);
         Object answer = driver.ask(new Messages.Hello(driver.executorID()));
         for (int polls = 0; answer instanceof Messages.Refused; polls++) {
             checkState(polls < MOST_STARTING_POLLS, "Spark has not told the driver of this executor");
@@ -152,6 +153,9 @@ final class ExecutorAgent implements ExecutorPlugin {
             answer = driver.ask(new Messages.Hello(driver.executorID()));
         }
         Messages.Welcome welcome = (Messages.Welcome) answer;
+        ExchangeFolders exchangeFolders =
+                new ExchangeFolders(disks, welcome.settings().owner());
+        List<Path> ownFolders = exchangeFolders.own();
         String name = driver.conf()
                 .get(SparkSettings.MACHINE_NAME, System.getenv().getOrDefault("QUORATE_MACHINE", welcome.host()));
         Exchange exchange = ExecutorExchange.start(driver, welcome, ownFolders, snapshot -> shareOf(driver, snapshot));
@@ -171,7 +175,10 @@ final class ExecutorAgent implements ExecutorPlugin {
                 threads,
                 new AtomicBoolean(),
                 new AtomicReference<>(List.of()));
-        ScratchSweeper sweeper = new ScratchSweeper(folders, services);
+        ScratchSweeper sweeper = new ScratchSweeper(folders, exchangeFolders, services);
+        if (!exchange.outputs().isEmpty()) {
+            services.ask(new Messages.OutputsFound(machine, exchange.outputs()));
+        }
         while (!stopped && !taskRunner.needsRestart()) {
             answer = heartbeat(services);
             checkState(!(answer instanceof Messages.GivenUp), "it was silent for too long, and has been given up");
@@ -271,22 +278,14 @@ final class ExecutorAgent implements ExecutorPlugin {
         }
     }
 
-    /** A folder on each of Spark's own disks, which a standalone worker and YARN name in variables. */
-    private List<Path> createFolders(PluginContext driver) throws IOException {
+    /** Spark's own disks, which a standalone worker and YARN name in variables. */
+    private static List<Path> disks(PluginContext driver) {
         String disks = Stream.of("SPARK_EXECUTOR_DIRS", "LOCAL_DIRS", "SPARK_LOCAL_DIRS")
                 .map(System::getenv)
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElseGet(() -> driver.conf().get("spark.local.dir"));
-        List<Path> roots =
-                Splitter.onPattern("[,:]").splitToStream(disks).map(Path::of).toList();
-        List<Path> own = new ArrayList<>();
-        for (Path root : roots) {
-            own.add(folders.createOn(root));
-            ExecutorFolders.pinSparksFolders(root);
-        }
-        folders.orphans().forEach(ExecutorFolders::delete);
-        return own;
+        return Splitter.onPattern("[,:]").splitToStream(disks).map(Path::of).toList();
     }
 
     @Override

@@ -82,7 +82,7 @@ final class ExecutorExchange {
         long budgetBytes = budgetBytes(conf, heapBytes, directBytes == 0 ? heapBytes : directBytes, machineBytes);
         Exchange exchange = Exchange.start(
                 new ExchangeSettings(
-                        foldersIn(folders),
+                        folders,
                         budgetBytes,
                         Ints.constrainToRange(welcome.cores(), FEWEST_THREADS, MOST_THREADS),
                         driver.executorID().equals("driver")
@@ -124,15 +124,9 @@ final class ExecutorExchange {
                 .anyMatch(key -> conf.getBoolean(key, false));
     }
 
-    private static List<Path> foldersIn(List<Path> executorFolders) {
-        return executorFolders.stream()
-                .map(folder -> folder.resolve("exchange"))
-                .toList();
-    }
-
     /** Empty if the exchange could spill to each of its folders. */
-    static Optional<ProbeResult> probe(List<Path> executorFolders) {
-        for (Path folder : foldersIn(executorFolders)) {
+    static Optional<ProbeResult> probe(List<Path> folders) {
+        for (Path folder : folders) {
             ScratchDisk disk = new ScratchDisk(folder);
             try {
                 disk.check();

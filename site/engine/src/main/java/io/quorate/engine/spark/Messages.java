@@ -29,11 +29,14 @@ final class Messages {
             ByteString exchangeSecret)
             implements Serializable {}
 
+    /** What a new executor has found on its disks. It says so before it joins. */
+    record OutputsFound(MachineInfo machine, Set<OutputId> outputs) implements Serializable {}
+
     /** Answered with a {@link Verdict}. */
     record OutputsHeld(List<OutputId> outputs) implements Serializable {}
 
     /** An output that is neither obsolete nor an open job's is kept. */
-    record Verdict(List<OutputId> obsolete, Set<Long> openOwners) implements Serializable {}
+    record Verdict(List<OutputId> obsolete, List<OutputId> prepared, Set<Long> openOwners) implements Serializable {}
 
     /** Answered with {@link Holders}, or with {@link Refused} once no run reads the snapshot. */
     record HoldersWanted(long snapshot) implements Serializable {}

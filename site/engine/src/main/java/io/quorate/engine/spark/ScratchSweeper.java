@@ -1,5 +1,8 @@
 package io.quorate.engine.spark;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
 import io.quorate.engine.model.Assignment;
 import io.quorate.exchange.OutputId;
 import java.io.IOException;
@@ -18,12 +21,15 @@ final class ScratchSweeper {
     private static final int HEARTBEATS_PER_SWEEP = 20;
 
     private final ExecutorFolders folders;
+    private final ExchangeFolders exchangeFolders;
+    private Future<?> keeping = CompletableFuture.completedFuture(null);
     private final ExecutorAgent.Services services;
     private Future<?> sweep = CompletableFuture.completedFuture(null);
     private int heartbeats;
     private int sweptObsolescence;
 
-    ScratchSweeper(ExecutorFolders folders, ExecutorAgent.Services services) {
+    ScratchSweeper(ExecutorFolders folders, ExchangeFolders exchangeFolders, ExecutorAgent.Services services) {
+        this.exchangeFolders = exchangeFolders;
         this.folders = folders;
         this.services = services;
     }
@@ -39,12 +45,14 @@ final class ScratchSweeper {
 
     private void sweep() {
         folders.orphans().forEach(ExecutorFolders::delete);
+        exchangeFolders.sweep();
         List<OutputId> held = services.exchange().outputs().stream()
                 .filter(output -> Assignment.runOf(output) >= 0)
                 .toList();
         try {
             if (!held.isEmpty() && services.ask(new Messages.OutputsHeld(held)) instanceof Messages.Verdict verdict) {
                 services.exchange().delete(Set.copyOf(verdict.obsolete())::contains);
+                keep(verdict.prepared());
                 Set<OutputId> judged = Set.copyOf(held);
                 services.exchange()
                         .retire(output ->
@@ -52,6 +60,15 @@ final class ScratchSweeper {
             }
         } catch (IOException e) {
             LOG.debug("Obsolete outputs stay until the next sweep", e);
+        }
+    }
+
+    /** They need no label, since the driver's list says what they are. What is left out or fails comes up at a later sweep. */
+    private void keep(List<OutputId> prepared) {
+        Set<OutputId> unwritten =
+                Sets.difference(Set.copyOf(prepared), services.exchange().kept().keySet());
+        if (keeping.isDone() && !unwritten.isEmpty()) {
+            keeping = services.exchange().keep(Maps.toMap(unwritten, output -> ByteString.EMPTY));
         }
     }
 }

@@ -16,7 +16,7 @@ public record ScratchDisk(Path folder) {
 
     /** What Spark appends to the folder that the operator has named. */
     private static final Pattern SPARKS_FOLDERS =
-            Pattern.compile("(/spark-[^/]*/executor-[^/]*)?/(blockmgr-|quorate-\\d{9}).*");
+            Pattern.compile("(/spark-[^/]*/executor-[^/]*)?/(blockmgr-|quorate-exchange-|quorate-\\d{9}).*");
 
     /** Throws unless a file can be written and there is room for more. */
     public void check() throws IOException {

@@ -15,9 +15,9 @@ import io.quorate.protocol.wire.KeptOutputs;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What makes kept outputs go, where a real engine would need days or a full disk. */
 class MapOutputCacheTest {
@@ -37,6 +37,10 @@ class MapOutputCacheTest {
 
     /** Keeps a job under a root of its own, with an output on each of the machines. */
     private static void keep(Planner planner, int job, MachineInfo... holders) {
+        keep(planner, "root-" + job, job, holders);
+    }
+
+    private static void keep(Planner planner, String root, int job, MachineInfo... holders) {
         ListMultimap<ByteString, MapOutputCache.Output> outputs = ArrayListMultimap.create();
         for (MachineInfo holder : holders) {
             RoundState.Place place = new RoundState.Place(new OutputId(job, 0), 0, holder);
@@ -45,7 +49,7 @@ class MapOutputCacheTest {
         }
         planner.kept()
                 .keep(
-                        new MapOutputCache.Key(ByteString.EMPTY, "root-" + job, ByteString.EMPTY),
+                        new MapOutputCache.Key(ByteString.EMPTY, root, ByteString.EMPTY),
                         KeptOutputs.getDefaultInstance(),
                         outputs,
                         map -> true);
@@ -151,22 +155,46 @@ class MapOutputCacheTest {
     }
 
     @Test
-    void outputsGoWithTheirExecutor() {
+    void aPreparedOutputIsAwayUntilAnExecutorOfItsMachineFindsIt() {
         Planner planner = planner();
         keep(planner, 1, A1);
+        Set<OutputId> ids = Set.of(new OutputId(1, 0));
+        MachineInfo successor = new MachineInfo("3", "a1", "a1", 1);
+
         planner.executorRemoved(A1.executor());
+        planner.kept().found(A2, ids);
+        assertThat(findOfA1(planner)).isEmpty();
+
+        planner.kept().found(successor, ids);
+        assertThat(findOfA1(planner)).isEmpty();
+        probe(planner, successor, Finding.PASSED, "");
+        assertThat(findOfA1(planner)).contains(successor);
+    }
+
+    @Test
+    void anOutputThatIsAwayCanBeVoided() {
+        Planner planner = planner();
+        keep(planner, 1, A1);
+        assertThat(planner.kept().takeList()).isPresent();
+        planner.executorRemoved(A1.executor());
+
+        planner.kept().drop(ByteString.EMPTY, ByteString.copyFromUtf8("a1"), List.of(0));
+
+        assertThat(planner.kept().takeVoid()).isTrue();
         assertThat(keptJobs(planner)).isEmpty();
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The engine does not ask a new executor what its disk holds",
-            withExceptions = AssertionError.class)
-    void butTheMachinesNextExecutorFindsThem() {
+    void otherOutputsGoWithTheirExecutor() {
         Planner planner = planner();
-        keep(planner, 1, A1);
+        keep(planner, "", 1, A1);
         planner.executorRemoved(A1.executor());
-        probe(planner, new MachineInfo("3", "a1", "a1", 1), Finding.PASSED, "");
-        assertThat(keptJobs(planner)).containsExactly(1);
+        assertThat(keptJobs(planner)).isEmpty();
+    }
+
+    private static Optional<MachineInfo> findOfA1(Planner planner) {
+        return planner.kept()
+                .find(any -> true, ByteString.copyFromUtf8("a1"), List.of(0))
+                .map(output -> output.place().holder());
     }
 }
