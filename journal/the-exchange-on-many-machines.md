@@ -67,3 +67,9 @@ The prepared job was then repeated, and a was cut off after 27 s, before it had 
 Site c was last: its reused maps took until 24 s where the others' took until 4, and its takeover's maps took 34 s where b's took 13. It had the slow machine; why that cost so much is not traced.
 
 So the order of the gaps is: 46 s of idle workers around the scan, 42 s of reduces that wait for the scan's end, and a takeover of 35 to 48 s whose maps leave half of the cores idle.
+
+## The question of the takeover
+
+Written before the run. A takeover's maps left half of the cores idle. On one host the set-aside records never meet a capped disk or a machine of 4 GiB, so a lab cannot say whether the workers
+wait for their disks or for their head. Four sites of eight such workers, each with the same 8 GB, maps and partitions, have the full night's load on a worker and a twelfth of it on a head.
+What is still idle there is the workers' own; the rest is the head's.
