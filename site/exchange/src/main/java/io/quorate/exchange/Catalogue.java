@@ -20,16 +20,16 @@ import java.util.zip.CheckedOutputStream;
  *
  * <pre>
  * | format (4) | the file's number (8) and length (8) | set aside (1) | has blocks (1) | its index | count (4) | entry | ... | CRC-32C (4) |
- * entry: | owner (8) | serial (8) | member (4) | task (4) | bytes (8) | length (4) | label |
+ * entry: | owner (8) | serial (8) | member (4) | task (4) | bytes (8) | length (4) | its note of segments | length (4) | label |
  * </pre>
  */
 record Catalogue(OutputFile file, List<Entry> entries) {
     static final String SUFFIX = ".kept";
 
     /** Another format's files are deleted, and their maps run again. */
-    private static final int FORMAT = 0x514B_0001;
+    private static final int FORMAT = 0x514B_0002;
 
-    record Entry(OutputId id, int member, int task, long bytes, ByteString label) {}
+    record Entry(OutputId id, int member, int task, long bytes, ByteString segments, ByteString label) {}
 
     /** The caller holds the store's lock. */
     static Catalogue of(OutputFile file) {
@@ -38,7 +38,7 @@ record Catalogue(OutputFile file, List<Entry> entries) {
                 file.members.stream()
                         .filter(output -> output.label != null)
                         .map(output ->
-                                new Entry(output.id, output.disk.member(), output.task, output.bytes, output.label))
+                                new Entry(output.id, output.disk.member(), output.task, output.bytes, output.segments, output.label))
                         .toList());
     }
 
@@ -78,6 +78,8 @@ record Catalogue(OutputFile file, List<Entry> entries) {
             out.writeInt(entry.task());
             out.writeLong(entry.bytes());
 
+            out.writeInt(entry.segments().size());
+            entry.segments().writeTo(out);
             out.writeInt(entry.label().size());
             entry.label().writeTo(out);
         }
@@ -110,6 +112,7 @@ record Catalogue(OutputFile file, List<Entry> entries) {
                     in.getInt(),
                     in.getInt(),
                     in.getLong(),
+                    ByteString.copyFrom(in, in.getInt()),
                     ByteString.copyFrom(in, in.getInt())));
         }
         return new Catalogue(file, entries);

@@ -38,6 +38,18 @@ public interface Exchange extends AutoCloseable {
     /** The same for outputs of this machine. */
     Pull read(Share share, int first, int end);
 
+    /** Lets the machines whose plans have this feed copy a committed output early. The feed is not zero. */
+    void offer(long feed, OutputId id);
+
+    /**
+     * Copies in the background what the plan says, into spare memory, and drops the copies of all other feeds. A pull of one partition
+     * then takes from them the outputs that its shares name.
+     */
+    void copyEarly(CopyPlan plan);
+
+    /** By feed of the plan, of how many outputs this machine has a copy. */
+    Map<Long, Integer> copied();
+
     /** For how long the oldest request has waited for this holder. A machine that lags should start no further task. */
     Duration backlog();
 

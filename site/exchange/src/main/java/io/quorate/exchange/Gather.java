@@ -2,6 +2,10 @@ package io.quorate.exchange;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.quorate.exchange.Pull.Wait;
+import io.quorate.exchange.Pull.Losses;
+import io.quorate.exchange.Pull.Incomplete;
+import java.util.BitSet;
 import com.google.common.primitives.Ints;
 import io.quorate.kernel.Frame;
 import java.io.IOException;
@@ -17,15 +21,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * A pull. It works through the places in order, and leaves one only when every holder's {@link Position} has passed it. Each
+ * Fetches from the holders for a pull or an early copy. It works through the places in order, and leaves one only when every holder's {@link Position} has passed it. Each
  * holder has at most one of its requests. Replies with bytes that are due take one of a few slots, and those for later
  * places wait within their holder's equal part of a second allowance. So no holder can keep out one that is needed.
  */
-final class Gather implements Pull {
+final class Gather {
     /** A slow holder takes one, and leaves the others busy. */
     private static final int SLOTS = 16;
 
@@ -40,6 +43,7 @@ final class Gather implements Pull {
     /** A holder, and what has come from it. */
     private final class Source {
         final Holding holding;
+        final BitSet skipped;
 
         /** Null for this machine. */
         final Link link;
@@ -47,6 +51,7 @@ final class Gather implements Pull {
         final Deque<Reply> replies = new ArrayDeque<>();
         Position position;
         int heldBytes;
+        boolean hasReplied;
         boolean queued;
         boolean asking;
         long askedNanos;
@@ -56,7 +61,8 @@ final class Gather implements Pull {
         Shares.Known share;
         Replier replier;
 
-        Source(Holding holding, Link link, int firstPlace) {
+        Source(Holding holding, BitSet skipped, Link link, int firstPlace) {
+            this.skipped = skipped;
             this.holding = holding;
             this.link = link;
             position = Position.before(firstPlace < endPlace ? firstPlace : Places.END);
@@ -67,7 +73,7 @@ final class Gather implements Pull {
         }
 
         Request request(int mostBytes, int aheadBytes) {
-            return new Request(holding.selection(), holding.fingerprint(), position, endPlace, mostBytes, aheadBytes);
+            return new Request(holding.selection(), holding.fingerprint(), position, endPlace, mostBytes, aheadBytes, skipped);
         }
     }
 
@@ -75,7 +81,6 @@ final class Gather implements Pull {
     private final Limits limits;
     private final int firstPartition;
     private final int endPlace;
-    private final Consumer<Gather> onClose;
 
     // The monitor guards these, and the sources.
     private final List<Source> sources = new ArrayList<>();
@@ -89,6 +94,8 @@ final class Gather implements Pull {
     private int awaited;
 
     private boolean blocked;
+    private long segments;
+    private Pull.Taken taken = Pull.Taken.NONE;
     private volatile Losses losses;
     private volatile boolean closed;
 
@@ -100,25 +107,24 @@ final class Gather implements Pull {
     private int givenPlace = -1;
     private int latestPartition;
 
-    Gather(Store store, Limits limits, int first, int end, Consumer<Gather> onClose) {
+    Gather(Store store, Limits limits, int first, int end) {
         checkArgument(
                 first >= 0 && first <= end && end <= Places.MOST_PARTITIONS, "no partitions from %s to %s", first, end);
         this.store = store;
         this.limits = limits;
-        this.onClose = onClose;
         firstPartition = first;
         latestPartition = first;
         place = Places.first(first) - 1;
         endPlace = Places.first(end);
     }
 
-    synchronized void addRemote(Holding holding, Link link) {
-        sources.add(new Source(holding, link, Places.first(firstPartition)));
+    synchronized void addRemote(Holding holding, BitSet skipped, Link link) {
+        sources.add(new Source(holding, skipped, link, Places.first(firstPartition)));
     }
 
     /** @param share is asked again for as long as it fails */
-    synchronized void addLocal(Holding holding, Supplier<CompletableFuture<Optional<Shares.Known>>> share) {
-        Source source = new Source(holding, null, Places.first(firstPartition));
+    synchronized void addLocal(Holding holding, BitSet skipped, Supplier<CompletableFuture<Optional<Shares.Known>>> share) {
+        Source source = new Source(holding, skipped, null, Places.first(firstPartition));
         sources.add(source);
         source.asking = true;
         source.askedNanos = System.nanoTime();
@@ -232,6 +238,10 @@ final class Gather implements Pull {
             return;
         }
         Reply arrival = new Reply(bytes);
+        segments += source.hasReplied ? 0 : arrival.segments;
+        source.hasReplied = true;
+        boolean isLocal = source.link == null;
+        taken = taken.plus(new Pull.Taken(0, isLocal ? arrival.size() : 0, isLocal ? 0 : arrival.size(), arrival.diskBytes));
         source.position = arrival.next;
         boolean due = arrival.place() <= place;
         arrival.hasSlot = hasSlot && due;
@@ -247,13 +257,34 @@ final class Gather implements Pull {
         askDue();
     }
 
-    @Override
-    public Frame next(int partition) throws IOException {
+    int first() {
+        return firstPartition;
+    }
+
+    int end() {
+        return Places.partition(endPlace);
+    }
+
+    /** Those that the whole shares have in the partitions, once all has been read. */
+    synchronized long segments() {
+        return segments;
+    }
+
+    synchronized Pull.Taken taken() {
+        return taken;
+    }
+
+    void checkTurn(int partition) {
         checkArgument(
                 partition >= latestPartition && partition < Places.partition(endPlace),
                 "partition %s is out of turn",
                 partition);
         latestPartition = partition;
+    }
+
+    /** As {@link Pull#next}. */
+    Frame next(int partition) throws IOException {
+        checkTurn(partition);
         while (true) {
             throwIfEnded();
             Frame frame = afterEndOfSlice;
@@ -395,8 +426,7 @@ final class Gather implements Pull {
         store.meters.pullWaitNanos.add(System.nanoTime() - start);
     }
 
-    @Override
-    public synchronized List<Wait> waits() {
+    synchronized List<Wait> waits() {
         long now = System.nanoTime();
         return sources.stream()
                 .filter(source -> blocked && source.asking && source.position.place() <= place)
@@ -405,13 +435,11 @@ final class Gather implements Pull {
                 .toList();
     }
 
-    @Override
-    public void close() {
+    void close() {
         synchronized (this) {
             closed = true;
             sources.stream().filter(source -> source.call != null).forEach(source -> source.link.withdraw(source.call));
             notifyAll();
         }
-        onClose.accept(this);
     }
 }

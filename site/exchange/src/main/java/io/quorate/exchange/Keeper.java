@@ -152,7 +152,7 @@ final class Keeper {
         }
     }
 
-    /** Many small preparations would leave a reduce a small block in each one's file. */
+    /** Many small preparations would leave a reduce a small block in each one's file. Those that read early copies need no file. */
     private void mergeSmallFiles() {
         try {
             for (List<Output> batch = nextMerge(); !batch.isEmpty(); batch = nextMerge()) {
@@ -173,7 +173,7 @@ final class Keeper {
         ListMultimap<Integer, List<Output>> bySize =
                 MultimapBuilder.treeKeys().arrayListValues().build();
         store.files().forEach((file, members) -> {
-            boolean kept = members.stream().allMatch(output -> output.kind == Kind.KEPT && output.label != null);
+            boolean kept = members.stream().allMatch(output -> output.kind == Kind.KEPT && output.label != null && !output.isCopied());
             boolean small = file.bytes < (file.index.entries() - 1) * LARGE_BLOCK_BYTES
                     && members.size() <= OutputFile.MOST_MEMBERS / FILES_IN_A_MERGE;
             if (kept && small && !members.isEmpty()) {

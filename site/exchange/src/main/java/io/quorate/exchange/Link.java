@@ -47,12 +47,12 @@ final class Link {
 
     /** Compared by identity. */
     static final class Call {
-        private final Request request;
+        private final Question question;
         private final Consumer<ByteBuffer> onReply;
         private boolean withdrawn;
 
-        private Call(Request request, Consumer<ByteBuffer> onReply) {
-            this.request = request;
+        private Call(Question question, Consumer<ByteBuffer> onReply) {
+            this.question = question;
             this.onReply = onReply;
         }
     }
@@ -121,8 +121,8 @@ final class Link {
     }
 
     /** The reply comes on another thread, and is never {@link Reply.Status#LATER}. */
-    synchronized Call ask(Request request, Consumer<ByteBuffer> onReply) {
-        Call call = new Call(request, onReply);
+    synchronized Call ask(Question question, Consumer<ByteBuffer> onReply) {
+        Call call = new Call(question, onReply);
         waiting.add(call);
         if (!active) {
             active = true;
@@ -197,8 +197,8 @@ final class Link {
         while (caller.equals(connection) && sent.size() < MOST_CALLS && !waiting.isEmpty()) {
             Call call = waiting.remove();
             sent.put(++numbers, call);
-            ByteBuffer body = ByteBuffer.allocate(Request.BYTES);
-            call.request.writeTo(body);
+            ByteBuffer body = ByteBuffer.allocate(call.question.bytes());
+            call.question.writeTo(body);
             caller.send(caller.seal(numbers, body));
         }
     }

@@ -2,6 +2,7 @@ package io.quorate.exchange;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.util.function.Consumer;
 import com.google.common.collect.MapMaker;
 import com.google.protobuf.ByteString;
 import io.netty.channel.EventLoopGroup;
@@ -30,8 +31,6 @@ final class MachineExchange implements Exchange {
     /** A core sends or receives gigabytes a second. */
     private static final int THREADS_FOR_A_LOOP = 2;
 
-    private final ExchangeSettings settings;
-    private final Gather.Limits limits;
     private final Store store;
     private final Keeper keeper;
     private final Shares shares;
@@ -42,10 +41,9 @@ final class MachineExchange implements Exchange {
     private final EventLoopGroup loops;
     private final Server server;
 
-    /** A link lasts while a pull or a connection refers to it. */
-    private final Map<Holder, Link> links = new MapMaker().weakValues().makeMap();
-
-    private final Set<Gather> pulls = ConcurrentHashMap.newKeySet();
+    private final Sources sources;
+    private final Copier copier;
+    private final Set<Pull> pulls = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean closed = new AtomicBoolean();
 
     MachineExchange(ExchangeSettings settings, Share.Resolver resolver) throws IOException {
@@ -59,8 +57,6 @@ final class MachineExchange implements Exchange {
             LongSupplier spareMemoryBytes,
             Gather.Limits limits)
             throws IOException {
-        this.settings = settings;
-        this.limits = limits;
         List<Disk> disks = settings.folders().stream().map(diskOf).toList();
         store = new Store(
                 new Arena(settings.budgetBytes()), Runtime.getRuntime().maxMemory() / HEAP_SHARE, disks, new Meters());
@@ -86,6 +82,8 @@ final class MachineExchange implements Exchange {
             server = null;
             holder = new Holder("localhost", 0);
         }
+        sources = new Sources(store, shares, holder, limits, settings.network().map(network -> other -> new Link(other, network, loops)));
+        copier = new Copier(store, sources);
         spiller = new Spiller(store, keeper, disks, spareMemoryBytes);
     }
 
@@ -101,38 +99,38 @@ final class MachineExchange implements Exchange {
 
     @Override
     public Pull pull(List<Holding> holdings, int first, int end) {
-        Gather pull = new Gather(store, limits, first, end, pulls::remove);
-        for (Holding holding : holdings) {
-            if (holding.holder().equals(holder)) {
-                pull.addLocal(holding, () -> shares.find(holding.selection(), holding.fingerprint()));
-            } else {
-                checkArgument(server != null, "this exchange has no network to reach %s", holding.holder());
-                pull.addRemote(
-                        holding,
-                        links.computeIfAbsent(
-                                holding.holder(),
-                                other -> new Link(other, settings.network().orElseThrow(), loops)));
-            }
-        }
-        return start(pull);
+        return start(new WholePull(store, sources, first, end, pulls::remove), pull -> pull.start(holdings));
     }
 
     @Override
     public Pull read(Share share, int first, int end) {
-        Gather pull = new Gather(store, limits, first, end, pulls::remove);
-        pull.addLocal(
-                new Holding(holder, 0, share),
-                () -> CompletableFuture.completedFuture(Optional.of(new Shares.Known(share, store))));
-        return start(pull);
+        return start(
+                new WholePull(store, sources, first, end, pulls::remove),
+                pull -> pull.startLocally(new Holding(holder, 0, share), new Shares.Known(share, store)));
     }
 
-    private Pull start(Gather pull) {
+    private Pull start(WholePull pull, Consumer<WholePull> how) {
+        how.accept(pull);
         pulls.add(pull);
         if (closed.get()) {
             pull.close();
         }
-        pull.start();
         return pull;
+    }
+
+    @Override
+    public void offer(long feed, OutputId id) {
+        Optional.ofNullable(store.find(id)).ifPresent(output -> store.offers.add(feed, output));
+    }
+
+    @Override
+    public void copyEarly(CopyPlan plan) {
+        copier.follow(plan);
+    }
+
+    @Override
+    public Map<Long, Integer> copied() {
+        return store.withCopies(EarlyCopies::outputs);
     }
 
     @Override
@@ -187,7 +185,7 @@ final class MachineExchange implements Exchange {
         if (closed.getAndSet(true)) {
             return;
         }
-        pulls.forEach(Gather::close);
+        pulls.forEach(Pull::close);
         if (server != null) {
             // First, so that nobody hears that an output is gone which the next exchange will find.
             server.close();
@@ -195,6 +193,7 @@ final class MachineExchange implements Exchange {
         }
         shares.close();
         store.close();
+        copier.close();
         keeper.close();
         spiller.close();
         // The first call forgets how much was needed.

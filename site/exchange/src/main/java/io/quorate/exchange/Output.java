@@ -1,5 +1,6 @@
 package io.quorate.exchange;
 
+import java.util.concurrent.atomic.AtomicLong;
 import com.google.protobuf.ByteString;
 import java.lang.invoke.VarHandle;
 
@@ -11,6 +12,15 @@ final class Output {
     final int task;
 
     final long bytes;
+    /** A {@link SegmentCounts.Note}. */
+    final ByteString segments;
+
+    /** The one in which it is offered, or zero. */
+    volatile long feed;
+
+    /** How much of it early copies have taken. */
+    final AtomicLong copiedBytes = new AtomicLong();
+
     volatile Kind kind;
 
     /** Its pages are released only after this has become null. So a reader that still finds it here has read right. */
@@ -28,11 +38,17 @@ final class Output {
     /** Whether a file with it is being written. */
     boolean moving;
 
-    Output(OutputId id, int task, long bytes, Kind kind) {
+    Output(OutputId id, int task, long bytes, ByteString segments, Kind kind) {
+        this.segments = segments;
         this.id = id;
         this.task = task;
         this.bytes = bytes;
         this.kind = kind;
+    }
+
+    /** Whether few reduces, if any, will ask for it. */
+    boolean isCopied() {
+        return bytes > 0 && copiedBytes.get() >= bytes - bytes / 8;
     }
 
     /** Null once it is deleted. */

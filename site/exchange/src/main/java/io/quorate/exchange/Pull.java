@@ -34,8 +34,31 @@ public interface Pull extends AutoCloseable {
             this.losses = losses;
         }
 
+        /** For a fault that lies with no known output. */
+        Incomplete(String problem) {
+            super(problem);
+            this.losses = new Losses(List.of(), List.of(), List.of());
+        }
+
         public Losses losses() {
             return losses;
+        }
+    }
+
+    /**
+     * From where a pull has taken its bytes.
+     *
+     * @param diskBytes those of the local and the remote ones that their holders read from a disk
+     */
+    record Taken(long copyBytes, long localBytes, long remoteBytes, long diskBytes) {
+        public static final Taken NONE = new Taken(0, 0, 0, 0);
+
+        public Taken plus(Taken other) {
+            return new Taken(
+                    copyBytes + other.copyBytes,
+                    localBytes + other.localBytes,
+                    remoteBytes + other.remoteBytes,
+                    diskBytes + other.diskBytes);
         }
     }
 
@@ -48,10 +71,12 @@ public interface Pull extends AutoCloseable {
      * order, and what is left of earlier ones is skipped.
      *
      * @return null once every output has given all that it has for the partition, or has shown that it has nothing
-     * @throws Incomplete from then on, if an output is lost. The kernel checks the bytes inside a frame
+     * @throws Incomplete from then on, if an output is lost, or the pull has not given as many segments as were written. The kernel checks the bytes inside a frame
      * @throws java.io.InterruptedIOException if the pull is closed
      */
     Frame next(int partition) throws IOException;
+
+    Taken taken();
 
     /** The longest first. It is empty unless {@link #next} is blocked. */
     List<Wait> waits();

@@ -1,5 +1,7 @@
 package io.quorate.exchange;
 
+import java.util.Optional;
+import java.util.BitSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -30,6 +32,9 @@ final class Replier {
     private long offset;
     private int frameLeft;
 
+    private BitSet skipped;
+    private int diskBytes;
+
     Replier(Store store) {
         this.store = store;
     }
@@ -40,6 +45,8 @@ final class Replier {
         index = request.from().output();
         offset = request.from().offset();
         frameLeft = request.from().frameLeft();
+        skipped = request.skipped();
+        diskBytes = 0;
         damaged.clear();
         out.clear().position(Reply.HEADER_BYTES);
         try (CellReader cells = new CellReader(store.arena, request.endPlace(), request.aheadBytes())) {
@@ -50,6 +57,11 @@ final class Replier {
         int length = out.position();
         new Position(place < request.endPlace() ? place : Places.END, index, offset, frameLeft)
                 .writeTo(out.position(0).put(Reply.Status.CELLS.code()));
+        // A lot is counted by the reduces that read its copy.
+        Optional<SegmentCounts> counts = share.isLot ? Optional.empty() : share.counts();
+        int first = Places.partition(request.from().place());
+        out.putLong(counts.map(all -> all.between(first, Places.partition(request.endPlace()))).orElse(-1L));
+        out.putInt(diskBytes);
         return ByteBuffer.wrap(out.array(), 0, length);
     }
 
@@ -59,7 +71,7 @@ final class Replier {
         for (int looked = 0; ; limit = request.aheadBytes()) {
             int first = index;
             int next = Places.END;
-            for (; index < share.size(); index++) {
+            for (index = skipped.nextClearBit(index); index < share.size(); index = skipped.nextClearBit(index + 1)) {
                 if (!copy(share, cells, limit, place == request.from().place())) {
                     return false;
                 }
@@ -70,7 +82,7 @@ final class Replier {
                 next = Math.min(next, cells.nextPlace());
             }
             // Earlier replies had these outputs' cells, but not where they go on.
-            for (index = 0; index < Math.min(first, share.size()) && next > place + 1; index++) {
+            for (index = skipped.nextClearBit(0); index < Math.min(first, share.size()) && next > place + 1; index = skipped.nextClearBit(index + 1)) {
                 if (!copy(share, cells, 0, false)) {
                     return false;
                 }
@@ -102,6 +114,10 @@ final class Replier {
                     addRun(cells, share.task(index), output.task, limit, mayCutFrame && start == Reply.HEADER_BYTES);
                 }
                 if (output.stillHas(body)) {
+                    diskBytes += body instanceof Body.OnDisk ? (int) (offset - startOffset) : 0;
+                    if (share.isLot) {
+                        noteCopied(output, offset - startOffset);
+                    }
                     return true;
                 }
             } catch (IOException e) {
@@ -115,6 +131,13 @@ final class Replier {
             out.position(start);
             offset = startOffset;
             frameLeft = startFrameLeft;
+        }
+    }
+
+    private void noteCopied(Output output, long bytes) {
+        output.copiedBytes.addAndGet(bytes);
+        if (output.kind == Kind.LIVE && output.isCopied()) {
+            store.retire(List.of(output));
         }
     }
 

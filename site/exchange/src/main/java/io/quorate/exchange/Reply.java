@@ -10,12 +10,13 @@ import java.util.stream.Stream;
  * A holder's answer, as its pull reads it. Big-endian, after one byte for its {@link Status}:
  *
  * <pre>
- * CELLS  | the next {@link Position} | run | ... |
+ * CELLS  | the next {@link Position} | segments (8) | bytes from a disk (4) | run | ... |
  *   run  | place (4) | task (4) | the task that the frames carry (4) | length (4) | part of a cell |
  * LOST   | count (4) | gone output (16) | ... | count (4) | damaged output (16) | ... |
  * </pre>
  *
- * The position is the proof of completeness: the holder has looked at every output in every place before it.
+ * The position is the proof of completeness: the holder has looked at every output in every place before it. The segments are
+ * those that the whole share has from the request's partition to its end, or -1 if the holder has not counted them.
  */
 final class Reply {
     enum Status {
@@ -23,7 +24,9 @@ final class Reply {
         LOST,
         DISOWNED,
         /** The holder could not learn its share, or broke down. Ask again. */
-        LATER;
+        LATER,
+        /** With a {@link Listing}, or a {@link Offers.Lot}. */
+        LISTED;
 
         @SuppressWarnings("EnumOrdinal") // A site's machines run one release.
         byte code() {
@@ -35,11 +38,13 @@ final class Reply {
         }
     }
 
-    static final int HEADER_BYTES = 1 + Position.BYTES;
+    static final int HEADER_BYTES = 1 + Position.BYTES + Long.BYTES + Integer.BYTES;
     static final int RUN_HEADER_BYTES = 4 * Integer.BYTES;
 
     private final ByteBuffer bytes;
     final Position next;
+    final long segments;
+    final int diskBytes;
 
     private int place;
     private int task;
@@ -53,6 +58,8 @@ final class Reply {
     Reply(ByteBuffer bytes) {
         this.bytes = bytes;
         next = Position.readFrom(bytes.position(1));
+        segments = bytes.getLong();
+        diskBytes = bytes.getInt();
         runEnd = bytes.position();
     }
 

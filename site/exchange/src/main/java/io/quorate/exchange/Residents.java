@@ -81,31 +81,41 @@ final class Residents {
 
     /** The disk starts while there is room for one more batch, so that writers need not stop. */
     boolean isShort() {
-        return arena.usedBytes() >= arena.limitBytes() - batchBytes()
-                || heapBytes > heapLimitBytes - heapLimitBytes / 8;
+        return arena.usedBytes() >= arena.limitBytes() - batchBytes() || heapIsShort();
+    }
+
+    boolean heapIsShort() {
+        return heapBytes > heapLimitBytes - heapLimitBytes / 8;
     }
 
     long batchBytes() {
         return Math.min(arena.limitBytes() / 8, LARGEST_BATCH_BYTES);
     }
 
-    /** The outputs that should go into the next file. They have one kind. */
-    List<Output> nextBatch() {
+    Optional<Output> nextToLeave() {
         for (Set<Output> outputs : unwritten.values()) {
-            Optional<Output> oldest =
-                    outputs.stream().filter(output -> !output.moving).findFirst();
-            if (oldest.isPresent()) {
-                long owner = oldest.orElseThrow().id.owner();
-                List<Output> batch = new ArrayList<>();
-                fill(batch, Iterables.filter(outputs, output -> output.id.owner() == owner), batchBytes());
-                fill(
-                        batch,
-                        Iterables.filter(outputs, output -> output.id.owner() != owner),
-                        Math.min(batchBytes(), SMALL_FILE_BYTES));
-                return batch;
+            for (Output output : outputs) {
+                if (!output.moving) {
+                    return Optional.of(output);
+                }
             }
         }
-        return List.of();
+        return Optional.empty();
+    }
+
+    /** The outputs that should go into the next file. They have one kind. */
+    List<Output> nextBatch() {
+        List<Output> batch = new ArrayList<>();
+        nextToLeave().ifPresent(oldest -> {
+            Set<Output> outputs = unwritten.get(oldest.kind);
+            long owner = oldest.id.owner();
+            fill(batch, Iterables.filter(outputs, output -> output.id.owner() == owner), batchBytes());
+            fill(
+                    batch,
+                    Iterables.filter(outputs, output -> output.id.owner() != owner),
+                    Math.min(batchBytes(), SMALL_FILE_BYTES));
+        });
+        return batch;
     }
 
     static void fill(List<Output> batch, Iterable<Output> candidates, long enoughBytes) {

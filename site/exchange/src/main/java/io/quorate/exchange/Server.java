@@ -64,7 +64,7 @@ final class Server {
         private long latestNumber;
 
         Served() {
-            super(network, true, Request.BYTES);
+            super(network, true, Question.LARGEST_BYTES);
         }
 
         @Override
@@ -89,7 +89,7 @@ final class Server {
                 throw new ProtocolException("a request is out of turn");
             }
             latestNumber = number;
-            accept(this, number, Request.readFrom(body));
+            accept(this, number, Question.readFrom(body));
         }
     }
 
@@ -169,19 +169,19 @@ final class Server {
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The handler throws nothing.
-    private void accept(Served connection, long number, Request request) {
-        shares.find(request.selection(), request.fingerprint()).whenComplete((share, failure) -> {
+    private void accept(Served connection, long number, Question question) {
+        shares.find(question).whenComplete((share, failure) -> {
             // A wait for the resolver is no lag of this machine's.
             Asked asked = new Asked(connection, number, System.nanoTime());
             synchronized (this) {
                 backlog.add(asked);
             }
-            threads.execute(() -> serve(asked, request, share));
+            threads.execute(() -> serve(asked, question, share));
         });
     }
 
     /** @param share null if it is not known now */
-    private void serve(Asked asked, Request request, Optional<Shares.Known> share) {
+    private void serve(Asked asked, Question question, Optional<Shares.Known> share) {
         Served connection = asked.connection();
         int reserved = 0;
         try {
@@ -196,8 +196,7 @@ final class Server {
                 long start = System.nanoTime();
                 ByteBuffer reply = share == null
                         ? Reply.Status.LATER.alone()
-                        : share.map(known -> repliers.get().answer(request, known))
-                                .orElseGet(Reply.Status.DISOWNED::alone);
+                        : shares.answer(question, share, repliers::get);
                 ByteBuf message = connection.seal(asked.number(), reply);
                 store.meters.servingNanos.add(System.nanoTime() - start);
                 store.meters.servedBytes.add(reply.limit());

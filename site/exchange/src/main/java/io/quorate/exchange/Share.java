@@ -2,6 +2,7 @@ package io.quorate.exchange;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.nio.ByteBuffer;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
@@ -33,10 +34,19 @@ public final class Share implements Serializable {
 
     /** @param outputs each with its task's number in the job that reads. Frames are renumbered to that */
     public Share(Map<OutputId, Integer> outputs) {
-        SortedMap<OutputId, Integer> sorted = new TreeMap<>(outputs);
-        owners = sorted.keySet().stream().mapToLong(OutputId::owner).toArray();
-        serials = sorted.keySet().stream().mapToLong(OutputId::serial).toArray();
-        tasks = sorted.values().stream().mapToInt(Integer::intValue).toArray();
+        this(new TreeMap<>(outputs));
+    }
+
+    private Share(SortedMap<OutputId, Integer> sorted) {
+        this(sorted.keySet().stream().mapToLong(OutputId::owner).toArray(),
+        sorted.keySet().stream().mapToLong(OutputId::serial).toArray(),
+        sorted.values().stream().mapToInt(Integer::intValue).toArray());
+    }
+
+    private Share(long[] owners, long[] serials, int[] tasks) {
+        this.owners = owners;
+        this.serials = serials;
+        this.tasks = tasks;
         Hasher hasher = Hashing.murmur3_128().newHasher().putInt(tasks.length);
         for (int index = 0; index < tasks.length; index++) {
             checkArgument(tasks[index] >= 0, "a task's number is negative");
@@ -61,5 +71,45 @@ public final class Share implements Serializable {
 
     public int task(int index) {
         return tasks[index];
+    }
+
+    /** Negative if it is not among them. */
+    public int indexOf(OutputId output) {
+        int low = 0;
+        for (int high = tasks.length - 1; low <= high; ) {
+            int middle = (low + high) >>> 1;
+            int order = owners[middle] == output.owner()
+                    ? Long.compare(serials[middle], output.serial())
+                    : Long.compare(owners[middle], output.owner());
+            if (order == 0) {
+                return middle;
+            }
+            low = order < 0 ? middle + 1 : low;
+            high = order < 0 ? high : middle - 1;
+        }
+        return -1;
+    }
+
+    int bytes() {
+        return Integer.BYTES + tasks.length * (2 * Long.BYTES + Integer.BYTES);
+    }
+
+    void writeTo(ByteBuffer out) {
+        out.putInt(tasks.length);
+        for (int index = 0; index < tasks.length; index++) {
+            out.putLong(owners[index]).putLong(serials[index]).putInt(tasks[index]);
+        }
+    }
+
+    static Share readFrom(ByteBuffer in) {
+        int[] tasks = new int[in.getInt()];
+        long[] owners = new long[tasks.length];
+        long[] serials = new long[tasks.length];
+        for (int index = 0; index < tasks.length; index++) {
+            owners[index] = in.getLong();
+            serials[index] = in.getLong();
+            tasks[index] = in.getInt();
+        }
+        return new Share(owners, serials, tasks);
     }
 }

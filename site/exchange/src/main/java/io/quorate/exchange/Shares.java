@@ -1,5 +1,10 @@
 package io.quorate.exchange;
 
+import com.google.common.collect.Lists;
+import java.util.stream.IntStream;
+import java.util.function.Supplier;
+import java.util.List;
+import java.nio.ByteBuffer;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -29,15 +34,27 @@ final class Shares {
     /** Whoever asked asks again at once, so this paces them all. */
     private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(200);
 
+    /** The selection of a {@link Offers.Lot}. No resolver is asked for it. */
+    static final long LOT = Long.MIN_VALUE;
+
     /** A share, with its outputs at hand. */
     static final class Known {
-        private final Share share;
+        final Share share;
+        final boolean isLot;
+
         private final Store store;
 
         /** Threads may race to fill it, and then find the same. */
         private final AtomicReferenceArray<Output> outputs;
 
+        private volatile Optional<SegmentCounts> counts = Optional.empty();
+
         Known(Share share, Store store) {
+            this(share, store, false);
+        }
+
+        private Known(Share share, Store store, boolean isLot) {
+            this.isLot = isLot;
             this.share = share;
             this.store = store;
             outputs = new AtomicReferenceArray<>(share.size());
@@ -53,6 +70,21 @@ final class Shares {
 
         int task(int index) {
             return share.task(index);
+        }
+
+        /** Empty if an output has never been here. */
+        Optional<SegmentCounts> counts() {
+            if (counts.isEmpty()) {
+                List<Output> all = IntStream.range(0, size()).mapToObj(this::output).toList();
+                try {
+                    if (!all.contains(null)) {
+                        counts = Optional.of(new SegmentCounts(Lists.transform(all, output -> output.segments)));
+                    }
+                } catch (IOException e) {
+                    LOG.warn("The segments of a share cannot be counted: {}", e.toString());
+                }
+            }
+            return counts;
         }
 
         /** Null if it has never been here. */
@@ -79,13 +111,46 @@ final class Shares {
             .expireAfterAccess(Duration.ofMinutes(10))
             .build();
 
+    /** By fingerprint. A reader pulls its lot at once. */
+    private final Cache<Long, Known> lots = CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumWeight(MOST_OUTPUTS / 8)
+            .<Long, Known>weigher((key, share) -> LEAST_WEIGHT + share.size())
+            .expireAfterAccess(Duration.ofMinutes(1))
+            .build();
+
     Shares(Store store, Share.Resolver resolver) {
         this.store = store;
         this.resolver = resolver;
     }
 
+    /** The share that the question is about, if any. */
+    CompletableFuture<Optional<Known>> find(Question question) {
+        if (question instanceof Request request) {
+            return find(request.selection(), request.fingerprint());
+        }
+        return question instanceof Question.ShareWanted wanted
+                ? find(wanted.selection(), wanted.fingerprint())
+                : CompletableFuture.completedFuture(Optional.empty());
+    }
+
+    ByteBuffer answer(Question question, Optional<Known> share, Supplier<Replier> replier) {
+        if (question instanceof Question.OffersWanted wanted) {
+            Offers.Lot lot = store.offers.lot(wanted);
+            lots.put(lot.outputs().fingerprint(), new Known(lot.outputs(), store, true));
+            return lot.toReply();
+        }
+        return share.map(found -> question instanceof Request request
+                        ? replier.get().answer(request, found)
+                        : Listing.answer((Question.ShareWanted) question, found))
+                .orElseGet(Reply.Status.DISOWNED::alone);
+    }
+
     /** Empty if this holder has no such share. It fails if that is not known now. */
     synchronized CompletableFuture<Optional<Known>> find(long selection, long fingerprint) {
+        if (selection == LOT) {
+            return CompletableFuture.completedFuture(Optional.ofNullable(lots.getIfPresent(fingerprint)));
+        }
         Key key = new Key(selection, fingerprint);
         Known share = known.getIfPresent(key);
         if (share != null) {

@@ -89,6 +89,7 @@ final class Spiller {
 
     private void sweep() {
         sweepIsDue.set(false);
+        store.offers.forgetDeleted();
         try {
             for (Disk disk : disks) {
                 if (store.diskBytes() > 0 && !disk.hasRoomFor(0) && store.dropSetAside(disk)) {

@@ -2,6 +2,8 @@ package io.quorate.exchange;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import java.util.function.Function;
+import java.util.function.Consumer;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
@@ -27,9 +29,11 @@ import java.util.function.Predicate;
 final class Store {
     final Arena arena;
     final Meters meters;
+    final Offers offers = new Offers();
 
     private final List<Disk> disks;
     private final Residents residents;
+    private final EarlyCopies copies;
     private final Map<OutputId, Output> outputs = new ConcurrentHashMap<>();
     private final Map<OutputId, Writer> writers = new HashMap<>();
     private final Set<OutputFile> files = new LinkedHashSet<>();
@@ -53,6 +57,7 @@ final class Store {
         this.disks = disks;
         this.meters = meters;
         residents = new Residents(arena, heapLimitBytes);
+        copies = new EarlyCopies(arena, heapLimitBytes / 2);
     }
 
     /** Null if it is not here. */
@@ -92,6 +97,9 @@ final class Store {
                 if (residents.releaseCopy() || (!residents.heapIsFull() && arena.usedBytes() < arena.limitBytes())) {
                     continue;
                 }
+                if (!residents.hasUnwritten() && !residents.heapIsFull() && copies.dropAny()) {
+                    continue;
+                }
                 if (writer.isAborted() || !residents.hasUnwritten() || failing.size() == disks.size()) {
                     return 0;
                 }
@@ -103,6 +111,39 @@ final class Store {
                 meters.writeWaitNanos.add(System.nanoTime() - start);
             }
         }
+    }
+
+    /** Whether an early copy could have a page. It never takes the last ones, for which writers would wait. */
+    synchronized boolean hasSpareRoom() {
+        while (!closed && !copies.areWithinLimits() && copies.dropSpent()) {
+            changed();
+        }
+        return !closed && copies.areWithinLimits() && arena.usedBytes() < arena.limitBytes() - residents.batchBytes() / 4;
+    }
+
+    /** For an early copy. It never waits for a disk. */
+    int takeSparePages(int[] pages, int from, int most) {
+        int taken = hasSpareRoom() ? arena.take(pages, from, most) : 0;
+        synchronized (this) {
+            copies.took(taken);
+            if (residents.isShort()) {
+                notifyAll();
+            }
+        }
+        return taken;
+    }
+
+    void returnSparePages(int[] pages) {
+        changeCopies(all -> all.release(pages));
+    }
+
+    synchronized <T> T withCopies(Function<EarlyCopies, T> use) {
+        return use.apply(copies);
+    }
+
+    synchronized void changeCopies(Consumer<EarlyCopies> change) {
+        change.accept(copies);
+        changed();
     }
 
     synchronized void changed() {
@@ -173,7 +214,7 @@ final class Store {
         boolean repeats = entries.stream().anyMatch(entry -> outputs.containsKey(entry.id()));
         for (Catalogue.Entry entry : entries) {
             Output output =
-                    new Output(entry.id(), entry.task(), entry.bytes(), file.setAside ? Kind.SET_ASIDE : Kind.KEPT);
+                    new Output(entry.id(), entry.task(), entry.bytes(), entry.segments(), file.setAside ? Kind.SET_ASIDE : Kind.KEPT);
             if (outputs.putIfAbsent(output.id, output) == null) {
                 lodge(output, new Body.OnDisk(file, entry.member()));
                 output.label = entry.label();
@@ -190,7 +231,7 @@ final class Store {
     synchronized List<Output> awaitBatch() {
         while (!closed) {
             boolean wanted = residents.isShort();
-            if (wanted && residents.releaseCopy()) {
+            if (wanted && (residents.releaseCopy() || (!residents.heapIsShort() && copies.giveWayTo(residents.nextToLeave())))) {
                 changed();
                 continue;
             }

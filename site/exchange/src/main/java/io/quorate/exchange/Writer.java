@@ -25,6 +25,7 @@ final class Writer implements OutputWriter {
 
     private final ByteBuffer header = ByteBuffer.allocate(Integer.BYTES);
     private final PlaceIndex.Builder index = new PlaceIndex.Builder();
+    private final SegmentCounts.Note segments = new SegmentCounts.Note();
     private int[] pages = new int[0];
     private int pageCount;
 
@@ -52,6 +53,7 @@ final class Writer implements OutputWriter {
         try {
             checkOpen();
             enter(frame);
+            segments.add(frame.partition());
             long end = length + Integer.BYTES + frame.length();
             if (file == null && !reserve(end)) {
                 moveToFile();
@@ -150,7 +152,7 @@ final class Writer implements OutputWriter {
         try {
             checkOpen();
             Body body = finish();
-            committed = store.commit(this, new Output(id, task, length, kind), body);
+            committed = store.commit(this, new Output(id, task, length, segments.finish(), kind), body);
             if (!committed) {
                 throw new IOException("the output was aborted");
             }
