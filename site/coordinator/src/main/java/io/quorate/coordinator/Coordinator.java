@@ -100,7 +100,7 @@ final class Coordinator implements CoreShell {
                 verifier,
                 signer,
                 site.timing(),
-                new Outbox(new Level(Levels.CURRENT, site.approvesNewestLevel())),
+                new Outbox(new Level(Levels.CURRENT, site.federation().foundingLevel(), site.approvesNewestLevel())),
                 journal.reader());
         Recovered recovered = journal.recover();
         chronicle = new Chronicle(journal.openReader(), InstantSource.system(), chronicler);

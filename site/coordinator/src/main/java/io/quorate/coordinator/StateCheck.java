@@ -54,7 +54,12 @@ final class StateCheck {
             return;
         }
         Federation next = site.federation().federation();
-        Federation former = FederationFile.read(formerFile).federation();
+        FederationFile last = FederationFile.read(formerFile);
+        if (last.foundingLevel() != site.federation().foundingLevel()) {
+            throw new ConfigurationException("the federation's file changes founding_level from " + last.foundingLevel()
+                    + ", which never changes; to raise the level, see docs/operating/operating.md#upgrading");
+        }
+        Federation former = last.federation();
         Optional<String> objection = Succession.objectionTo(next, former);
         boolean mayHaveMissedFiles =
                 Succession.objectionAfterAbsence(next, former).isEmpty();

@@ -20,6 +20,7 @@ import io.quorate.protocol.model.Ed25519;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Folders;
 import io.quorate.protocol.model.Hasher;
+import io.quorate.protocol.model.Levels;
 import io.quorate.protocol.model.RetiredKeys;
 import io.quorate.protocol.model.SignatureVerifier;
 import java.io.IOException;
@@ -46,18 +47,21 @@ public final class FederationFile {
     public static final String NAME = "federation.toml";
 
     private final Federation federation;
+    private final int foundingLevel;
     private final List<SiteEntry> sites;
     private final List<Member> clients;
     private final SetMultimap<String, String> folders;
 
     private FederationFile(
             ByteString id,
+            int foundingLevel,
             int faults,
             List<SiteEntry> sites,
             List<Member> clients,
             Map<String, ClientRole> roles,
             SetMultimap<String, String> folders,
             RetiredKeys retired) {
+        this.foundingLevel = foundingLevel;
         this.folders = ImmutableSetMultimap.copyOf(TreeMultimap.create(folders));
         roles.forEach((client, role) -> checkArgument(
                 role.isConfined() == folders.containsKey(client),
@@ -90,12 +94,32 @@ public final class FederationFile {
                         member.name()));
     }
 
-    /** A new federation, with a random ID. These first clients may do everything. */
+    /** A new federation, with a random ID, at this release's newest level. These first clients may do everything. */
     public static FederationFile create(int faults, List<SiteEntry> sites, List<Member> clients) {
         Map<String, ClientRole> roles = new HashMap<>();
         clients.forEach(client -> roles.put(client.name(), ClientRole.OPERATE));
         return checked(() -> new FederationFile(
-                Identity.randomKey(), faults, sites, clients, roles, ImmutableSetMultimap.of(), RetiredKeys.NONE));
+                Identity.randomKey(),
+                Levels.CURRENT.newest(),
+                faults,
+                sites,
+                clients,
+                roles,
+                ImmutableSetMultimap.of(),
+                RetiredKeys.NONE));
+    }
+
+    /** For a federation that has not begun, and whose first sites run the release before this one. */
+    public FederationFile foundedAt(int level) {
+        return new FederationFile(
+                federation.id(),
+                level,
+                federation.faults(),
+                sites,
+                clients,
+                federation.clientRoles(),
+                folders,
+                federation.retired());
     }
 
     /** Adds the client, or changes its role. A name keeps its keys for good, since receipts are checked with them. */
@@ -125,7 +149,7 @@ public final class FederationFile {
         SetMultimap<String, String> grants = TreeMultimap.create(folders);
         grants.replaceValues(client.name(), granted);
         return checked(() -> new FederationFile(
-                federation.id(), federation.faults(), sites, all, roles, grants, federation.retired()));
+                federation.id(), foundingLevel, federation.faults(), sites, all, roles, grants, federation.retired()));
     }
 
     /**
@@ -143,7 +167,14 @@ public final class FederationFile {
                         .put(site.name(), former.member().signingKey()),
                 Sets.union(federation.retired().decided(), decided));
         return checked(() -> new FederationFile(
-                federation.id(), federation.faults(), all, clients, federation.clientRoles(), folders, retired));
+                federation.id(),
+                foundingLevel,
+                federation.faults(),
+                all,
+                clients,
+                federation.clientRoles(),
+                folders,
+                retired));
     }
 
     public static FederationFile read(Path file) {
@@ -184,6 +215,9 @@ public final class FederationFile {
         StringBuilder text = new StringBuilder("version = " + Versions.FEDERATION_FILE + "\n");
         text.append("id = \"").append(Base64Text.of(federation.id())).append("\"\n");
         text.append("faults = ").append(federation.faults()).append('\n');
+        if (foundingLevel > Levels.FIRST) {
+            text.append("founding_level = ").append(foundingLevel).append('\n');
+        }
         for (SiteEntry site : sites) {
             text.append(section("sites", site.member()));
             text.append("address = \"").append(site.address()).append("\"\n");
@@ -206,6 +240,11 @@ public final class FederationFile {
 
     public Federation federation() {
         return federation;
+    }
+
+    /** The level of the wire that was in force from the first moment, without a decision. */
+    public int foundingLevel() {
+        return foundingLevel;
     }
 
     public SignatureVerifier verifier() {
@@ -280,6 +319,8 @@ public final class FederationFile {
                             + "; install the release that the other members use");
         }
         ByteString id = settings.required("id", Base64Text::key);
+        int foundingLevel =
+                settings.optionalNumber("founding_level", Levels.FIRST).orElse(Levels.FIRST);
         int faults = settings.requiredNumber("faults", 0);
         List<SiteEntry> sites = new ArrayList<>();
         ImmutableListMultimap.Builder<String, ByteString> retiredKeys = ImmutableListMultimap.builder();
@@ -300,7 +341,8 @@ public final class FederationFile {
             folders.putAll(name, client.list("folders", folder -> folder));
         }
         List<ByteString> decided = settings.table("history").list("decided", Base64Text::key);
-        return new FederationFile(id, faults, sites, clients, roles, folders, retired(retiredKeys, decided));
+        return new FederationFile(
+                id, foundingLevel, faults, sites, clients, roles, folders, retired(retiredKeys, decided));
     }
 
     /** In one order, so that operators who each make the same change get the same fingerprint. */

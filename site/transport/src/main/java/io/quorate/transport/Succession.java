@@ -52,6 +52,7 @@ public final class Succession {
         Federation after = next.federation();
         Federation before = former.federation();
         return after.id().equals(before.id())
+                && next.foundingLevel() == former.foundingLevel()
                 && after.faults() == before.faults()
                 && after.retired().equals(before.retired())
                 && next.sites().equals(former.sites())

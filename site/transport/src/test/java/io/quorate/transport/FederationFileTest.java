@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.ClientRole;
+import io.quorate.protocol.model.Levels;
 import io.quorate.protocol.wire.Part;
 import io.quorate.protocol.wire.Signed;
 import java.io.IOException;
@@ -117,6 +118,16 @@ class FederationFileTest {
             Files.writeString(path, changed);
             assertThat(FederationFile.read(path).fingerprint()).isNotEqualTo(written.fingerprint());
         }
+    }
+
+    @Test
+    void aNewFederationBeginsAtTheNewestLevelAndAFileThatNamesNoneAtTheFirst() throws IOException {
+        assertThat(FederationFile.read(path).foundingLevel()).isEqualTo(Levels.CURRENT.newest());
+
+        written.foundedAt(Levels.FIRST).write(path);
+        assertThat(Files.readString(path)).doesNotContain("level");
+        assertThat(FederationFile.read(path).foundingLevel()).isEqualTo(Levels.FIRST);
+        assertThat(Succession.changesOnlyClients(written, FederationFile.read(path))).isFalse();
     }
 
     @Test

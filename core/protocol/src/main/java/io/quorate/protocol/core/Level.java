@@ -10,14 +10,17 @@ public final class Level {
     private volatile int inForce;
 
     public Level(Levels spoken) {
-        this(spoken, false);
+        this(spoken, Levels.FIRST, false);
     }
 
-    /** @param isNewestOrdered the operator approves the newest level, whether or not all other sites speak it */
-    public Level(Levels spoken, boolean isNewestOrdered) {
+    /**
+     * @param founding the level at which the federation began
+     * @param isNewestOrdered the operator approves the newest level, whether or not all other sites speak it
+     */
+    public Level(Levels spoken, int founding, boolean isNewestOrdered) {
         this.spoken = spoken;
         this.isNewestOrdered = isNewestOrdered;
-        inForce = spoken.oldest();
+        inForce = Math.max(founding, spoken.oldest());
     }
 
     public Levels spoken() {

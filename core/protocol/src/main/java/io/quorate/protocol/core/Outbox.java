@@ -17,7 +17,7 @@ public final class Outbox {
     private long turn;
 
     public Outbox() {
-        this(new Level(Levels.CURRENT));
+        this(new Level(Levels.CURRENT, Levels.CURRENT.newest(), false));
     }
 
     public Outbox(Level level) {

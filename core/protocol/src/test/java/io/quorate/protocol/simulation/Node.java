@@ -151,7 +151,7 @@ final class Node {
                         world.keys().verifier(),
                         this::sign,
                         world.timing(),
-                        new Outbox(new Level(release, approvesNewestLevel)),
+                        new Outbox(new Level(release, world.foundingLevel, approvesNewestLevel)),
                         disk)
                 .with(keyExchange);
         world.oracle().starting(this);

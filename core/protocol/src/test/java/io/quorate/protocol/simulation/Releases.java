@@ -31,6 +31,7 @@ final class Releases {
 
     /** Within that time each site moves, may go back, and moves for good. Its operator may not wait for the others. */
     static void rollAtRandom(World world, Dice dice, int withinMillis) {
+        world.foundingLevel = OLD.newest();
         for (Node node : world.nodes()) {
             node.release = OLD;
             node.approvesNewestLevel = dice.chance(0.6);

@@ -59,6 +59,7 @@ final class Scenario {
     private Scenario(World.Shape shape, FakeDataset dataset, QueueLimits limits, Levels release) {
         world = new World(shape, new Dice(1));
         world.nodes().forEach(node -> node.release = release);
+        world.foundingLevel = release.newest();
         world.queueLimits = limits;
         this.dataset = dataset;
         world.start();

@@ -5,6 +5,7 @@ import com.google.protobuf.Message;
 import io.quorate.protocol.admission.QueueLimits;
 import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.Levels;
 import io.quorate.protocol.site.SiteCore;
 import io.quorate.protocol.wire.Specification;
 import java.util.ArrayList;
@@ -44,6 +45,8 @@ final class World {
     boolean drawsFalseClaims;
 
     /** Read by each site as it starts. */
+    int foundingLevel = Levels.CURRENT.newest();
+
     QueueLimits queueLimits = QueueLimits.DEFAULT;
 
     /** Every seed then has three jobs, of which a site's memory holds one. */

@@ -24,7 +24,7 @@ public record Levels(int oldest, int newest, int oldestCompute, int newestComput
     public static final int FIRST = 9;
 
     /** Give it a new level with any change after which two correct sites could misread or outvote each other. */
-    public static final Levels CURRENT = of(9, 9, 9, 9);
+    public static final Levels CURRENT = of(9, 10, 9, 9);
 
     public Levels {
         checkArgument(newest == oldest || newest == oldest + 1, "a release speaks one level, or two in a row");

@@ -16,7 +16,7 @@ import java.util.List;
 record Founding(LabHome home, LabPlan plan, Checkout checkout) {
 
     /** Clears away what an interrupted founding left. No site has run yet, so nothing is lost. */
-    void createKeys() throws IOException {
+    void createKeys(int level) throws IOException {
         Folders.delete(home.sites());
         Folders.delete(home.clientIdentity());
         List<SiteEntry> sites = plan.siteNames().parallelStream()
@@ -24,7 +24,9 @@ record Founding(LabHome home, LabPlan plan, Checkout checkout) {
                         Identity.create(home.site(name).identity(), name).member(), addressOf(name)))
                 .toList();
         Identity client = Identity.create(home.clientIdentity(), "client");
-        FederationFile.create(plan.faults(), sites, List.of(client.member())).write(home.federationFile());
+        FederationFile.create(plan.faults(), sites, List.of(client.member()))
+                .foundedAt(level)
+                .write(home.federationFile());
     }
 
     void writeFirstJournals() throws IOException, InterruptedException {

@@ -14,6 +14,7 @@ import io.quorate.lab.process.LabProcess;
 import io.quorate.lab.process.Launch;
 import io.quorate.lab.process.Processes;
 import io.quorate.lab.process.Role;
+import io.quorate.protocol.model.Levels;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -173,7 +174,8 @@ public final class Lab {
             throws IOException, InterruptedException {
         Founding founding = new Founding(home, plan, release.orElse(checkout));
         if (isNew) {
-            founding.createKeys();
+            // Another release is the one before this.
+            founding.createKeys(release.isPresent() ? Levels.CURRENT.oldest() : Levels.CURRENT.newest());
         } else {
             founding.updateAddresses();
         }
