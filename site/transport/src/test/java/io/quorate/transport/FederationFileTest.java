@@ -127,7 +127,8 @@ class FederationFileTest {
         written.foundedAt(Levels.FIRST).write(path);
         assertThat(Files.readString(path)).doesNotContain("level");
         assertThat(FederationFile.read(path).foundingLevel()).isEqualTo(Levels.FIRST);
-        assertThat(Succession.changesOnlyClients(written, FederationFile.read(path))).isFalse();
+        assertThat(Succession.changesOnlyClients(written, FederationFile.read(path)))
+                .isFalse();
     }
 
     @Test
