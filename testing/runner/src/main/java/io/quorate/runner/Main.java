@@ -68,7 +68,7 @@ public final class Main {
 
     private List<Run> plan() throws IOException {
         List<Run> runs = new ArrayList<>();
-        List<TestModule> modules = TestModule.findAll(root);
+        List<TestModule> modules = TestModule.find(root, this::isChosen);
         List<Map<String, List<String>>> tests =
                 modules.parallelStream().map(TestModule::tests).toList();
         for (int at = 0; at < modules.size(); at++) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -23,12 +24,22 @@ import org.xml.sax.InputSource;
 record TestModule(Path folder, List<String> options) {
     private static final String CLASSPATH = "target/test.classpath";
 
-    static List<TestModule> findAll(Path root) throws IOException {
+    /** Those with a source of tests that is wanted. The others need not be built. */
+    static List<TestModule> find(Path root, Predicate<String> isWanted) throws IOException {
         List<TestModule> modules = new ArrayList<>();
         for (Node module : inPom(root, "//*[local-name()='module']")) {
             Path folder = root.resolve(module.getTextContent());
-            if (Files.exists(folder.resolve("src/test/java"))) {
-                modules.add(new TestModule(folder, optionsOf(root, folder)));
+            Path sources = folder.resolve("src/test/java");
+            if (!Files.exists(sources)) {
+                continue;
+            }
+            try (Stream<Path> files = Files.walk(sources)) {
+                if (files.map(file -> sources.relativize(file).toString().replace('/', '.'))
+                        .filter(name -> name.endsWith(".java"))
+                        .anyMatch(name ->
+                                isWanted.test(module.getTextContent() + "/" + name.replaceFirst("\\.java$", "")))) {
+                    modules.add(new TestModule(folder, optionsOf(root, folder)));
+                }
             }
         }
         return modules;
