@@ -55,6 +55,10 @@ final class BatchAttempt {
         this.tasks = new ArrayDeque<>(batch.assignedTasks());
     }
 
+    boolean readsSetAside() {
+        return batch.holder.filter(machine::equals).isPresent();
+    }
+
     /** Its executor is to give up the running task. The tasks that are still its own wait for another run. */
     void stop() {
         tasks.stream().filter(task -> round.isAssigned(task, batch)).forEach(round::putBack);

@@ -1,5 +1,7 @@
 package io.quorate.engine.plan;
 
+import com.google.common.collect.Multiset;
+import java.util.function.Supplier;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import io.quorate.engine.model.MachineInfo;
@@ -18,6 +20,8 @@ final class BatchQueue {
     /** Bounds what an idle machine's question costs the driver while batches are held back for other hosts. */
     private static final int MOST_LOOKED_AT = 64;
 
+    private static final String ANY_HOST = "";
+
     final RoundState round;
     final TaskRequest request;
 
@@ -26,6 +30,9 @@ final class BatchQueue {
 
     private final SetMultimap<String, QueuedBatch> byHost = LinkedHashMultimap.create();
     private final SetMultimap<MachineInfo, QueuedBatch> tied = LinkedHashMultimap.create();
+
+    /** Those of the tied ones that are open, by the hosts of their input. */
+    private final SetMultimap<String, QueuedBatch> open = LinkedHashMultimap.create();
 
     BatchQueue(RoundState round, TaskRequest request) {
         this.round = round;
@@ -36,10 +43,15 @@ final class BatchQueue {
         batch.tasks.forEach(task -> round.assign(task, batch));
         if (batch.holder.isPresent()) {
             tied.put(batch.holder.get(), batch);
+            openingsOf(batch).forEach(host -> open.put(host, batch));
         } else {
             free.add(batch);
             batch.hosts.forEach(host -> byHost.put(host, batch));
         }
+    }
+
+    private static List<String> openingsOf(QueuedBatch batch) {
+        return batch.isOpen && batch.hosts.isEmpty() ? List.of(ANY_HOST) : batch.hosts;
     }
 
     int size() {
@@ -56,6 +68,14 @@ final class BatchQueue {
         return tied.keySet();
     }
 
+    void countTiedMaps(Multiset<MachineInfo> counts) {
+        tied.forEach((holder, batch) -> counts.add(holder, batch.tasks.size()));
+    }
+
+    List<QueuedBatch> closedAt(MachineInfo holder) {
+        return tied.get(holder).stream().filter(batch -> !batch.isOpen).toList();
+    }
+
     int countAt(String host) {
         return byHost.get(host).size();
     }
@@ -65,32 +85,46 @@ final class BatchQueue {
     }
 
     Optional<QueuedBatch> take(MachineInfo machine, Locality locality) {
+        return take(() -> tied.get(machine).stream()
+                .findFirst()
+                .or(() -> byHost.get(machine.host()).stream().findFirst())
+                .or(() -> free.stream()
+                        .limit(MOST_LOOKED_AT)
+                        .filter(batch -> locality.mayRunAfar(batch, this::countAt))
+                        .findFirst()));
+    }
+
+    /** For a core that has nothing else to do. */
+    Optional<QueuedBatch> takeOpen(MachineInfo machine) {
+        return take(() -> open.get(machine.host()).stream()
+                .findFirst()
+                .or(() -> open.get(ANY_HOST).stream().findFirst()));
+    }
+
+    private Optional<QueuedBatch> take(Supplier<Optional<QueuedBatch>> choice) {
         Optional<QueuedBatch> next;
         do {
-            next = tied.get(machine).stream()
-                    .findFirst()
-                    .or(() -> byHost.get(machine.host()).stream().findFirst())
-                    .or(() -> free.stream()
-                            .limit(MOST_LOOKED_AT)
-                            .filter(batch -> locality.mayRunAfar(batch, this::countAt))
-                            .findFirst());
+            next = choice.get();
             next.ifPresent(this::remove);
         } while (next.filter(batch -> batch.assignedTasks().isEmpty()).isPresent());
         return next;
     }
 
-    private void remove(QueuedBatch batch) {
+    void remove(QueuedBatch batch) {
         free.remove(batch);
         batch.hosts.forEach(host -> byHost.remove(host, batch));
         batch.holder.ifPresent(holder -> tied.remove(holder, batch));
+        openingsOf(batch).forEach(host -> open.remove(host, batch));
     }
 
     /** Takes out the batches that are tied to these machines. */
     List<QueuedBatch> untie(Predicate<MachineInfo> unfit) {
-        return List.copyOf(tied.keySet()).stream()
+        List<QueuedBatch> untied = tied.keySet().stream()
                 .filter(unfit)
-                .flatMap(holder -> tied.removeAll(holder).stream())
+                .flatMap(holder -> tied.get(holder).stream())
                 .toList();
+        untied.forEach(this::remove);
+        return untied;
     }
 
     List<QueuedBatch> all() {

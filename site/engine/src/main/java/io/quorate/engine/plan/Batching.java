@@ -1,5 +1,8 @@
 package io.quorate.engine.plan;
 
+import java.util.LinkedHashMap;
+import java.util.stream.Collectors;
+import com.google.common.collect.Lists;
 import static com.google.common.math.IntMath.divide;
 import static java.math.RoundingMode.CEILING;
 import static java.util.Comparator.comparingInt;
@@ -49,6 +52,12 @@ public final class Batching {
     private static final int MOST_LOCATED_MAPS = 12;
 
     private static final int FEW_MAPS = 4;
+
+    /** A core makes the maps of so much input in about a second, from one stripe's set-aside records. */
+    private static final long INPUT_BYTES_OF_A_TIED_BATCH = 1L << 30;
+
+    /** A third of a second of a slow disk. */
+    private static final long INPUT_BYTES_OF_A_SHORT_BATCH = 20 << 20;
 
     private final long mapBytes;
     private final long wantedBytes;
@@ -172,9 +181,30 @@ public final class Batching {
         return homes;
     }
 
-    /** A map that reads set-aside records costs little more than Spark's task does, so even large ones go a few at a time. */
+    /** A small map that reads set-aside records costs less than a batch's messages do, and even large ones go a few at a time. */
     List<List<Integer>> cutAtHolders(List<Integer> maps, int cores, IntFunction<String> holderOf) {
-        return cut(maps, cores, Math.max(FEW_MAPS, mostMaps), holderOf);
+        int most = mapBytes < LEAST_LARGE_MAP_BYTES ? mapsIn(INPUT_BYTES_OF_A_TIED_BATCH) : FEW_MAPS;
+        return cut(maps, cores, Math.max(most, mostMaps), holderOf);
+    }
+
+    /** Into runs of maps that have the same hosts, and that end soon even if they read their input. */
+    List<List<Integer>> cutShort(List<Integer> maps) {
+        return maps.stream()
+                .collect(Collectors.groupingBy(this::hostsOf, LinkedHashMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                .flatMap(alike -> Lists.partition(alike, mapsIn(INPUT_BYTES_OF_A_SHORT_BATCH)).stream())
+                .map(List::copyOf)
+                .toList();
+    }
+
+    private int mapsIn(long inputBytes) {
+        return (int) Math.max(1, Math.min(MOST_MAPS, inputBytes / Math.max(1, mapBytes)));
+    }
+
+    /** Of one map, at most. */
+    long ticksToReadInput() {
+        return mapBytes / SLOW_BYTES_PER_TICK;
     }
 
     /** The maps of a batch have the same home. */

@@ -76,6 +76,7 @@ public final class JobStages {
     private final Placement placement;
     private final SetAsideTable setAside;
     private final DeferredMaps deferred;
+    private final LateHolders lateHolders;
 
     private final SampleBoard samples = new SampleBoard();
 
@@ -112,9 +113,10 @@ public final class JobStages {
         this.setAside = new SetAsideTable(reuse, placement);
         this.deferred = new DeferredMaps(rounds, setAside, layout.maps());
         this.queue = new TaskQueue(executors, batching, placement, reporter, reuse, setAside, deferred);
+        this.lateHolders = new LateHolders(executors, queue, batching, machinesPerSpeculation);
         this.remakes = new Remakes(rounds, queue, executors, runs.values());
         this.newSpeculation =
-                round -> new Speculation(round, executors, placement, setAside, machinesPerSpeculation, overtaken);
+                round -> new Speculation(round, executors, placement, machinesPerSpeculation, overtaken);
         suspects.forEach(isolatedRetries::suspect);
     }
 
@@ -187,6 +189,7 @@ public final class JobStages {
             }
             speculationOf(run.round).tick(run);
         }
+        lateHolders.tick(runs.values());
         placement.tick();
         queue.locality().tick();
         deferred.tick(batching.slowTicks(OptionalLong.empty()));
@@ -197,7 +200,7 @@ public final class JobStages {
     /** A suspected machine gets no further task. What an unreliable one is running gets a second attempt beside it. */
     void workAroundSuspects() {
         for (BatchAttempt run : busyRuns()) {
-            if (!placement.accepts(run.batch.request, run.machine)) {
+            if (!placement.accepts(run)) {
                 run.putBackUnstarted();
             }
             if (executors.unreliable().contains(run.machine)
@@ -489,6 +492,7 @@ public final class JobStages {
         }
         int task = run.tasks.remove();
         setAside.taskEnded(run.round, task);
+        lateHolders.taskEnded(run);
         run.lastTaskFailed = !(report instanceof TaskReport.Computed);
         run.waiting = Optional.empty();
         endedTask = true;
@@ -514,7 +518,7 @@ public final class JobStages {
         } else {
             endedWithoutOutput(run, task, ((TaskReport.NoOutput) report).outcome());
         }
-        if (!run.tasks.isEmpty() && !placement.accepts(run.batch.request, run.machine)) {
+        if (!run.tasks.isEmpty() && !placement.accepts(run)) {
             run.stop();
         }
         if (run.tasks.isEmpty()) {

@@ -78,6 +78,16 @@ final class Placement {
         return executors.isAcceptable(machine, unfit, request.avoided());
     }
 
+    /** A slow machine still reads the records that it has set aside, which is far quicker than another's reading the input. */
+    boolean accepts(TaskRequest request, MachineInfo machine, boolean holdsRecords) {
+        return accepts(request, machine)
+                || (holdsRecords && executors.isAcceptable(machine, failing.keySet(), request.avoided()));
+    }
+
+    boolean accepts(BatchAttempt run) {
+        return accepts(run.batch.request, run.machine, run.readsSetAside());
+    }
+
     /** Whether such a task must wait, because only a released machine is fit for it. */
     boolean needsReleasedMachine(TaskRequest request) {
         return executors.needsReleasedMachine(unfit, request.avoided());

@@ -18,8 +18,11 @@ final class QueuedBatch {
     /** Those that have all of its input. */
     final List<String> hosts;
 
-    /** The machine that has its set-aside records. No other may run it. */
+    /** The machine that has its set-aside records. No other may run it, unless it is open. */
     final Optional<MachineInfo> holder;
+
+    /** Whether its holder is late: see {@link LateHolders}. */
+    boolean isOpen;
 
     final long queuedAtTick;
 
@@ -42,8 +45,11 @@ final class QueuedBatch {
         return tasks.stream().filter(task -> round.isAssigned(task, this)).toList();
     }
 
-    boolean readsSetAside() {
-        return holder.isPresent();
+    /** Some of its maps, as a batch that these hosts may run too, or any machine if there are none. */
+    QueuedBatch opened(List<Integer> maps, List<String> theirHosts) {
+        QueuedBatch batch = new QueuedBatch(round, request, maps, theirHosts, holder, queuedAtTick);
+        batch.isOpen = true;
+        return batch;
     }
 
     /** Whether its input has been read for one of its tasks before, so that it is a retry or a second attempt. */

@@ -23,9 +23,6 @@ final class SetAsideTable {
     private final Stripes stripes;
     private final Reuse reuse;
     private final Placement placement;
-    /** No map is tied to these. */
-    private final Set<String> slowMachines = new HashSet<>();
-
     private final boolean preparing;
 
     /** By the coordinator's numbers, the maps that have had an attempt. */
@@ -62,18 +59,7 @@ final class SetAsideTable {
         return !isFirstAttempt(scan, map, request)
                 ? Optional.empty()
                 : reuse.recordsOf(map, scan.stripes())
-                        .filter(records -> placement.accepts(request, records.holder()) && !isSlow(records.holder()));
-    }
-
-    /** A late map of a scan is no reason to give up its machine's records: it may have read across the network. */
-    void overtaken(BatchAttempt run) {
-        if (run.batch.readsSetAside()) {
-            slowMachines.add(run.machine.name());
-        }
-    }
-
-    boolean isSlow(MachineInfo machine) {
-        return slowMachines.contains(machine.name());
+                        .filter(records -> placement.accepts(request, records.holder(), true));
     }
 
     /** An isolated run sets nothing aside, since it is to show whether its own stripes fail. */

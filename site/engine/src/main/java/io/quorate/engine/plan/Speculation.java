@@ -25,7 +25,6 @@ final class Speculation {
     private final RoundState round;
     private final ExecutorRegistry executors;
     private final Placement placement;
-    private final SetAsideTable setAside;
     private final int machinesPerAttempt;
 
     /** The tasks that have two attempts, each with its late machine. None gets a third, or a task that hangs would go from machine to machine. */
@@ -42,14 +41,12 @@ final class Speculation {
             RoundState round,
             ExecutorRegistry executors,
             Placement placement,
-            SetAsideTable setAside,
             int machinesPerAttempt,
             Set<String> overtaken) {
         this.overtaken = overtaken;
         this.round = round;
         this.executors = executors;
         this.placement = placement;
-        this.setAside = setAside;
         this.machinesPerAttempt = machinesPerAttempt;
     }
 
@@ -64,7 +61,7 @@ final class Speculation {
                 && !run.waitsFor(executors::isSuspected)
                 && !doubled.containsKey(run.tasks.element())
                 // Maps that are tied to a slow machine leave cores idle, however many are pending.
-                && (round.pendingCount() < executors.cores() || run.batch.readsSetAside())
+                && (round.pendingCount() < executors.cores() || run.readsSetAside())
                 && mayDoubleTasksOf(run.machine.name())) {
             addAttemptBeside(run);
         }
@@ -89,9 +86,13 @@ final class Speculation {
 
     /** The limit is on machines, since a slow one is late on all its cores at once. */
     private boolean mayDoubleTasksOf(String machine) {
-        // Rounded up from four tenths, so that by default a site of four helps one machine.
-        long most = (10L * executors.names().size() + 6L * machinesPerAttempt) / (10L * machinesPerAttempt);
-        return doubled.containsValue(machine) || Set.copyOf(doubled.values()).size() < most;
+        return doubled.containsValue(machine)
+                || Set.copyOf(doubled.values()).size() < mostLateMachines(executors, machinesPerAttempt);
+    }
+
+    /** Rounded up from four tenths, so that by default a site of four helps one machine. */
+    static long mostLateMachines(ExecutorRegistry executors, int machinesPerAttempt) {
+        return (10L * executors.names().size() + 6L * machinesPerAttempt) / (10L * machinesPerAttempt);
     }
 
     /** How long the round's tasks have taken. Empty until one has ended. */
@@ -123,7 +124,6 @@ final class Speculation {
                     other.stop();
                     if (other.id < run.id) {
                         overtaken.add(other.machine.name());
-                        setAside.overtaken(other);
                         placement.avoidAsSlow(other.machine.name(), (long) AVOIDED_FACTOR * other.taskTicks);
                     }
                 }

@@ -1,5 +1,7 @@
 package io.quorate.engine.plan;
 
+import java.util.Collection;
+import java.util.function.Function;
 import static java.util.Comparator.comparingInt;
 
 import com.google.common.collect.HashMultiset;
@@ -65,6 +67,10 @@ final class TaskQueue {
 
     Locality locality() {
         return locality;
+    }
+
+    Collection<BatchQueue> queues() {
+        return queues.values();
     }
 
     /** In batches. */
@@ -180,20 +186,26 @@ final class TaskQueue {
      */
     Optional<BatchAttempt> start(MachineInfo machine, LongSupplier ids, Predicate<BatchQueue> hasItsShare) {
         List<BatchQueue> candidates = queues.values().stream()
-                .filter(queue ->
-                        mayStart(queue.round) && placement.accepts(queue.request, machine) && !hasItsShare.test(queue))
+                .filter(queue -> mayStart(queue.round) && !hasItsShare.test(queue))
+                .filter(queue -> placement.accepts(queue.request, machine, queue.holders().contains(machine)))
                 .sorted(comparingInt(this::urgency)
                         .thenComparingInt(queue -> runsOfScan(queue.round))
                         .thenComparingInt(queue -> -queue.round.round())
                         .thenComparingInt(queue -> queue.round.stripes().get(0)))
                 .toList();
+        return takeFirst(candidates, queue -> queue.take(machine, locality))
+                .or(() -> takeFirst(candidates, queue -> queue.takeOpen(machine)))
+                .map(batch -> start(batch, machine, ids));
+    }
+
+    private Optional<QueuedBatch> takeFirst(List<BatchQueue> candidates, Function<BatchQueue, Optional<QueuedBatch>> take) {
         for (BatchQueue queue : candidates) {
-            Optional<QueuedBatch> batch = queue.take(machine, locality);
+            Optional<QueuedBatch> batch = take.apply(queue);
             if (queue.size() == 0) {
                 queues.remove(new Key(queue.round, queue.request));
             }
             if (batch.isPresent()) {
-                return Optional.of(start(batch.get(), machine, ids));
+                return batch;
             }
         }
         return Optional.empty();
@@ -263,7 +275,7 @@ final class TaskQueue {
     /** Maps whose records are out of reach read their input. That takes longer, so they go first. */
     void untieFromUnfitMachines() {
         for (BatchQueue queue : queues.values()) {
-            queue.untie(holder -> setAside.isSlow(holder) || !placement.accepts(queue.request, holder))
+            queue.untie(holder -> !placement.accepts(queue.request, holder, true))
                     .forEach(batch -> batch.assignedTasks().forEach(queue.round::putBackFirst));
         }
         queues.values().removeIf(queue -> queue.size() == 0);

@@ -46,7 +46,10 @@ final class BatchRun implements TaskStreams {
     private final int slices;
     private final ReduceInput input;
 
-    /** Guards the fields below. No call that may wait for a disk is made with it. */
+    /** Keeps the reports in order. It comes before {@link #lock}. */
+    private final Object sending = new Object();
+
+    /** Guards the fields below. No call that may wait for a disk or the driver is made with it. */
     private final Object lock = new Object();
 
     private final List<TaskReport> unsent = new ArrayList<>();
@@ -91,8 +94,8 @@ final class BatchRun implements TaskStreams {
             Optional<AttemptOutcome> unreported = services.taskRunner().run(assignment, this::isStopped, this);
             synchronized (lock) {
                 unreported.ifPresent(outcome -> unsent.add(reportOf(outcome)));
-                sendReports();
             }
+            sendReports();
         } catch (IOException | InterruptedException | RuntimeException | OutOfMemoryError e) {
             services.taskFailed().set(true);
             LOG.warn("Run {} of job {} broke down", assignment.id(), batch.job().id(), e);
@@ -108,12 +111,14 @@ final class BatchRun implements TaskStreams {
     /** This is asked ten times a second, so no report waits for a long task. */
     private boolean isStopped() {
         input.sampleWait();
+        boolean goesOn = false;
+        try {
+            goesOn = sendReports() && !services.stoppedRuns().get().contains(assignment.id());
+        } catch (IOException e) {
+            LOG.warn("Run {} cannot report to the driver", assignment.id(), e);
+        }
         synchronized (lock) {
-            try {
-                stopped = !sendReports() || services.stoppedRuns().get().contains(assignment.id());
-            } catch (IOException e) {
-                LOG.warn("Run {} cannot report to the driver", assignment.id(), e);
-            }
+            stopped |= !goesOn;
             return stopped;
         }
     }
@@ -229,26 +234,41 @@ final class BatchRun implements TaskStreams {
         output = Optional.empty();
         synchronized (lock) {
             unsent.add(report);
-            boolean mayWait = ++endedTasks < batch.tasks().size()
-                    && report instanceof TaskReport.Computed
-                    && System.nanoTime() - sentNanos < REPORT_EVERY_NANOS;
-            return mayWait ? !stopped : sendReports();
+            if (++endedTasks < batch.tasks().size() && report instanceof TaskReport.Computed && mayPutReportOff()) {
+                return !stopped;
+            }
         }
+        return sendReports();
     }
 
-    /** Returns whether the run goes on. The caller has the lock. */
+    /** A takeover's maps are so quick that a wait for the driver would double their time. The watching thread reports them. */
+    private boolean mayPutReportOff() {
+        return batch.setAside().sources().containsKey(batch.tasks().get(endedTasks))
+                || System.nanoTime() - sentNanos < REPORT_EVERY_NANOS;
+    }
+
+    /** Returns whether the run goes on. */
     private boolean sendReports() throws IOException {
-        if (stopped || unsent.isEmpty()) {
-            return !stopped;
-        }
-        stopped = true;
-        try {
-            stopped = services.ask(new Messages.TasksEnded(job, assignment.id(), List.copyOf(unsent)))
-                    != JobStages.Next.RUN_NEXT_TASK;
-            return !stopped;
-        } finally {
-            unsent.clear();
-            sentNanos = System.nanoTime();
+        synchronized (sending) {
+            List<TaskReport> reports;
+            synchronized (lock) {
+                if (stopped || unsent.isEmpty()) {
+                    return !stopped;
+                }
+                reports = List.copyOf(unsent);
+                unsent.clear();
+            }
+            boolean goesOn = false;
+            try {
+                goesOn = services.ask(new Messages.TasksEnded(job, assignment.id(), reports))
+                        == JobStages.Next.RUN_NEXT_TASK;
+            } finally {
+                synchronized (lock) {
+                    stopped |= !goesOn;
+                    sentNanos = System.nanoTime();
+                }
+            }
+            return goesOn;
         }
     }
 }

@@ -358,7 +358,7 @@ class BadMachineTest {
     }
 
     @Test
-    void ofTheMachinesThatWereLateInTheScanOnlyTheAvoidedOneLosesItsRecords() {
+    void machinesThatWereLateInTheScanStillReadTheirRecordsThoughOneIsAvoided() {
         PaperSite site = startScan();
         IntStream.range(0, 70).forEach(any -> site.finishNext());
         MachineInfo latest = Iterables.getLast(overtake(site, 3));
@@ -367,7 +367,12 @@ class BadMachineTest {
         site.ask(site.mapsOf(3));
         site.finishAll();
 
-        assertThat(site.splitsRead).isNotEmpty().containsExactlyInAnyOrderElementsOf(scannedBy(site, latest));
+        assertThat(site.splitsRead).isEmpty();
+        assertThat(scannedBy(site, latest))
+                .isNotEmpty()
+                .allMatch(map -> site.reported.get(site.mapsOf(3).get(map)).equals(latest.name()));
+        site.ask(List.of(site.mapsOf(3).get(79) + 1, site.mapsOf(3).get(79) + 2));
+        assertThat(site.running).hasSize(2).noneMatch(run -> run.assignment.machine().equals(latest));
     }
 
     @Test
