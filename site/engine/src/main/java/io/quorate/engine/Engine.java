@@ -70,6 +70,7 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
                 settings.machinesPerSpeculation(),
                 settings.keeping(),
                 new SecureRandom().nextLong());
+        planner.feeds().copy(settings.copiesEarly());
         this.keptList = new KeptListFile(
                 work.keptList(), KeptListFile.contextOf(settings.machineSettings()), ForkJoinPool.commonPool());
         keptList.read().ifPresent(planner.kept()::restore);

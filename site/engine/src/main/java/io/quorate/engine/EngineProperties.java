@@ -2,6 +2,8 @@ package io.quorate.engine;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.quorate.engine.plan.Feeds;
+import com.google.common.base.Enums;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.quorate.engine.plan.MapOutputCache;
@@ -130,6 +132,14 @@ public record EngineProperties(
         Properties properties = new Properties();
         properties.putAll(spark);
         return positive(properties, "spark.quorate.machinesPerSpeculation", Planner.MACHINES_PER_SPECULATION);
+    }
+
+    Feeds.When copiesEarly() {
+        String name = spark.getOrDefault("spark.quorate.copiesEarly", "on_several_hosts");
+        return Enums.getIfPresent(Feeds.When.class, name.toUpperCase(Locale.ROOT))
+                .toJavaUtil()
+                .orElseThrow(() -> new IllegalArgumentException(
+                        "spark.quorate.copiesEarly must be on_several_hosts, always or never, not " + name));
     }
 
     public boolean isEmbedded() {

@@ -48,6 +48,9 @@ final class Copier {
     /** A holder that sends nothing for so long is left alone for as long, and then for twice as long each time. */
     private static final Duration PATIENCE = Duration.ofSeconds(3);
 
+    /** Among fewer, a machine's own outputs are not {@linkplain Output#isCopied copied} without its part, and so stay in its memory. */
+    private static final int FEWEST_HOLDERS_TO_COPY_OWN = 8;
+
     private static final int MOST_DOUBLINGS = 6;
 
     /** How far one feed has been copied from one holder. */
@@ -90,6 +93,9 @@ final class Copier {
         // Every machine starts with other holders.
         List<Holder> holders = new ArrayList<>(newPlan.holders());
         Collections.shuffle(holders);
+        if (holders.size() < FEWEST_HOLDERS_TO_COPY_OWN) {
+            holders.remove(sources.self);
+        }
         plan = new CopyPlan(holders, newPlan.feeds());
         List<Long> feeds = plan.feeds().stream().map(CopyPlan.Feed::id).toList();
         cursors.keySet().retainAll(Set.copyOf(feeds));

@@ -11,8 +11,21 @@ import java.util.Comparator;
  * @param serial tells the owner's outputs apart
  */
 public record OutputId(long owner, long serial) implements Serializable, Comparable<OutputId> {
+    private static final long ODD = 0x9E37_79B9_7F4A_7C15L;
+
     private static final Comparator<OutputId> ORDER =
             Comparator.comparingLong(OutputId::owner).thenComparingLong(OutputId::serial);
+
+    /** A record's own would give thousands of outputs one value. */
+    @Override
+    public int hashCode() {
+        return Long.hashCode((owner * ODD + serial) * ODD);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof OutputId id && owner == id.owner && serial == id.serial;
+    }
 
     @Override
     public int compareTo(OutputId other) {

@@ -22,7 +22,7 @@ final class Sources {
 
     private final Store store;
     private final Shares shares;
-    private final Holder self;
+    final Holder self;
     private final Gather.Limits limits;
     private final Optional<Function<Holder, Link>> network;
 

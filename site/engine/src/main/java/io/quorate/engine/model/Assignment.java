@@ -1,5 +1,8 @@
 package io.quorate.engine.model;
 
+import java.util.List;
+import com.google.common.hash.Hashing;
+import com.google.common.hash.Hasher;
 import io.quorate.exchange.OutputId;
 import java.io.Serializable;
 
@@ -21,6 +24,17 @@ public record Assignment(
     /** Negative for what is no task's output, such as set-aside records. */
     public static long runOf(OutputId output) {
         return output.serial() >> Integer.SIZE;
+    }
+
+    /** Names the outputs that a job makes in one round of these stripes, for early copies. It is not zero. */
+    public static long feedOf(long owner, int round, List<Integer> stripes) {
+        Hasher hasher = Hashing.murmur3_128().newHasher().putLong(owner).putInt(round);
+        stripes.forEach(hasher::putInt);
+        return hasher.hash().asLong() | 1;
+    }
+
+    public long feed() {
+        return feedOf(owner, taskBatch.round(), taskBatch.stripes());
     }
 
     public OutputId outputOf(int task) {

@@ -1,5 +1,9 @@
 package io.quorate.engine.plan;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.ListMultimap;
+import java.util.Collection;
 import com.google.common.collect.Multiset;
 import java.util.function.Supplier;
 import com.google.common.collect.LinkedHashMultimap;
@@ -13,7 +17,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * The batches of one round that were asked for alike, and wait for a core. A core gets the first that is tied to its machine, or else the
+ * The batches of one round that were asked for alike, and wait for a core. A core gets the first that is tied to its machine or has its home there, or else the
  * first whose input lies on its host, or else the first that {@link Locality} lets it read from afar.
  */
 final class BatchQueue {
@@ -34,6 +38,9 @@ final class BatchQueue {
     /** Those of the tied ones that are open, by the hosts of their input. */
     private final SetMultimap<String, QueuedBatch> open = LinkedHashMultimap.create();
 
+    /** The reduces that have a home. They are not among the free ones. */
+    private final ListMultimap<MachineInfo, QueuedBatch> atHome = MultimapBuilder.linkedHashKeys().arrayListValues().build();
+
     BatchQueue(RoundState round, TaskRequest request) {
         this.round = round;
         this.request = request;
@@ -44,6 +51,8 @@ final class BatchQueue {
         if (batch.holder.isPresent()) {
             tied.put(batch.holder.get(), batch);
             openingsOf(batch).forEach(host -> open.put(host, batch));
+        } else if (batch.home.isPresent()) {
+            atHome.put(batch.home.get().machine(), batch);
         } else {
             free.add(batch);
             batch.hosts.forEach(host -> byHost.put(host, batch));
@@ -55,12 +64,12 @@ final class BatchQueue {
     }
 
     int size() {
-        return free.size() + tied.size();
+        return free.size() + tied.size() + atHome.size();
     }
 
     /** Those that may run anywhere, and have no better place than any other. */
     boolean isPlaceless() {
-        return tied.isEmpty() && byHost.isEmpty();
+        return tied.isEmpty() && byHost.isEmpty() && atHome.isEmpty();
     }
 
     /** The machines that batches are tied to. */
@@ -81,12 +90,13 @@ final class BatchQueue {
     }
 
     boolean hasUntied() {
-        return !free.isEmpty();
+        return !free.isEmpty() || !atHome.isEmpty();
     }
 
     Optional<QueuedBatch> take(MachineInfo machine, Locality locality) {
         return take(() -> tied.get(machine).stream()
                 .findFirst()
+                .or(() -> atHome.get(machine).stream().findFirst())
                 .or(() -> byHost.get(machine.host()).stream().findFirst())
                 .or(() -> free.stream()
                         .limit(MOST_LOOKED_AT)
@@ -101,6 +111,19 @@ final class BatchQueue {
                 .or(() -> open.get(ANY_HOST).stream().findFirst()));
     }
 
+    /** Each as often as it has a reduce here. */
+    Multiset<MachineInfo> homes() {
+        return atHome.keys();
+    }
+
+    QueuedBatch lastAt(MachineInfo home) {
+        return Iterables.getLast(atHome.get(home));
+    }
+
+    Optional<QueuedBatch> steal(Supplier<Optional<MachineInfo>> victim) {
+        return take(() -> victim.get().map(this::lastAt));
+    }
+
     private Optional<QueuedBatch> take(Supplier<Optional<QueuedBatch>> choice) {
         Optional<QueuedBatch> next;
         do {
@@ -112,6 +135,7 @@ final class BatchQueue {
 
     void remove(QueuedBatch batch) {
         free.remove(batch);
+        batch.home.ifPresent(home -> atHome.remove(home.machine(), batch));
         batch.hosts.forEach(host -> byHost.remove(host, batch));
         batch.holder.ifPresent(holder -> tied.remove(holder, batch));
         openingsOf(batch).forEach(host -> open.remove(host, batch));
@@ -128,7 +152,7 @@ final class BatchQueue {
     }
 
     List<QueuedBatch> all() {
-        return Stream.concat(free.stream(), tied.values().stream()).toList();
+        return Stream.of(free, tied.values(), atHome.values()).flatMap(Collection::stream).toList();
     }
 
     /**

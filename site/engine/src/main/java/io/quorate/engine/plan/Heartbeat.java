@@ -48,6 +48,7 @@ public record Heartbeat(
      * @param probe whether it should run a probe now
      * @param restart whether it should end, so that the cluster starts another
      * @param obsolescence grows whenever outputs may have become obsolete, so that it should ask which
+     * @param copyPlan grows whenever its plan for early copies may have changed
      * @param siteHasWork whether any machine may soon get a task, so that none should warm up
      * @param stoppedRuns its runs that should give up their running task
      */
@@ -57,6 +58,7 @@ public record Heartbeat(
             boolean probe,
             boolean restart,
             int obsolescence,
+            int copyPlan,
             boolean siteHasWork,
             List<Long> stoppedRuns)
             implements Serializable {}

@@ -96,6 +96,7 @@ public final class JobStages {
             Priority priority,
             Collection<Integer> suspects,
             ExecutorRegistry executors,
+            Feeds feeds,
             PlannerEffects effects,
             int machinesPerSpeculation) {
         this.job = reuse.job();
@@ -112,7 +113,7 @@ public final class JobStages {
 
         this.setAside = new SetAsideTable(reuse, placement);
         this.deferred = new DeferredMaps(rounds, setAside, layout.maps());
-        this.queue = new TaskQueue(executors, batching, placement, reporter, reuse, setAside, deferred);
+        this.queue = new TaskQueue(executors, feeds, batching, placement, reporter, reuse, setAside, deferred);
         this.lateHolders = new LateHolders(executors, queue, batching, machinesPerSpeculation);
         this.remakes = new Remakes(rounds, queue, executors, runs.values());
         this.newSpeculation =

@@ -58,6 +58,7 @@ public final class Planner {
     private final Optional<ExecutorDemand> demand;
     private final int machinesPerSpeculation;
     private final MapOutputCache kept;
+    private final Feeds feeds;
     private final long firstOwner;
     private final SlotSupply slots;
     private final SlowHolders slowHolders;
@@ -95,6 +96,7 @@ public final class Planner {
             long firstOwner) {
         this.firstOwner = firstOwner;
         this.kept = new MapOutputCache(keeping, executors);
+        this.feeds = new Feeds(executors, kept);
         this.machinesPerSpeculation = machinesPerSpeculation;
         this.demand = demand;
         this.slots = new SlotSupply(demand.isPresent());
@@ -120,6 +122,7 @@ public final class Planner {
                     Priority.of(request.getPriority()),
                     suspects,
                     executors,
+                    feeds,
                     effects,
                     machinesPerSpeculation);
         });
@@ -133,7 +136,10 @@ public final class Planner {
         jobs.put(
                 id,
                 new JobStages(
-                        none, Priority.of(request.getPriority()), List.of(), executors, own, machinesPerSpeculation));
+                        none, Priority.of(request.getPriority()), List.of(), executors, feeds, own, machinesPerSpeculation));
+        if (request.getKeepNothing()) {
+            feeds.exclude(none.owner());
+        }
         preparations.put(id, new PreparationJob(request, files, jobs.get(id), kept, own.events()));
         return preparations.get(id);
     }
@@ -163,7 +169,10 @@ public final class Planner {
     }
 
     public void close(JobHandle job) {
-        preparations.remove(job.id());
+        if (preparations.remove(job.id()) != null) {
+            // It may have been too short for a tick.
+            feeds.review(jobs.values(), sweeps.generation());
+        }
         JobStages closed = jobs.remove(job.id());
         if (closed.isPaused()) {
             jobs.values().forEach(JobStages::roomWasMade);
@@ -178,6 +187,10 @@ public final class Planner {
 
     public Preemption preemption() {
         return preemption;
+    }
+
+    public Feeds feeds() {
+        return feeds;
     }
 
     public MapOutputCache kept() {
@@ -362,6 +375,7 @@ public final class Planner {
                 !due.probes().isEmpty(),
                 !due.restarts().isEmpty(),
                 sweeps.generation(),
+                feeds.generation(),
                 hasWork(),
                 jobs.values().stream()
                         .flatMap(job -> job.heardFrom(machine, beat.waits()).stream())
@@ -528,6 +542,7 @@ public final class Planner {
         jobs.values().forEach(JobStages::tick);
         slots.tick(jobs.values().stream().anyMatch(job -> !job.runs().isEmpty()));
         sweeps.tick(jobs.values());
+        feeds.review(jobs.values(), sweeps.generation());
         boolean contended = hashing
                 || jobs.values().stream()
                         .anyMatch(job -> !job.job().preparing() && !job.isPaused() && job.isUnderWay());

@@ -24,6 +24,9 @@ final class QueuedBatch {
     /** Whether its holder is late: see {@link LateHolders}. */
     boolean isOpen;
 
+    /** Where a reduce finds early copies of its input: see {@link Stealing}. */
+    Optional<Feeds.Home> home = Optional.empty();
+
     final long queuedAtTick;
 
     QueuedBatch(

@@ -2,6 +2,8 @@ package io.quorate.engine.plan;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
@@ -76,6 +78,9 @@ final class RoundState {
     private final SortedMap<Integer, Output> outputs = new TreeMap<>();
 
     private final SetMultimap<MachineInfo, Integer> tasksByHolder = LinkedHashMultimap.create();
+
+    /** Of the outputs. */
+    private final Multiset<Long> owners = HashMultiset.create();
 
     /** Those that are gone, with outputs of this round. */
     private final Set<MachineInfo> lostHolders = new LinkedHashSet<>();
@@ -272,6 +277,14 @@ final class RoundState {
         return outputs.values();
     }
 
+    int outputsOf(long owner) {
+        return owners.count(owner);
+    }
+
+    boolean hasOutputsOf(long owner) {
+        return owners.contains(owner);
+    }
+
     boolean hasOutputsAt(MachineInfo holder) {
         return tasksByHolder.containsKey(holder);
     }
@@ -296,6 +309,7 @@ final class RoundState {
         outputs.put(task, output);
         begin(task);
         tasksByHolder.put(output.holder(), task);
+        owners.add(output.place().id().owner());
         fingerprints.add(output.fingerprints(), 1);
     }
 
@@ -310,6 +324,7 @@ final class RoundState {
         if (old != null) {
             fingerprints.add(old.fingerprints(), -1);
             tasksByHolder.remove(old.holder(), task);
+            owners.remove(old.place().id().owner());
             if (!hasOutputsAt(old.holder())) {
                 lostHolders.remove(old.holder());
             }

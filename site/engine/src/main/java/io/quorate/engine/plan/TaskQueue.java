@@ -1,5 +1,8 @@
 package io.quorate.engine.plan;
 
+import com.google.common.collect.Lists;
+import io.quorate.protocol.model.StageGraph;
+import java.util.function.IntFunction;
 import java.util.Collection;
 import java.util.function.Function;
 import static java.util.Comparator.comparingInt;
@@ -38,6 +41,8 @@ final class TaskQueue {
     private final Batching batching;
     private final Placement placement;
     private final Locality locality;
+    private final Feeds feeds;
+    private final Stealing stealing;
     private final AttemptReporter reporter;
     private final Reuse reuse;
     private final SetAsideTable setAside;
@@ -48,6 +53,7 @@ final class TaskQueue {
 
     TaskQueue(
             ExecutorRegistry executors,
+            Feeds feeds,
             Batching batching,
             Placement placement,
             AttemptReporter reporter,
@@ -59,6 +65,8 @@ final class TaskQueue {
         this.batching = batching;
         this.placement = placement;
         this.locality = new Locality(executors, placement);
+        this.feeds = feeds;
+        this.stealing = new Stealing(placement, locality);
         this.reporter = reporter;
         this.reuse = reuse;
         this.setAside = setAside;
@@ -124,7 +132,7 @@ final class TaskQueue {
                 });
         untied.asMap().forEach((request, tasks) -> {
             if (round.round() > 0) {
-                tasks.forEach(task -> add(round, request, List.of(task), List.of(), Optional.empty()));
+                addReduces(round, request, tasks);
             } else {
                 // A batch has only the hosts that its maps have in common, which could be just a suspected one.
                 Map<Boolean, List<Integer>> byRisk = tasks.stream()
@@ -161,8 +169,22 @@ final class TaskQueue {
             List<Integer> tasks,
             List<String> hosts,
             Optional<MachineInfo> holder) {
-        queues.computeIfAbsent(new Key(round, request), key -> new BatchQueue(round, request))
-                .add(new QueuedBatch(round, request, tasks, hosts, holder, locality.ticks()));
+        add(new QueuedBatch(round, request, tasks, hosts, holder, locality.ticks()));
+    }
+
+    private void add(QueuedBatch batch) {
+        queues.computeIfAbsent(new Key(batch.round, batch.request), key -> new BatchQueue(batch.round, batch.request))
+                .add(batch);
+    }
+
+    private void addReduces(RoundState round, TaskRequest request, Collection<Integer> tasks) {
+        IntFunction<Optional<Feeds.Home>> homes = feeds.homesFor(rounds.before(round), round.stripes().get(0));
+        StageGraph layout = reporter.job().layout();
+        for (int task : tasks) {
+            QueuedBatch batch = new QueuedBatch(round, request, List.of(task), List.of(), Optional.empty(), locality.ticks());
+            batch.home = homes.apply(layout.indexOf(task));
+            add(batch);
+        }
     }
 
     private long inputFingerprint(RoundState round, int task) {
@@ -195,6 +217,7 @@ final class TaskQueue {
                 .toList();
         return takeFirst(candidates, queue -> queue.take(machine, locality))
                 .or(() -> takeFirst(candidates, queue -> queue.takeOpen(machine)))
+                .or(() -> takeFirst(Lists.reverse(candidates), queue -> queue.steal(() -> stealing.victim(queue, candidates))))
                 .map(batch -> start(batch, machine, ids));
     }
 
@@ -219,6 +242,7 @@ final class TaskQueue {
             run.inputFingerprint = inputFingerprint(run.round, run.tasks.element());
         }
         locality.started(run);
+        stealing.started(machine);
         run.round.begin(run.tasks.element());
         runsByRound.add(run.round);
         return run;

@@ -185,6 +185,7 @@ final class BatchRun implements TaskStreams {
             OutputWriter writer = openOutput();
             try {
                 writer.commit();
+                services.exchange().offer(assignment.feed(), assignment.outputOf(batch.tasks().get(endedTasks)));
             } catch (IOException e) {
                 outputRefused(e);
                 return false;

@@ -109,6 +109,13 @@ final class DriverEndpoint extends SparkListener implements DriverPlugin {
                     .map(Object.class::cast)
                     .orElseGet(Messages.Refused::new);
         }
+        if (message instanceof Messages.CopyPlanWanted wanted) {
+            return planner.feeds().planOf(wanted.executor());
+        }
+        if (message instanceof Messages.Copied copied) {
+            planner.feeds().copied(copied.executor(), copied.outputs());
+            return true;
+        }
         if (message instanceof Messages.OutputsFound found) {
             planner.kept().found(found.machine(), found.outputs());
             return true;

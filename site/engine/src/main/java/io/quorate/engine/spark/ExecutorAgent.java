@@ -59,6 +59,7 @@ final class ExecutorAgent implements ExecutorPlugin {
             TaskRunner taskRunner,
             ScratchDisk scratch,
             Exchange exchange,
+            EarlyCopying copying,
             Cache<Long, Messages.Holders> holdersBySnapshot,
             ExecutorService threads,
             AtomicBoolean taskFailed,
@@ -168,6 +169,7 @@ final class ExecutorAgent implements ExecutorPlugin {
                 taskRunner,
                 new ScratchDisk(scratch),
                 exchange,
+                new EarlyCopying(),
                 CacheBuilder.newBuilder()
                         .concurrencyLevel(1)
                         .maximumSize(MOST_SNAPSHOTS)
@@ -191,6 +193,7 @@ final class ExecutorAgent implements ExecutorPlugin {
                 siteHasWork = reply.siteHasWork();
                 services.stoppedRuns().set(reply.stoppedRuns());
                 sweeper.heard(reply.obsolescence());
+                services.copying().heard(reply.copyPlan(), reply.driverStatus(), services);
                 if (reply.probe()) {
                     threads.execute(() -> probes.add(welcome.keyProbe().before(() -> probe(services, ownFolders))));
                 }

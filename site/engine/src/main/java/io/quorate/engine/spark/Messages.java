@@ -47,6 +47,12 @@ final class Messages {
     /** Answered with the executor's {@link Share} of the snapshot, or with {@link Refused}. */
     record ShareWanted(long snapshot, String executor) implements Serializable {}
 
+    /** Answered with the executor's {@link io.quorate.exchange.CopyPlan}. */
+    record CopyPlanWanted(String executor) implements Serializable {}
+
+    /** @param outputs by feed, of how many the executor has an early copy */
+    record Copied(String executor, Map<Long, Integer> outputs) implements Serializable {}
+
     /** Answered with {@link JobStages.Next}. */
     record TasksEnded(int job, long run, List<TaskReport> reports) implements Serializable {}
 

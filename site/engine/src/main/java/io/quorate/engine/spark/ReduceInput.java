@@ -98,9 +98,10 @@ final class ReduceInput {
     }
 
     synchronized void close() {
-        closed = true;
-        if (pull != null) {
+        if (pull != null && !closed) {
             pull.close();
+            services.copying().reduceEnded(assignment.taskBatch().job(), pull.taken());
         }
+        closed = true;
     }
 }
