@@ -31,7 +31,7 @@ final class MachineExchange implements Exchange {
     /** A core sends or receives gigabytes a second. */
     private static final int THREADS_FOR_A_LOOP = 2;
 
-    private final Store store;
+    final Store store;
     private final Keeper keeper;
     private final Shares shares;
     private final Spiller spiller;

@@ -97,7 +97,7 @@ final class ExchangeBenchmark {
                 what, bytes / nanos, (double) cpu().minus(cpuBefore).toNanos() / bytes);
     }
 
-    private static Duration cpu() {
+    static Duration cpu() {
         return ProcessHandle.current().info().totalCpuDuration().orElseThrow();
     }
 }

@@ -152,8 +152,12 @@ final class Site implements AutoCloseable {
     }
 
     Holding holding(Holder holder, Collection<Written> outputs) {
+        return holding(holder, shareOf(outputs));
+    }
+
+    Holding holding(Holder holder, Share share) {
         long selection = selections.incrementAndGet();
-        shares.put(selection, shareOf(outputs));
+        shares.put(selection, share);
         return new Holding(holder, selection, shares.get(selection));
     }
 
