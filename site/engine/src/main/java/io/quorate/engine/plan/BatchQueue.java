@@ -1,8 +1,7 @@
 package io.quorate.engine.plan;
 
-import com.google.common.collect.Multiset;
-import java.util.function.Supplier;
 import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import io.quorate.engine.model.MachineInfo;
 import java.util.LinkedHashSet;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**

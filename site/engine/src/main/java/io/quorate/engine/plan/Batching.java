@@ -1,13 +1,11 @@
 package io.quorate.engine.plan;
 
-import java.util.LinkedHashMap;
-import java.util.stream.Collectors;
-import com.google.common.collect.Lists;
 import static com.google.common.math.IntMath.divide;
 import static java.math.RoundingMode.CEILING;
 import static java.util.Comparator.comparingInt;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.primitives.Ints;
 import io.quorate.protocol.wire.Specification;
@@ -15,10 +13,12 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 
 /**
  * Cuts one job's maps into batches. Every batch costs messages, so there should be few. But a batch runs on

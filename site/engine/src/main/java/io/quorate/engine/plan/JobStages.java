@@ -115,8 +115,7 @@ public final class JobStages {
         this.queue = new TaskQueue(executors, batching, placement, reporter, reuse, setAside, deferred);
         this.lateHolders = new LateHolders(executors, queue, batching, machinesPerSpeculation);
         this.remakes = new Remakes(rounds, queue, executors, runs.values());
-        this.newSpeculation =
-                round -> new Speculation(round, executors, placement, machinesPerSpeculation, overtaken);
+        this.newSpeculation = round -> new Speculation(round, executors, placement, machinesPerSpeculation, overtaken);
         suspects.forEach(isolatedRetries::suspect);
     }
 

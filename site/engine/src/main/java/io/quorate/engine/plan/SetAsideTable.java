@@ -1,16 +1,13 @@
 package io.quorate.engine.plan;
 
-import io.quorate.engine.model.MachineInfo;
 import io.quorate.engine.model.SetAsideOrders;
 import io.quorate.engine.model.SetAsideRange;
 import io.quorate.protocol.model.Stripes;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.IntStream;
 
 /**

@@ -1,7 +1,5 @@
 package io.quorate.engine.plan;
 
-import java.util.Collection;
-import java.util.function.Function;
 import static java.util.Comparator.comparingInt;
 
 import com.google.common.collect.HashMultiset;
@@ -10,6 +8,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import io.quorate.engine.model.MachineInfo;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -187,7 +187,8 @@ final class TaskQueue {
     Optional<BatchAttempt> start(MachineInfo machine, LongSupplier ids, Predicate<BatchQueue> hasItsShare) {
         List<BatchQueue> candidates = queues.values().stream()
                 .filter(queue -> mayStart(queue.round) && !hasItsShare.test(queue))
-                .filter(queue -> placement.accepts(queue.request, machine, queue.holders().contains(machine)))
+                .filter(queue -> placement.accepts(
+                        queue.request, machine, queue.holders().contains(machine)))
                 .sorted(comparingInt(this::urgency)
                         .thenComparingInt(queue -> runsOfScan(queue.round))
                         .thenComparingInt(queue -> -queue.round.round())
@@ -198,7 +199,8 @@ final class TaskQueue {
                 .map(batch -> start(batch, machine, ids));
     }
 
-    private Optional<QueuedBatch> takeFirst(List<BatchQueue> candidates, Function<BatchQueue, Optional<QueuedBatch>> take) {
+    private Optional<QueuedBatch> takeFirst(
+            List<BatchQueue> candidates, Function<BatchQueue, Optional<QueuedBatch>> take) {
         for (BatchQueue queue : candidates) {
             Optional<QueuedBatch> batch = take.apply(queue);
             if (queue.size() == 0) {

@@ -372,7 +372,9 @@ class BadMachineTest {
                 .isNotEmpty()
                 .allMatch(map -> site.reported.get(site.mapsOf(3).get(map)).equals(latest.name()));
         site.ask(List.of(site.mapsOf(3).get(79) + 1, site.mapsOf(3).get(79) + 2));
-        assertThat(site.running).hasSize(2).noneMatch(run -> run.assignment.machine().equals(latest));
+        assertThat(site.running)
+                .hasSize(2)
+                .noneMatch(run -> run.assignment.machine().equals(latest));
     }
 
     @Test
