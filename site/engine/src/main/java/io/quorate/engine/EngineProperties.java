@@ -2,10 +2,10 @@ package io.quorate.engine;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.quorate.engine.plan.Feeds;
 import com.google.common.base.Enums;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
+import io.quorate.engine.plan.Feeds;
 import io.quorate.engine.plan.MapOutputCache;
 import io.quorate.engine.plan.Planner;
 import io.quorate.engine.task.KeyProbe;

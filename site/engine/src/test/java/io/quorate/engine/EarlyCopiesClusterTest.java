@@ -39,7 +39,9 @@ class EarlyCopiesClusterTest {
         List<Long> bytes = new ArrayList<>();
         Rig.eventually(() -> {
             for (Path log : rig.files("stderr")) {
-                line.matcher(Files.readString(log)).results().forEach(found -> bytes.add(Long.parseLong(found.group(1))));
+                line.matcher(Files.readString(log))
+                        .results()
+                        .forEach(found -> bytes.add(Long.parseLong(found.group(1))));
             }
             return !bytes.isEmpty();
         });
@@ -69,7 +71,14 @@ class EarlyCopiesClusterTest {
     void aMapThatRunsAgainAndAnExecutorThatDiesLeaveTheResultRight() throws Exception {
         Night night = preparedAndCopied("faulty");
         Night.Run job = night.open(opening -> {}).finish().ask(List.of(0, 1, 2), true);
-        job.ask(job.tasksOf(0).subList(job.numbers.layout().maps(), job.tasksOf(0).size()), true).finish().end(false);
+        job.ask(
+                        job.tasksOf(0)
+                                .subList(
+                                        job.numbers.layout().maps(),
+                                        job.tasksOf(0).size()),
+                        true)
+                .finish()
+                .end(false);
         assertThat(copiedBytes(job)).isPositive();
 
         cluster.executorOf("a1").destroyForcibly();

@@ -37,8 +37,13 @@ record Catalogue(OutputFile file, List<Entry> entries) {
                 file,
                 file.members.stream()
                         .filter(output -> output.label != null)
-                        .map(output ->
-                                new Entry(output.id, output.disk.member(), output.task, output.bytes, output.segments, output.label))
+                        .map(output -> new Entry(
+                                output.id,
+                                output.disk.member(),
+                                output.task,
+                                output.bytes,
+                                output.segments,
+                                output.label))
                         .toList());
     }
 

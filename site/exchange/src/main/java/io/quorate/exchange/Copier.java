@@ -1,8 +1,8 @@
 package io.quorate.exchange;
 
-import java.io.InterruptedIOException;
 import io.quorate.kernel.Frame;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -69,7 +69,8 @@ final class Copier {
     private final Store store;
     private final Sources sources;
     private final ThreadPoolExecutor threads;
-    private final ScheduledExecutorService clock = Executors.newSingleThreadScheduledExecutor(Monitors.daemons("copy-clock"));
+    private final ScheduledExecutorService clock =
+            Executors.newSingleThreadScheduledExecutor(Monitors.daemons("copy-clock"));
     private final ThreadLocal<EarlyCopy.Builder> builders;
     private final Set<Visit> visits = ConcurrentHashMap.newKeySet();
 

@@ -117,7 +117,8 @@ final class CopyReader {
         }
         int wanted = (int) Math.min(Math.max(length, WINDOW_BYTES), window.remaining() + end - position);
         window = window.capacity() < wanted + Integer.BYTES
-                ? ByteBuffer.allocate(Math.max(wanted, WINDOW_BYTES) + Integer.BYTES).put(window)
+                ? ByteBuffer.allocate(Math.max(wanted, WINDOW_BYTES) + Integer.BYTES)
+                        .put(window)
                 : window.compact();
         int start = window.position();
         int count = wanted - start;

@@ -1,13 +1,13 @@
 package io.quorate.exchange;
 
+import com.google.common.primitives.Ints;
+import io.quorate.kernel.Frame;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
-import io.quorate.kernel.Frame;
-import com.google.common.primitives.Ints;
 
 /**
  * What a few outputs of one holder have in some partitions, in this machine's memory. Immutable. Each place is one block:

@@ -2,11 +2,10 @@ package io.quorate.exchange;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.quorate.exchange.Pull.Wait;
-import io.quorate.exchange.Pull.Losses;
-import io.quorate.exchange.Pull.Incomplete;
-import java.util.BitSet;
 import com.google.common.primitives.Ints;
+import io.quorate.exchange.Pull.Incomplete;
+import io.quorate.exchange.Pull.Losses;
+import io.quorate.exchange.Pull.Wait;
 import io.quorate.kernel.Frame;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -14,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
@@ -73,7 +73,8 @@ final class Gather {
         }
 
         Request request(int mostBytes, int aheadBytes) {
-            return new Request(holding.selection(), holding.fingerprint(), position, endPlace, mostBytes, aheadBytes, skipped);
+            return new Request(
+                    holding.selection(), holding.fingerprint(), position, endPlace, mostBytes, aheadBytes, skipped);
         }
     }
 
@@ -123,7 +124,8 @@ final class Gather {
     }
 
     /** @param share is asked again for as long as it fails */
-    synchronized void addLocal(Holding holding, BitSet skipped, Supplier<CompletableFuture<Optional<Shares.Known>>> share) {
+    synchronized void addLocal(
+            Holding holding, BitSet skipped, Supplier<CompletableFuture<Optional<Shares.Known>>> share) {
         Source source = new Source(holding, skipped, null, Places.first(firstPartition));
         sources.add(source);
         source.asking = true;
@@ -241,7 +243,8 @@ final class Gather {
         segments += source.hasReplied ? 0 : arrival.segments;
         source.hasReplied = true;
         boolean isLocal = source.link == null;
-        taken = taken.plus(new Pull.Taken(0, isLocal ? arrival.size() : 0, isLocal ? 0 : arrival.size(), arrival.diskBytes));
+        taken = taken.plus(
+                new Pull.Taken(0, isLocal ? arrival.size() : 0, isLocal ? 0 : arrival.size(), arrival.diskBytes));
         source.position = arrival.next;
         boolean due = arrival.place() <= place;
         arrival.hasSlot = hasSlot && due;

@@ -173,7 +173,8 @@ final class Keeper {
         ListMultimap<Integer, List<Output>> bySize =
                 MultimapBuilder.treeKeys().arrayListValues().build();
         store.files().forEach((file, members) -> {
-            boolean kept = members.stream().allMatch(output -> output.kind == Kind.KEPT && output.label != null && !output.isCopied());
+            boolean kept = members.stream()
+                    .allMatch(output -> output.kind == Kind.KEPT && output.label != null && !output.isCopied());
             boolean small = file.bytes < (file.index.entries() - 1) * LARGE_BLOCK_BYTES
                     && members.size() <= OutputFile.MOST_MEMBERS / FILES_IN_A_MERGE;
             if (kept && small && !members.isEmpty()) {

@@ -27,7 +27,7 @@ final class Listing {
 
     private final int[] partitions;
     private final int[] segments;
-    private final Map<EarlyCopy, Match> matches = new IdentityHashMap<>();
+    private final IdentityHashMap<EarlyCopy, Match> matches = new IdentityHashMap<>();
 
     private Listing(Share share, int[] partitions, int[] segments) {
         this.share = share;
@@ -82,6 +82,9 @@ final class Listing {
                     indexes[member] < 0 ? -1 : share.task(indexes[member]);
         }
         return new Match(
-                copy, IntStream.of(indexes).filter(index -> index >= 0).toArray(), tasks, Arrays.equals(tasks, copy.tasks));
+                copy,
+                IntStream.of(indexes).filter(index -> index >= 0).toArray(),
+                tasks,
+                Arrays.equals(tasks, copy.tasks));
     }
 }

@@ -1,9 +1,5 @@
 package io.quorate.exchange;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
-import java.util.function.Consumer;
-import com.google.common.collect.MapMaker;
 import com.google.protobuf.ByteString;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.nio.NioEventLoopGroup;
@@ -19,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -82,7 +79,12 @@ final class MachineExchange implements Exchange {
             server = null;
             holder = new Holder("localhost", 0);
         }
-        sources = new Sources(store, shares, holder, limits, settings.network().map(network -> other -> new Link(other, network, loops)));
+        sources = new Sources(
+                store,
+                shares,
+                holder,
+                limits,
+                settings.network().map(network -> other -> new Link(other, network, loops)));
         copier = new Copier(store, sources);
         spiller = new Spiller(store, keeper, disks, spareMemoryBytes);
     }

@@ -1,8 +1,8 @@
 package io.quorate.exchange;
 
-import java.util.concurrent.atomic.AtomicLong;
 import com.google.protobuf.ByteString;
 import java.lang.invoke.VarHandle;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** A committed output. Only the {@link Store} changes it, under its lock. Readers take no lock. */
 final class Output {

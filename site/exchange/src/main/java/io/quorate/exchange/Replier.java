@@ -1,11 +1,11 @@
 package io.quorate.exchange;
 
-import java.util.Optional;
-import java.util.BitSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,7 +60,8 @@ final class Replier {
         // A lot is counted by the reduces that read its copy.
         Optional<SegmentCounts> counts = share.isLot ? Optional.empty() : share.counts();
         int first = Places.partition(request.from().place());
-        out.putLong(counts.map(all -> all.between(first, Places.partition(request.endPlace()))).orElse(-1L));
+        out.putLong(counts.map(all -> all.between(first, Places.partition(request.endPlace())))
+                .orElse(-1L));
         out.putInt(diskBytes);
         return ByteBuffer.wrap(out.array(), 0, length);
     }
@@ -82,7 +83,9 @@ final class Replier {
                 next = Math.min(next, cells.nextPlace());
             }
             // Earlier replies had these outputs' cells, but not where they go on.
-            for (index = skipped.nextClearBit(0); index < Math.min(first, share.size()) && next > place + 1; index = skipped.nextClearBit(index + 1)) {
+            for (index = skipped.nextClearBit(0);
+                    index < Math.min(first, share.size()) && next > place + 1;
+                    index = skipped.nextClearBit(index + 1)) {
                 if (!copy(share, cells, 0, false)) {
                     return false;
                 }

@@ -2,8 +2,8 @@ package io.quorate.exchange;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import java.util.BitSet;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 
 /**
  * Asks for a share's next bytes.
@@ -12,7 +12,9 @@ import java.nio.ByteBuffer;
  * @param aheadBytes its limit if it goes on into later places, since the pull must hold those until their turn
  * @param skipped the outputs that are not wanted, by their indexes in the share
  */
-record Request(long selection, long fingerprint, Position from, int endPlace, int mostBytes, int aheadBytes, BitSet skipped) implements Question {
+record Request(
+        long selection, long fingerprint, Position from, int endPlace, int mostBytes, int aheadBytes, BitSet skipped)
+        implements Question {
     /** If it skips nothing. */
     static final int BYTES = 1 + 2 * Long.BYTES + Position.BYTES + 3 * Integer.BYTES;
 
@@ -54,6 +56,13 @@ record Request(long selection, long fingerprint, Position from, int endPlace, in
 
     /** From its second byte on. */
     static Request readFrom(ByteBuffer in) {
-        return new Request(in.getLong(), in.getLong(), Position.readFrom(in), in.getInt(), in.getInt(), in.getInt(), BitSet.valueOf(in));
+        return new Request(
+                in.getLong(),
+                in.getLong(),
+                Position.readFrom(in),
+                in.getInt(),
+                in.getInt(),
+                in.getInt(),
+                BitSet.valueOf(in));
     }
 }

@@ -194,9 +194,8 @@ final class Server {
             }
             if (connection.channel.isActive()) {
                 long start = System.nanoTime();
-                ByteBuffer reply = share == null
-                        ? Reply.Status.LATER.alone()
-                        : shares.answer(question, share, repliers::get);
+                ByteBuffer reply =
+                        share == null ? Reply.Status.LATER.alone() : shares.answer(question, share, repliers::get);
                 ByteBuf message = connection.seal(asked.number(), reply);
                 store.meters.servingNanos.add(System.nanoTime() - start);
                 store.meters.servedBytes.add(reply.limit());

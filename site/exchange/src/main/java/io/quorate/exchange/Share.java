@@ -2,11 +2,11 @@ package io.quorate.exchange;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import java.nio.ByteBuffer;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.io.Serializable;
+import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -38,9 +38,10 @@ public final class Share implements Serializable {
     }
 
     private Share(SortedMap<OutputId, Integer> sorted) {
-        this(sorted.keySet().stream().mapToLong(OutputId::owner).toArray(),
-        sorted.keySet().stream().mapToLong(OutputId::serial).toArray(),
-        sorted.values().stream().mapToInt(Integer::intValue).toArray());
+        this(
+                sorted.keySet().stream().mapToLong(OutputId::owner).toArray(),
+                sorted.keySet().stream().mapToLong(OutputId::serial).toArray(),
+                sorted.values().stream().mapToInt(Integer::intValue).toArray());
     }
 
     private Share(long[] owners, long[] serials, int[] tasks) {

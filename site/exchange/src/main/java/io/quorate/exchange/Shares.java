@@ -1,16 +1,14 @@
 package io.quorate.exchange;
 
-import com.google.common.collect.Lists;
-import java.util.stream.IntStream;
-import java.util.function.Supplier;
-import java.util.List;
-import java.nio.ByteBuffer;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +16,8 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -75,7 +75,8 @@ final class Shares {
         /** Empty if an output has never been here. */
         Optional<SegmentCounts> counts() {
             if (counts.isEmpty()) {
-                List<Output> all = IntStream.range(0, size()).mapToObj(this::output).toList();
+                List<Output> all =
+                        IntStream.range(0, size()).mapToObj(this::output).toList();
                 try {
                     if (!all.contains(null)) {
                         counts = Optional.of(new SegmentCounts(Lists.transform(all, output -> output.segments)));

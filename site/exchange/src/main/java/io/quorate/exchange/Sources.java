@@ -97,8 +97,8 @@ final class Sources {
         CompletableFuture<T> answer = new CompletableFuture<>();
         if (holder.equals(self)) {
             shares.find(question)
-                    .whenComplete((share, failure) -> answer.complete(
-                            reader.apply(shares.answer(question, failure == null ? share : Optional.empty(), () -> new Replier(store)))));
+                    .whenComplete((share, failure) -> answer.complete(reader.apply(shares.answer(
+                            question, failure == null ? share : Optional.empty(), () -> new Replier(store)))));
         } else {
             Link link = linkTo(holder);
             Link.Call call = link.ask(question, reply -> answer.complete(reader.apply(reply)));

@@ -2,8 +2,6 @@ package io.quorate.exchange;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import java.util.function.Function;
-import java.util.function.Consumer;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
@@ -20,6 +18,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -118,7 +118,9 @@ final class Store {
         while (!closed && !copies.areWithinLimits() && copies.dropSpent()) {
             changed();
         }
-        return !closed && copies.areWithinLimits() && arena.usedBytes() < arena.limitBytes() - residents.batchBytes() / 4;
+        return !closed
+                && copies.areWithinLimits()
+                && arena.usedBytes() < arena.limitBytes() - residents.batchBytes() / 4;
     }
 
     /** For an early copy. It never waits for a disk. */
@@ -213,8 +215,12 @@ final class Store {
         fileNumbers.accumulateAndGet(file.number, Math::max);
         boolean repeats = entries.stream().anyMatch(entry -> outputs.containsKey(entry.id()));
         for (Catalogue.Entry entry : entries) {
-            Output output =
-                    new Output(entry.id(), entry.task(), entry.bytes(), entry.segments(), file.setAside ? Kind.SET_ASIDE : Kind.KEPT);
+            Output output = new Output(
+                    entry.id(),
+                    entry.task(),
+                    entry.bytes(),
+                    entry.segments(),
+                    file.setAside ? Kind.SET_ASIDE : Kind.KEPT);
             if (outputs.putIfAbsent(output.id, output) == null) {
                 lodge(output, new Body.OnDisk(file, entry.member()));
                 output.label = entry.label();
@@ -231,7 +237,9 @@ final class Store {
     synchronized List<Output> awaitBatch() {
         while (!closed) {
             boolean wanted = residents.isShort();
-            if (wanted && (residents.releaseCopy() || (!residents.heapIsShort() && copies.giveWayTo(residents.nextToLeave())))) {
+            if (wanted
+                    && (residents.releaseCopy()
+                            || (!residents.heapIsShort() && copies.giveWayTo(residents.nextToLeave())))) {
                 changed();
                 continue;
             }

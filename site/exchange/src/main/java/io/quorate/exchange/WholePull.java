@@ -129,7 +129,8 @@ final class WholePull implements Pull {
         Gather rest = sources.gather(first, end);
         for (Holding holding : holdings) {
             BitSet covered = new BitSet();
-            Optional<Listing> listing = Optional.ofNullable(listings.get(holding)).flatMap(CompletableFuture::join);
+            Optional<Listing> listing =
+                    Optional.ofNullable(listings.get(holding)).flatMap(CompletableFuture::join);
             listing.ifPresent(known -> byHolder.get(holding.holder())
                     .forEach(copy -> cover(covered, known.match(copy.getValue()), copy.getKey())));
             if (listing.filter(known -> covered.cardinality() == known.share.size())

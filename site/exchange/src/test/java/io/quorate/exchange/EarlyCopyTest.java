@@ -138,7 +138,8 @@ class EarlyCopyTest {
         assertThat(holder.usage().servedRequests()).isEqualTo(requests + 1);
 
         // The third map has run again, and its first attempt is still in the copy.
-        outputs.set(2, new Written(new OutputId(2, 2), 2, 1, Written.even(2, 4, 900).pieces()).to(holder, Kind.LIVE));
+        outputs.set(
+                2, new Written(new OutputId(2, 2), 2, 1, Written.even(2, 4, 900).pieces()).to(holder, Kind.LIVE));
         Pull.Taken taken = pull(reader, site.holding(holder.holder(), outputs), outputs, 0);
         assertThat(taken.copyBytes()).isEqualTo(9_000);
         assertThat(taken.remoteBytes()).isBetween(900L, 1000L);
@@ -149,7 +150,8 @@ class EarlyCopyTest {
         Exchange holder = site.start("holder");
         Exchange reader = site.start("reader");
         reader.copyEarly(new CopyPlan(
-                List.of(holder.holder()), List.of(new CopyPlan.Feed(FEED, feed(FEED, 1, 3).partitions(), true))));
+                List.of(holder.holder()),
+                List.of(new CopyPlan.Feed(FEED, feed(FEED, 1, 3).partitions(), true))));
         for (int task = 0; task < 2; task++) {
             offer(holder, FEED, task, 1, 1000);
             int offered = task + 1;
@@ -242,7 +244,9 @@ class EarlyCopyTest {
         Exchange reader = site.start("reader");
         reader.copyEarly(new CopyPlan(List.of(holder.holder()), List.of(feed(FEED, 0, 4))));
         Site.await(() -> reader.copied().get(FEED) == 6);
-        assertThat(pull(reader, site.holding(holder.holder(), outputs), outputs, 0).copyBytes()).isEqualTo(6 * 250_000);
+        assertThat(pull(reader, site.holding(holder.holder(), outputs), outputs, 0)
+                        .copyBytes())
+                .isEqualTo(6 * 250_000);
 
         // It is not asked again, as if it were slow.
         reader.copyEarly(new CopyPlan(List.of(), List.of(feed(FEED, 0, 4))));

@@ -36,7 +36,8 @@ final class SiteBenchmark {
 
     public static void main(String[] arguments) throws Exception {
         try (Site site = new Site(Path.of(arguments[0]))) {
-            SiteBenchmark benchmark = new SiteBenchmark(site, Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]));
+            SiteBenchmark benchmark =
+                    new SiteBenchmark(site, Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]));
             for (long feed = 1; feed <= 3; feed++) {
                 benchmark.run(site, feed);
             }
@@ -86,7 +87,8 @@ final class SiteBenchmark {
             }
             machines.get(machine)
                     .copyEarly(new CopyPlan(
-                            Lists.transform(machines, Exchange::holder), List.of(new CopyPlan.Feed(feed, home, false))));
+                            Lists.transform(machines, Exchange::holder),
+                            List.of(new CopyPlan.Feed(feed, home, false))));
         }
         Site.await(() -> machines.stream().allMatch(each -> each.copied().get(feed) == machines.size() * outputs));
     }
@@ -108,6 +110,7 @@ final class SiteBenchmark {
         step.run();
         System.out.printf(
                 "%-20s %6d ns of a core for each cell%n",
-                what, ExchangeBenchmark.cpu().minus(before).toNanos() / ((long) machines.size() * outputs * partitions));
+                what,
+                ExchangeBenchmark.cpu().minus(before).toNanos() / ((long) machines.size() * outputs * partitions));
     }
 }

@@ -1,10 +1,10 @@
 package io.quorate.engine.model;
 
-import java.util.List;
-import com.google.common.hash.Hashing;
 import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import io.quorate.exchange.OutputId;
 import java.io.Serializable;
+import java.util.List;
 
 /**
  * What the driver gives a free core: the tasks that one run is to compute.

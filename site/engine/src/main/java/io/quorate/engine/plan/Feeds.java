@@ -36,6 +36,11 @@ public final class Feeds {
     /** The latest so many are copied. A machine asks every holder about each. */
     private static final int MOST_FEEDS = 256;
 
+    /** Less is pulled in no time, and asking for it early would only add requests. */
+    private static final long LEAST_BYTES_FOR_A_MACHINE = 4 << 20;
+
+    private static final int SAMPLED_OUTPUTS = 64;
+
     /** Homes stay while no more than one core in so many has come or gone, since the copies of earlier preparations lie there. */
     private static final int CORES_FOR_A_CHANGE = 8;
 
@@ -100,7 +105,8 @@ public final class Feeds {
         for (JobStages job : jobs) {
             long owner = job.reuse().owner();
             for (RoundState round : job.reuse().rounds().all()) {
-                if (round.hasOutputsOf(owner) && round.round() < job.job().layout().lastRound()) {
+                if (round.hasOutputsOf(owner)
+                        && round.round() < job.job().layout().lastRound()) {
                     long id = Assignment.feedOf(owner, round.round(), round.stripes());
                     open.add(id);
                     if (round.pendingCount() > 0) {
@@ -108,8 +114,9 @@ public final class Feeds {
                     }
                     boolean isWorthIt = job.job().preparing()
                             ? !unwanted.contains(owner) && !job.job().onlyCutsStripes()
-                            : round.isMostlyWanted() && (when == When.ALWAYS || (growing.contains(id) && candidates.contains(id)));
-                    if (isWorthIt && !feeds.containsKey(id) && isUseful()) {
+                            : round.isMostlyWanted()
+                                    && (when == When.ALWAYS || (growing.contains(id) && candidates.contains(id)));
+                    if (isWorthIt && !feeds.containsKey(id) && isUseful(job, round)) {
                         add(id, job, round);
                     }
                 }
@@ -117,7 +124,8 @@ public final class Feeds {
         }
         candidates = growing;
         unwanted.removeIf(owner -> jobs.stream().noneMatch(job -> job.reuse().owner() == owner));
-        if (feeds.entrySet().removeIf(feed -> !open.contains(feed.getKey()) && !isKept(feed.getValue(), outputsGeneration))) {
+        if (feeds.entrySet()
+                .removeIf(feed -> !open.contains(feed.getKey()) && !isKept(feed.getValue(), outputsGeneration))) {
             generation++;
         }
         feeds.forEach((id, feed) -> {
@@ -132,13 +140,25 @@ public final class Feeds {
         holders = now;
     }
 
-    private boolean isUseful() {
-        return when != When.NEVER
-                && executors.acceptableToAll().stream()
-                                .map(when == When.ALWAYS ? MachineInfo::executor : MachineInfo::host)
-                                .distinct()
-                                .count()
-                        > 1;
+    private boolean isUseful(JobStages job, RoundState round) {
+        return switch (when) {
+            case NEVER -> false;
+            case ALWAYS -> executors.acceptableToAll().size() > 1;
+            case ON_SEVERAL_HOSTS -> expectedBytes(job, round) >= LEAST_BYTES_FOR_A_MACHINE * executors.size()
+                    && executors.acceptableToAll().stream().map(MachineInfo::host).distinct().count() > 1;
+        };
+    }
+
+    private static double expectedBytes(JobStages job, RoundState round) {
+        return job.job().stripes().layout().size(round.round())
+                * round.outputs().stream()
+                        .filter(RoundState.Output::canBeReported)
+                        .limit(SAMPLED_OUTPUTS)
+                        .mapToLong(output -> output.toReport().stream()
+                                .mapToLong(attempt -> attempt.getResult().getOutputBytes())
+                                .sum())
+                        .average()
+                        .orElse(0);
     }
 
     private boolean isKept(Feed feed, int outputsGeneration) {
@@ -168,7 +188,14 @@ public final class Feeds {
     private void reseat() {
         List<MachineInfo> machines = executors.acceptableToAll();
         List<MachineInfo> fresh = new ArrayList<>();
-        for (int core = 0, most = machines.stream().mapToInt(MachineInfo::cores).max().orElseThrow(); core < most; core++) {
+        for (int core = 0,
+                        most =
+                                machines.stream()
+                                        .mapToInt(MachineInfo::cores)
+                                        .max()
+                                        .orElseThrow();
+                core < most;
+                core++) {
             for (MachineInfo machine : machines) {
                 if (core < machine.cores()) {
                     fresh.add(machine);
@@ -176,12 +203,14 @@ public final class Feeds {
             }
         }
         Set<MachineInfo> seated = new HashSet<>(seats);
-        Deque<MachineInfo> newcomers =
-                fresh.stream().filter(machine -> !seated.contains(machine)).collect(Collectors.toCollection(ArrayDeque::new));
+        Deque<MachineInfo> newcomers = fresh.stream()
+                .filter(machine -> !seated.contains(machine))
+                .collect(Collectors.toCollection(ArrayDeque::new));
         List<MachineInfo> mended = seats.stream()
                 .map(seat -> executors.isAlive(seat) || newcomers.isEmpty() ? seat : newcomers.remove())
                 .toList();
-        long changes = newcomers.size() + mended.stream().filter(seat -> !executors.isAlive(seat)).count();
+        long changes = newcomers.size()
+                + mended.stream().filter(seat -> !executors.isAlive(seat)).count();
         seats = feeds.isEmpty() || changes * CORES_FOR_A_CHANGE > fresh.size() ? List.copyOf(fresh) : mended;
     }
 
@@ -193,14 +222,19 @@ public final class Feeds {
                         holders.contains(machine.holder()) ? holders : List.of(),
                         feeds.entrySet().stream()
                                 .map(feed -> new CopyPlan.Feed(
-                                        feed.getKey(), feed.getValue().homes.partitionsOf(machine), feed.getValue().grows))
+                                        feed.getKey(),
+                                        feed.getValue().homes.partitionsOf(machine),
+                                        feed.getValue().grows))
                                 .toList()))
                 .orElse(CopyPlan.NONE);
     }
 
     /** @param outputs by feed, of how many the executor has a copy */
     public void copied(String executor, Map<Long, Integer> outputs) {
-        executors.find(executor).ifPresent(machine -> feeds.forEach((id, feed) -> feed.copied.put(machine, outputs.getOrDefault(id, 0))));
+        executors
+                .find(executor)
+                .ifPresent(
+                        machine -> feeds.forEach((id, feed) -> feed.copied.put(machine, outputs.getOrDefault(id, 0))));
     }
 
     /**
@@ -215,7 +249,11 @@ public final class Feeds {
         List<Feed> sources = feeds.entrySet().stream()
                 .filter(feed -> input.hasOutputsOf(feed.getValue().owner))
                 .filter(feed -> feed.getValue().homes.shape.stripes().contains(stripe))
-                .filter(feed -> feed.getKey() == Assignment.feedOf(feed.getValue().owner, input.round(), feed.getValue().homes.shape.stripes()))
+                .filter(feed -> feed.getKey()
+                        == Assignment.feedOf(
+                                feed.getValue().owner,
+                                input.round(),
+                                feed.getValue().homes.shape.stripes()))
                 .map(Map.Entry::getValue)
                 .sorted(Comparator.comparingInt(feed -> -input.outputsOf(feed.owner)))
                 .toList();
@@ -226,7 +264,8 @@ public final class Feeds {
                         machine,
                         sources.stream()
                                         .filter(feed -> feed.homes.of(partition).equals(Optional.of(machine)))
-                                        .mapToDouble(feed -> Math.min(feed.copied.getOrDefault(machine, 0), input.outputsOf(feed.owner)))
+                                        .mapToDouble(feed -> Math.min(
+                                                feed.copied.getOrDefault(machine, 0), input.outputsOf(feed.owner)))
                                         .sum()
                                 / input.outputs().size()))
                 .filter(home -> home.share() > 0);

@@ -136,7 +136,13 @@ public final class Planner {
         jobs.put(
                 id,
                 new JobStages(
-                        none, Priority.of(request.getPriority()), List.of(), executors, feeds, own, machinesPerSpeculation));
+                        none,
+                        Priority.of(request.getPriority()),
+                        List.of(),
+                        executors,
+                        feeds,
+                        own,
+                        machinesPerSpeculation));
         if (request.getKeepNothing()) {
             feeds.exclude(none.owner());
         }

@@ -47,7 +47,9 @@ final class Stealing {
     }
 
     private boolean mayLose(QueuedBatch batch, MachineInfo home, int backlog) {
-        return backlog > Math.round(WAVES_WORTH_A_PULL * batch.home.orElseThrow().share() * home.cores())
+        return backlog
+                        > Math.round(
+                                WAVES_WORTH_A_PULL * batch.home.orElseThrow().share() * home.cores())
                 || clock.ticks() - Math.max(batch.queuedAtTick, lastStarts.getOrDefault(home, 0L)) >= PATIENCE_TICKS
                 || !placement.accepts(batch.request, home);
     }

@@ -185,7 +185,10 @@ final class BatchRun implements TaskStreams {
             OutputWriter writer = openOutput();
             try {
                 writer.commit();
-                services.exchange().offer(assignment.feed(), assignment.outputOf(batch.tasks().get(endedTasks)));
+                services.exchange()
+                        .offer(
+                                assignment.feed(),
+                                assignment.outputOf(batch.tasks().get(endedTasks)));
             } catch (IOException e) {
                 outputRefused(e);
                 return false;

@@ -69,7 +69,8 @@ final class EarlyCopying {
         tallies.merge(
                 job.serial(),
                 new Tally(job.id(), 1, taken),
-                (sum, one) -> new Tally(sum.job(), sum.reduces() + 1, sum.taken().plus(taken)));
+                (sum, one) ->
+                        new Tally(sum.job(), sum.reduces() + 1, sum.taken().plus(taken)));
     }
 
     private static void log(Tally tally, Usage usage) {

@@ -2,10 +2,10 @@ package io.quorate.engine.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.quorate.engine.model.ProbeResult;
 import com.google.common.collect.Iterables;
 import io.quorate.engine.model.Assignment;
 import io.quorate.engine.model.MachineInfo;
+import io.quorate.engine.model.ProbeResult;
 import io.quorate.exchange.CopyPlan;
 import io.quorate.protocol.wire.Specification;
 import java.util.BitSet;
@@ -19,7 +19,9 @@ class HomesTest {
     private static final int PARTITIONS = 12;
 
     private final PaperSite site = new PaperSite(
-            4, 1, Specification.newBuilder().setMaps(MAPS).addPartitions(PARTITIONS).setStripes(3));
+            4,
+            1,
+            Specification.newBuilder().setMaps(MAPS).addPartitions(PARTITIONS).setStripes(3));
 
     @Test
     void everyCoreGetsAsManyPartitionsAndAMachineOneRangeInEachStripe() {
@@ -49,9 +51,12 @@ class HomesTest {
         site.ask(site.mapsOf(0, 2));
         site.finishNext();
         review();
-        assertThat(planOf(site.machines.get(0)).feeds()).as("within its first tick").isEmpty();
+        assertThat(planOf(site.machines.get(0)).feeds())
+                .as("within its first tick")
+                .isEmpty();
         review();
-        CopyPlan.Feed feed = Iterables.getOnlyElement(planOf(site.machines.get(0)).feeds());
+        CopyPlan.Feed feed =
+                Iterables.getOnlyElement(planOf(site.machines.get(0)).feeds());
         assertThat(feed.grows()).isTrue();
         assertThat(feed.id()).isEqualTo(site.runs.get(0).feed());
         site.finishAll();
@@ -69,11 +74,18 @@ class HomesTest {
     }
 
     private List<Boolean> reducesAtHome() {
-        return site.runs.stream().filter(run -> run.taskBatch().round() == 1).map(this::isAtHome).toList();
+        return site.runs.stream()
+                .filter(run -> run.taskBatch().round() == 1)
+                .map(this::isAtHome)
+                .toList();
     }
 
     private boolean isAtHome(Assignment run) {
-        return planOf(run.machine()).feeds().get(0).partitions().get(run.taskBatch().tasks().get(0) - MAPS);
+        return planOf(run.machine())
+                .feeds()
+                .get(0)
+                .partitions()
+                .get(run.taskBatch().tasks().get(0) - MAPS);
     }
 
     @Test
@@ -94,7 +106,10 @@ class HomesTest {
         site.occupy(site.machines.get(0));
         askForReduces();
         site.finishAll();
-        assertThat(reducesAtHome()).hasSize(2 * PARTITIONS - 2).startsWith(true, true, true).endsWith(false, false, false, false);
+        assertThat(reducesAtHome())
+                .hasSize(2 * PARTITIONS - 2)
+                .startsWith(true, true, true)
+                .endsWith(false, false, false, false);
 
         for (int tick = 0; tick < 4; tick++) {
             site.tick();
@@ -109,7 +124,10 @@ class HomesTest {
             site.lose(machine);
         }
         site.planner.heartbeat(new Heartbeat(
-                new MachineInfo("e9", "m9", "m0", 1), true, false, List.of(new ProbeResult(ProbeResult.Finding.PASSED, ""))));
+                new MachineInfo("e9", "m9", "m0", 1),
+                true,
+                false,
+                List.of(new ProbeResult(ProbeResult.Finding.PASSED, ""))));
         site.ask(site.mapsOf(0));
         site.finishNext();
         review();
