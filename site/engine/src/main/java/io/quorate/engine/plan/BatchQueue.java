@@ -1,15 +1,13 @@
 package io.quorate.engine.plan;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.MultimapBuilder;
-import com.google.common.collect.ListMultimap;
-import java.util.Collection;
-import com.google.common.collect.Multiset;
-import java.util.function.Supplier;
 import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import io.quorate.engine.model.MachineInfo;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -41,7 +39,8 @@ final class BatchQueue {
     private final SetMultimap<String, QueuedBatch> open = LinkedHashMultimap.create();
 
     /** The reduces that have a home. They are not among the free ones. */
-    private final ListMultimap<MachineInfo, QueuedBatch> atHome = MultimapBuilder.linkedHashKeys().arrayListValues().build();
+    private final ListMultimap<MachineInfo, QueuedBatch> atHome =
+            MultimapBuilder.linkedHashKeys().arrayListValues().build();
 
     BatchQueue(RoundState round, TaskRequest request) {
         this.round = round;
@@ -154,7 +153,9 @@ final class BatchQueue {
     }
 
     List<QueuedBatch> all() {
-        return Stream.of(free, tied.values(), atHome.values()).flatMap(Collection::stream).toList();
+        return Stream.of(free, tied.values(), atHome.values())
+                .flatMap(Collection::stream)
+                .toList();
     }
 
     /**

@@ -144,8 +144,13 @@ public final class Feeds {
         return switch (when) {
             case NEVER -> false;
             case ALWAYS -> executors.acceptableToAll().size() > 1;
-            case ON_SEVERAL_HOSTS -> expectedBytes(job, round) >= LEAST_BYTES_FOR_A_MACHINE * executors.size()
-                    && executors.acceptableToAll().stream().map(MachineInfo::host).distinct().count() > 1;
+            case ON_SEVERAL_HOSTS ->
+                expectedBytes(job, round) >= LEAST_BYTES_FOR_A_MACHINE * executors.size()
+                        && executors.acceptableToAll().stream()
+                                        .map(MachineInfo::host)
+                                        .distinct()
+                                        .count()
+                                > 1;
         };
     }
 
@@ -229,7 +234,7 @@ public final class Feeds {
                 .orElse(CopyPlan.NONE);
     }
 
-    /** @param outputs by feed, of how many the executor has a copy */
+    /** Notes for each feed of how many outputs the executor has a copy. */
     public void copied(String executor, Map<Long, Integer> outputs) {
         executors
                 .find(executor)

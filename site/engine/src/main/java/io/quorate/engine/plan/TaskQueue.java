@@ -1,18 +1,15 @@
 package io.quorate.engine.plan;
 
-import com.google.common.collect.Lists;
-import io.quorate.protocol.model.StageGraph;
-import java.util.function.IntFunction;
-import java.util.Collection;
-import java.util.function.Function;
 import static java.util.Comparator.comparingInt;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import io.quorate.engine.model.MachineInfo;
+import io.quorate.protocol.model.StageGraph;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,6 +19,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -180,10 +178,12 @@ final class TaskQueue {
     }
 
     private void addReduces(RoundState round, TaskRequest request, Collection<Integer> tasks) {
-        IntFunction<Optional<Feeds.Home>> homes = feeds.homesFor(rounds.before(round), round.stripes().get(0));
+        IntFunction<Optional<Feeds.Home>> homes =
+                feeds.homesFor(rounds.before(round), round.stripes().get(0));
         StageGraph layout = reporter.job().layout();
         for (int task : tasks) {
-            QueuedBatch batch = new QueuedBatch(round, request, List.of(task), List.of(), Optional.empty(), locality.ticks());
+            QueuedBatch batch =
+                    new QueuedBatch(round, request, List.of(task), List.of(), Optional.empty(), locality.ticks());
             batch.home = homes.apply(layout.indexOf(task));
             add(batch);
         }
@@ -220,7 +220,8 @@ final class TaskQueue {
                 .toList();
         return takeFirst(candidates, queue -> queue.take(machine, locality))
                 .or(() -> takeFirst(candidates, queue -> queue.takeOpen(machine)))
-                .or(() -> takeFirst(Lists.reverse(candidates), queue -> queue.steal(() -> stealing.victim(queue, candidates))))
+                .or(() -> takeFirst(
+                        Lists.reverse(candidates), queue -> queue.steal(() -> stealing.victim(queue, candidates))))
                 .map(batch -> start(batch, machine, ids));
     }
 

@@ -170,7 +170,9 @@ final class PaperSite {
                 .setTask(run.task())
                 .setMachineBytes(
                         ByteString.copyFromUtf8(run.assignment.machine().name()))
-                .setResult(TaskResult.newBuilder().setOutputBytes(1 << 20).setDigest(ByteString.copyFrom(new byte[Digests.BYTES])))
+                .setResult(TaskResult.newBuilder()
+                        .setOutputBytes(1 << 20)
+                        .setDigest(ByteString.copyFrom(new byte[Digests.BYTES])))
                 .build();
     }
 
