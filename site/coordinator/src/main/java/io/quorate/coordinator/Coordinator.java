@@ -1,5 +1,6 @@
 package io.quorate.coordinator;
 
+import java.util.concurrent.CompletableFuture;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.grpc.Server;
 import io.grpc.ServerBuilder;
@@ -116,6 +117,9 @@ final class Coordinator implements CoreShell {
                 site.engine(),
                 event -> {
                     attempts.note(event);
+                    if (event instanceof Event.FromEngine from && from.event().hasMachineTimes()) {
+                        return CompletableFuture.completedFuture(null);
+                    }
                     return fileHost.relay(event);
                 },
                 metrics);

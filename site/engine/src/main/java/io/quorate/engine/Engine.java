@@ -208,6 +208,11 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
     }
 
     @Override
+    public synchronized void report(EngineEvent event) {
+        send(event);
+    }
+
+    @Override
     public void runStarted(Assignment assignment) {
         if (settings.isEmbedded()) {
             markers.mark(assignment);

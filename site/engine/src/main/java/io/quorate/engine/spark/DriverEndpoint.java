@@ -1,5 +1,6 @@
 package io.quorate.engine.spark;
 
+import io.quorate.engine.time.TimeRelay;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.quorate.engine.EngineProperties;
@@ -31,11 +32,14 @@ final class DriverEndpoint extends SparkListener implements DriverPlugin {
     private final EngineProperties settings;
     private final SparkDriver.Owner owner;
     private final DynamicAllocation allocation;
+    private final TimeRelay times;
 
     DriverEndpoint(EngineProperties settings, SparkDriver.Owner owner) {
         this.settings = settings;
         this.owner = owner;
         this.allocation = new DynamicAllocation(settings);
+        this.times = new TimeRelay(
+                () -> executors.values().stream().mapToInt(Messages.Welcome::cores).sum(), owner::report);
     }
 
     SilentExecutors silent() {
@@ -75,6 +79,7 @@ final class DriverEndpoint extends SparkListener implements DriverPlugin {
         LOG.info("Executor {} is gone: {}", removed.executorId(), removed.reason());
         executors.remove(removed.executorId());
         silent.remove(removed.executorId());
+        times.executorRemoved(removed.executorId());
         if (allocation.isRelease(removed)) {
             owner.tell(planner -> planner.executorReleased(removed.executorId()));
         } else {
@@ -83,7 +88,11 @@ final class DriverEndpoint extends SparkListener implements DriverPlugin {
     }
 
     @Override
-    public Object receive(Object message) {
+    public Object receive(Object timed) {
+        Object message = times.unwrap(timed);
+        if (message == null) {
+            return null;
+        }
         return owner.decide(planner -> answer(planner, message)).orElseGet(Messages.Refused::new);
     }
 

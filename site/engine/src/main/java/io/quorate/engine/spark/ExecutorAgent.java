@@ -2,6 +2,10 @@ package io.quorate.engine.spark;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.quorate.engine.model.HashingStep;
+import io.quorate.engine.model.HashingResult;
+import io.quorate.engine.time.Timed;
+import io.quorate.engine.time.RunClock;
 import com.google.common.base.Splitter;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -78,9 +82,24 @@ final class ExecutorAgent implements ExecutorPlugin {
             }
         }
 
+        /** Spark returns the result, so no other message follows that could take the reading along. */
+        HashingResult hash(String root, HashingStep step) {
+            try (RunClock unused = taskRunner.clock().start(root, step)) {
+                return taskRunner.hash(step);
+            } finally {
+                try {
+                    if (taskRunner.clock().attachTo(null, machine) instanceof Timed reading) {
+                        driver.send(reading);
+                    }
+                } catch (IOException e) {
+                    LOG.debug("The driver has not heard how long a step took", e);
+                }
+            }
+        }
+
         Object ask(Object message) throws IOException {
             try {
-                return driver.ask(message);
+                return driver.ask(taskRunner.clock().attachTo(message, machine));
             } catch (Exception e) {
                 throw new IOException("the driver did not answer", e);
             }

@@ -1,5 +1,6 @@
 package io.quorate.engine.spark;
 
+import org.apache.spark.TaskContext;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -285,7 +286,8 @@ final class HashingJob {
     /** It has either the step, or its broadcast. */
     private record Task(int position, HashingStep step, Broadcast<HashingStep> sent) implements Serializable {
         Done perform() {
-            return new Done(position, ExecutorAgent.services().taskRunner().hash(step != null ? step : sent.value()));
+            String root = TaskContext.get().getLocalProperty(SparkDriver.HASHED_ROOT);
+            return new Done(position, ExecutorAgent.services().hash(root, step != null ? step : sent.value()));
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.quorate.engine.spark;
 
+import io.quorate.protocol.wire.EngineEvent;
 import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.quorate.engine.EngineProperties;
@@ -41,6 +42,9 @@ public final class SparkDriver {
     /** Spark never forgets a pool, so surveys take turns at these. Two in one pool are served oldest first. */
     private static final int POOLS = 32;
 
+    /** Spark hands such a property of a thread to the tasks that it submits. */
+    static final String HASHED_ROOT = "quorate.hashedRoot";
+
     /** In the name of a stage of slots. */
     private static final int MOST_JOBS_NAMED = 3;
 
@@ -60,6 +64,9 @@ public final class SparkDriver {
         }
 
         void runStarted(Assignment assignment);
+
+        /** Tells the coordinator what the planner need not know. */
+        void report(EngineEvent event);
     }
 
     private final EngineProperties settings;
@@ -239,6 +246,7 @@ public final class SparkDriver {
         String pool = "hashing-" + Math.floorMod(surveys.incrementAndGet(), POOLS);
         threads.execute(() -> {
             label("dataset " + root, "Hashing the files under " + root, pool);
+            spark.setLocalProperty(HASHED_ROOT, root);
             work.run();
         });
     }

@@ -84,7 +84,7 @@ final class CheckedDataset implements Closeable {
                     length,
                     Optional.of(chunksRead).filter(any -> file == hashedFile));
         }
-        progress.returnToJob();
+        progress.returnToJob(length);
     }
 
     byte[] readChunk(int file, long positionBytes) throws IOException {

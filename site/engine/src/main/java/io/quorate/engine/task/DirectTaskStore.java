@@ -2,6 +2,7 @@ package io.quorate.engine.task;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.quorate.engine.time.RunClock;
 import com.google.protobuf.ByteString;
 import io.quorate.engine.task.MachineSettings.Compression;
 import io.quorate.kernel.InputFiles;
@@ -139,7 +140,7 @@ final class DirectTaskStore implements TaskStore, Closeable {
         return new SampleExchange() {
             @Override
             public Optional<byte[]> await(String sample) throws IOException {
-                progress.waitForSite();
+                progress.waitFor(RunClock.Call.DRIVER);
                 Optional<byte[]> bounds = samples.await(sample);
                 progress.returnToJob();
                 return bounds;

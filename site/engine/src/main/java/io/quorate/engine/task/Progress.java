@@ -1,5 +1,6 @@
 package io.quorate.engine.task;
 
+import io.quorate.engine.time.RunClock;
 import io.quorate.kernel.Watcher;
 import java.util.List;
 import java.util.Optional;
@@ -22,12 +23,24 @@ final class Progress implements Watcher {
     /** Their sum when the watching thread last asked. */
     private int seenSteps;
 
+    /** Empty for work that is not measured. */
+    private volatile Optional<RunClock> clock = Optional.empty();
+
+    RunClock measuredBy(RunClock started) {
+        clock = Optional.of(started);
+        return started;
+    }
+
+    Optional<RunClock> clock() {
+        return clock;
+    }
+
     void start(int nextTask) {
         stepCounts.clear();
         task = nextTask;
         spilledBytes = 0;
         explanation = Optional.empty();
-        waitingForSite = false;
+        returnToJob();
         tick();
     }
 
@@ -73,6 +86,16 @@ final class Progress implements Watcher {
 
     /** A task that is stuck between this and {@link #returnToJob} is held up by the site, not by the job. */
     void waitForSite() {
+        waitFor(RunClock.Call.STORE);
+    }
+
+    void waitFor(RunClock.Call call) {
+        waitForExchange();
+        clock.ifPresent(own -> own.calls(call));
+    }
+
+    /** Reads no clock, since the exchange times its own waits. */
+    void waitForExchange() {
         // An interrupt that the job left would close the site's files. One that cancels is still heard, by the tick.
         Thread.interrupted();
         tick();
@@ -81,6 +104,15 @@ final class Progress implements Watcher {
 
     void returnToJob() {
         waitingForSite = false;
+        clock.ifPresent(RunClock::returned);
+    }
+
+    /** The same, with so much of the task's input. */
+    void returnToJob(long readBytes) {
+        returnToJob();
+        if (clock.isPresent()) {
+            clock.get().read(readBytes);
+        }
     }
 
     boolean isWaitingForSite() {
@@ -103,5 +135,6 @@ final class Progress implements Watcher {
 
     void cancel() {
         cancelled = true;
+        clock.ifPresent(RunClock::close);
     }
 }

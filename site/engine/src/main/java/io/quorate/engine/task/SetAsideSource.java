@@ -28,6 +28,7 @@ final class SetAsideSource implements FrameSource {
             for (; !stripes.isEmpty(); stripes.remove()) {
                 Frame piece = records.next(stripes.element());
                 if (piece != null) {
+                    progress.returnToJob(piece.length());
                     return piece;
                 }
             }

@@ -1,5 +1,6 @@
 package io.quorate.engine.task;
 
+import io.quorate.engine.time.RunClock;
 import io.quorate.engine.model.AttemptOutcome;
 import io.quorate.engine.model.MachineInfo;
 import io.quorate.engine.model.TaskBatch;
@@ -56,7 +57,8 @@ record TaskLoop(
     void run() throws IOException {
         for (int task : taskBatch.tasks()) {
             AttemptOutcome outcome = compute(task);
-            progress.waitForSite();
+            progress.waitFor(RunClock.Call.DRIVER);
+            progress.clock().ifPresent(clock -> clock.taskEnded(outcome instanceof AttemptOutcome.Failed));
             boolean goesOn = outcome instanceof AttemptOutcome.Computed computed
                     ? streams.computed(computed)
                     : streams.failed(outcome);
@@ -86,14 +88,14 @@ record TaskLoop(
 
     /** Waiting for the exchange is no hang of the job's. */
     private Frame read() throws IOException {
-        progress.waitForSite();
+        progress.waitForExchange();
         Frame piece = streams.read();
-        progress.returnToJob();
+        progress.returnToJob(piece == null ? 0 : piece.length());
         return piece;
     }
 
     private void write(Frame piece) throws IOException {
-        progress.waitForSite();
+        progress.waitForExchange();
         streams.write(piece);
         progress.returnToJob();
     }

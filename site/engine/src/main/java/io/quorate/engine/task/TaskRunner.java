@@ -1,5 +1,7 @@
 package io.quorate.engine.task;
 
+import io.quorate.engine.time.MachineClock;
+import io.quorate.engine.time.RunClock;
 import io.quorate.engine.TaskHooks;
 import io.quorate.engine.model.Assignment;
 import io.quorate.engine.model.AttemptOutcome;
@@ -59,6 +61,7 @@ public final class TaskRunner {
     private final JitWarmUp warmUp;
     private final Prober prober;
     private final SetAsideStore setAside;
+    private final MachineClock clock;
     private final AtomicBoolean progressed = new AtomicBoolean();
     private final ExecutorService threads = Executors.newCachedThreadPool(new TaskThreads());
     /** The serials of the open jobs that have run here, whose outputs this executor may hold. */
@@ -79,6 +82,7 @@ public final class TaskRunner {
         this.jobs = new LocalJobs(store, scratch);
         this.children = new ChildPool(jobs, scratch);
         this.setAside = new SetAsideStore(exchange);
+        this.clock = new MachineClock(() -> exchange.usage());
         this.hasher = new DatasetHasher(store);
         this.warmUp = new JitWarmUp(scratch.resolve("warm-up"));
         this.prober = new Prober(store, children, scratch.resolve("probe"));
@@ -103,6 +107,10 @@ public final class TaskRunner {
         } finally {
             running.decrementAndGet();
         }
+    }
+
+    public MachineClock clock() {
+        return clock;
     }
 
     /** Whether a job's task is running, or a dataset is being hashed. */
@@ -229,7 +237,8 @@ public final class TaskRunner {
 
         private Optional<AttemptOutcome> work() throws IOException {
             worker.set(Thread.currentThread());
-            try (taskStore;
+            try (RunClock unused = progress.measuredBy(clock.start(taskBatch));
+                    taskStore;
                     settingAside) {
                 tasks.run();
                 return Optional.empty();
