@@ -1,6 +1,5 @@
 package io.quorate.engine.spark;
 
-import io.quorate.engine.time.TimeRelay;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.quorate.engine.EngineProperties;
@@ -8,6 +7,7 @@ import io.quorate.engine.plan.Heartbeat;
 import io.quorate.engine.plan.JobStages;
 import io.quorate.engine.plan.Planner;
 import io.quorate.engine.plan.SlotReport;
+import io.quorate.engine.time.TimeRelay;
 import io.quorate.exchange.Share;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -39,7 +39,10 @@ final class DriverEndpoint extends SparkListener implements DriverPlugin {
         this.owner = owner;
         this.allocation = new DynamicAllocation(settings);
         this.times = new TimeRelay(
-                () -> executors.values().stream().mapToInt(Messages.Welcome::cores).sum(), owner::report);
+                () -> executors.values().stream()
+                        .mapToInt(Messages.Welcome::cores)
+                        .sum(),
+                owner::report);
     }
 
     SilentExecutors silent() {

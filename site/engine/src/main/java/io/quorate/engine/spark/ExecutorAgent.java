@@ -2,20 +2,20 @@ package io.quorate.engine.spark;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.quorate.engine.model.HashingStep;
-import io.quorate.engine.model.HashingResult;
-import io.quorate.engine.time.Timed;
-import io.quorate.engine.time.RunClock;
 import com.google.common.base.Splitter;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.quorate.engine.model.DriverStatus;
+import io.quorate.engine.model.HashingResult;
+import io.quorate.engine.model.HashingStep;
 import io.quorate.engine.model.MachineInfo;
 import io.quorate.engine.model.ProbeResult;
 import io.quorate.engine.plan.Heartbeat;
 import io.quorate.engine.task.ScratchDisk;
 import io.quorate.engine.task.TaskRunner;
+import io.quorate.engine.time.RunClock;
+import io.quorate.engine.time.Timed;
 import io.quorate.exchange.Exchange;
 import io.quorate.exchange.Share;
 import java.io.IOException;

@@ -1,6 +1,5 @@
 package io.quorate.engine.spark;
 
-import io.quorate.protocol.wire.EngineEvent;
 import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.quorate.engine.EngineProperties;
@@ -13,6 +12,7 @@ import io.quorate.engine.plan.SlotReport;
 import io.quorate.engine.plan.SlotRequest;
 import io.quorate.protocol.wire.ChecksumFiles;
 import io.quorate.protocol.wire.Checksummed;
+import io.quorate.protocol.wire.EngineEvent;
 import io.quorate.protocol.wire.SurveyFiles;
 import io.quorate.protocol.wire.Surveyed;
 import java.io.IOException;

@@ -2,9 +2,9 @@ package io.quorate.engine.task;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.quorate.engine.time.RunClock;
 import com.google.protobuf.ByteString;
 import io.quorate.engine.task.MachineSettings.Compression;
+import io.quorate.engine.time.RunClock;
 import io.quorate.kernel.InputFiles;
 import io.quorate.kernel.SampleExchange;
 import io.quorate.kernel.Split;

@@ -1,9 +1,9 @@
 package io.quorate.engine.task;
 
-import io.quorate.engine.time.RunClock;
 import io.quorate.engine.model.AttemptOutcome;
 import io.quorate.engine.model.MachineInfo;
 import io.quorate.engine.model.TaskBatch;
+import io.quorate.engine.time.RunClock;
 import io.quorate.kernel.Frame;
 import java.io.IOException;
 import java.util.List;

@@ -1,7 +1,5 @@
 package io.quorate.engine.task;
 
-import io.quorate.engine.time.MachineClock;
-import io.quorate.engine.time.RunClock;
 import io.quorate.engine.TaskHooks;
 import io.quorate.engine.model.Assignment;
 import io.quorate.engine.model.AttemptOutcome;
@@ -11,6 +9,8 @@ import io.quorate.engine.model.HashingStep;
 import io.quorate.engine.model.MachineInfo;
 import io.quorate.engine.model.ProbeResult;
 import io.quorate.engine.model.TaskBatch;
+import io.quorate.engine.time.MachineClock;
+import io.quorate.engine.time.RunClock;
 import io.quorate.exchange.Exchange;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.FailureKind;

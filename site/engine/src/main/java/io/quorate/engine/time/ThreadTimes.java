@@ -39,7 +39,8 @@ interface ThreadTimes {
         private static Optional<Path> ownSchedule() {
             try {
                 Path own = Path.of("/proc/thread-self");
-                return Optional.of(own.resolveSibling(Files.readSymbolicLink(own)).resolve("schedstat"))
+                return Optional.of(
+                                own.resolveSibling(Files.readSymbolicLink(own)).resolve("schedstat"))
                         .filter(Files::isReadable);
             } catch (IOException notLinux) {
                 return Optional.empty();
