@@ -19,6 +19,7 @@ final class ExplainCommand extends LogsCommand {
     JsonObject document(JobStatus status, JobLog log) {
         JsonObject document = super.document(status, log);
         document.add("times", TimesReport.document(log.times()));
+        document.add("time", PhasesReport.document(log.phases()));
         return document;
     }
 
@@ -30,6 +31,7 @@ final class ExplainCommand extends LogsCommand {
             StatusReport.stripeLines(status).forEach(line -> lines.add("  stripe " + line));
         }
         lines.addAll(TimesReport.lines(log.times()));
+        lines.addAll(PhasesReport.lines(log.phases(), "saw the job bound"));
         if (!log.incidents().isEmpty()) {
             lines.add("What happened, in the words of the sites in brackets:");
             timeline(log.incidents()).forEach(line -> lines.add("  " + line));

@@ -1,5 +1,10 @@
 package io.quorate.cli;
 
+import io.quorate.client.PhaseTimes;
+import com.google.common.collect.Maps;
+import java.util.SortedMap;
+import java.util.ArrayList;
+import java.util.List;
 import com.google.gson.JsonObject;
 import io.quorate.client.Client;
 import io.quorate.client.Hashing;
@@ -63,7 +68,13 @@ final class HashCommand extends Subcommand {
         Json.object("root", root, "sites", sites, "others", hashing.others())
                 .asMap()
                 .forEach(result::add);
-        terminal.result(result, table.lines());
+        List<String> lines = new ArrayList<>(table.lines());
+        if (withMaps) {
+            SortedMap<String, List<PhaseTimes>> phases = Maps.transformValues(hashing.copies(), Hashing.Copy::phases);
+            result.add("time", PhasesReport.document(phases));
+            lines.addAll(PhasesReport.lines(phases, "got the call"));
+        }
+        terminal.result(result, lines);
     }
 
     private static String describe(Hashing.Maps maps) {

@@ -1,5 +1,6 @@
 package io.quorate.client;
 
+import java.util.List;
 import io.quorate.protocol.wire.Prepared;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -16,8 +17,9 @@ public record Hashing(SortedMap<String, Copy> copies, SortedMap<String, String> 
      *
      * @param readBytes those that it had not hashed before
      * @param difference how it differs from the most common copy; empty if it does not
+     * @param phases only of a call to prepare, in the order in which they began
      */
-    public record Copy(long files, long totalBytes, long readBytes, Optional<String> difference, Maps maps) {}
+    public record Copy(long files, long totalBytes, long readBytes, Optional<String> difference, Maps maps, List<PhaseTimes> phases) {}
 
     /**
      * The maps that a site keeps for a prepared job, counted once for each of its stripes. All are zero if it only hashed.

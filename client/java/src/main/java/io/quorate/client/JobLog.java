@@ -11,11 +11,13 @@ import java.util.TreeMap;
  *
  * @param incidents oldest first
  * @param times by site, of those that answered
+ * @param phases likewise, each site's in the order in which they began
  */
-public record JobLog(List<Incident> incidents, SortedMap<String, SiteTimes> times) {
+public record JobLog(List<Incident> incidents, SortedMap<String, SiteTimes> times, SortedMap<String, List<PhaseTimes>> phases) {
     static JobLog of(SortedMap<String, JobView> views) {
         return new JobLog(
                 Incident.merge(views),
-                new TreeMap<>(Maps.transformValues(views, view -> SiteTimes.of(view.getTimes()))));
+                new TreeMap<>(Maps.transformValues(views, view -> SiteTimes.of(view.getTimes()))),
+                new TreeMap<>(Maps.transformValues(views, view -> PhaseTimes.of(view.getPhasesList()))));
     }
 }

@@ -11,7 +11,11 @@ public final class Untrusted {
     private Untrusted() {}
 
     public static String line(String text) {
-        return clean(text.replace('\n', ' '), MAX_LINE_CHARACTERS);
+        return line(text, MAX_LINE_CHARACTERS);
+    }
+
+    static String line(String text, int maxCharacters) {
+        return clean(text.replace('\n', ' '), maxCharacters);
     }
 
     /** Keeps line breaks and tabs, as a stack trace needs. */

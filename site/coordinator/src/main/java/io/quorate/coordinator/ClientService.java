@@ -1,5 +1,9 @@
 package io.quorate.coordinator;
 
+import io.quorate.protocol.wire.Phase;
+import io.quorate.coordinator.phases.MeasuredPhase;
+import io.quorate.coordinator.console.JobPhases;
+import com.google.common.collect.Lists;
 import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -44,6 +48,7 @@ final class ClientService extends ClientServiceGrpc.ClientServiceImplBase {
     private final CoreLoop loop;
     private final Supplier<Kept> kept;
     private final Function<String, Optional<Instant>> dateOf;
+    private final JobPhases phases;
     private final BiConsumer<String, String> recordRelease;
 
     /** @param recordRelease takes the client and the machine, on the core thread, so that it shares the release's sync */
@@ -51,10 +56,12 @@ final class ClientService extends ClientServiceGrpc.ClientServiceImplBase {
             CoreLoop loop,
             Supplier<Kept> kept,
             Function<String, Optional<Instant>> dateOf,
+            JobPhases phases,
             BiConsumer<String, String> recordRelease) {
         this.loop = loop;
         this.kept = kept;
         this.dateOf = dateOf;
+        this.phases = phases;
         this.recordRelease = recordRelease;
     }
 
@@ -125,11 +132,15 @@ final class ClientService extends ClientServiceGrpc.ClientServiceImplBase {
 
     @Override
     public void describeJob(DescribeJobRequest request, StreamObserver<JobView> reply) {
+        List<Phase> measured = request.getWithIncidents()
+                ? Lists.transform(phases.of(request.getJobId()), MeasuredPhase::summary)
+                : List.of();
         answer(
                 reply,
                 loop.readIfCaughtUp(client(), core -> core.jobView(request.getJobId(), request.getWithIncidents()))
                         .thenApply(view -> view.orElseThrow(
-                                () -> error(Status.NOT_FOUND, "no job has the ID '" + request.getJobId() + "'"))));
+                                () -> error(Status.NOT_FOUND, "no job has the ID '" + request.getJobId() + "'")))
+                        .thenApply(view -> view.toBuilder().addAllPhases(measured).build()));
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.quorate.coordinator;
 
+import io.quorate.coordinator.console.JobPhases;
+import io.quorate.coordinator.phases.PhaseLog;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.grpc.Server;
 import io.grpc.ServerBuilder;
@@ -72,6 +74,7 @@ final class Coordinator implements CoreShell {
             .map(ServiceLoader.Provider::get)
             .toList();
     private final ExecutorService chronicler = Executors.newSingleThreadExecutor(Threads.isolated("chronicle"));
+    private final PhaseLog phases = new PhaseLog(InstantSource.system());
     private final SiteConfiguration site;
     private final Members members;
     private final Journal journal;
@@ -117,10 +120,9 @@ final class Coordinator implements CoreShell {
                 site.engine(),
                 event -> {
                     attempts.note(event);
-                    if (event instanceof Event.FromEngine from && from.event().hasMachineTimes()) {
-                        return CompletableFuture.completedFuture(null);
-                    }
-                    return fileHost.relay(event);
+                    return phases.received(event)
+                            .map(fileHost::relay)
+                            .orElseGet(() -> CompletableFuture.completedFuture(null));
                 },
                 metrics);
         Store files = site.openStore();
@@ -151,6 +153,7 @@ final class Coordinator implements CoreShell {
                         loop,
                         fileHost::kept,
                         chronicle::dateOf,
+                        jobPhases(),
                         (client, machine) -> chronicle.recordRelease(client, machine, context.outbox()))))
                 .addService(Servers.forClients(new SiteFiles(store, signer, fileHost, site.reserveBytes())))
                 .addService(Servers.forClients(new BankDesk(
@@ -265,8 +268,12 @@ final class Coordinator implements CoreShell {
                         watch);
     }
 
+    private JobPhases jobPhases() {
+        return new JobPhases(phases, chronicle, site.federation().federation(), site.name());
+    }
+
     private boolean command(EngineCommand command) {
-        return engine.send(command);
+        return phases.send(command, engine::send);
     }
 
     private SiteCore recoverCore(Context context, Recovered recovered) throws IOException {

@@ -2,6 +2,7 @@ package io.quorate.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.protocol.wire.MachineTime;
 import com.google.protobuf.ByteString;
 import io.quorate.engine.task.MachineSettings;
 import io.quorate.prerequisites.Prerequisites;
@@ -55,6 +56,9 @@ final class Rig implements Closeable {
     final Store store;
     /** All that the engine has said since {@link #forgetEvents}. */
     final List<EngineEvent> events = new ArrayList<>();
+
+    /** The readings of the machines' clocks, which are not among those. */
+    final List<MachineTime> times = new ArrayList<>();
 
     /** Added to the engine's. */
     final Map<String, String> environment = new HashMap<>();
@@ -169,7 +173,16 @@ final class Rig implements Closeable {
 
     EngineEvent next() {
         try {
+            long deadline = System.nanoTime() + PATIENCE.toNanos();
             EngineEvent event = EngineEvent.parseDelimitedFrom(in);
+            // A task that hangs keeps these coming.
+            while (event != null && event.hasMachineTimes()) {
+                times.addAll(event.getMachineTimes().getMachinesList());
+                if (System.nanoTime() - deadline > 0) {
+                    throw new SocketTimeoutException("it sends nothing but readings of clocks");
+                }
+                event = EngineEvent.parseDelimitedFrom(in);
+            }
             if (event == null) {
                 throw new IOException("the engine hung up:\n" + Files.readString(folder.resolve("engine.log")));
             }

@@ -78,6 +78,9 @@ public final class Limits {
                             + " stripe have only an equal share of that. Emit such figures as output, or use fewer stripes, and submit it under a new ID")
                     .formatted(MAX_COUNTER_BYTES >> 10, BYTES_PER_COUNTER);
 
+    /** So many machines of one phase are named as late. It keeps a row of {@code explain} readable. */
+    public static final int MAX_LATE_MACHINES = 8;
+
     private Limits() {}
 
     /**

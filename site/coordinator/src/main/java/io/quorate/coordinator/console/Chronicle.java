@@ -2,6 +2,8 @@ package io.quorate.coordinator.console;
 
 import static java.util.Comparator.naturalOrder;
 
+import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.JobBinding;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.StringValue;
 import io.quorate.protocol.core.Effects;
@@ -139,6 +141,12 @@ public final class Chronicle {
     Optional<Bound> find(String name) {
         return journal.get(JournalKeys.DECISIONS + name)
                 .map(decision -> bound(decision, journal.get(JournalKeys.DATES + name)));
+    }
+
+    Optional<JobBinding> bindingOf(String jobId) {
+        return journal.get(JournalKeys.DECISIONS + Names.JOB + jobId)
+                .map(decision -> Bound.parse(Decision.parser(), decision).getProposal())
+                .map(proposal -> Bound.parse(Proposal.parser(), proposal).getJob());
     }
 
     /** When this site learned that the name was bound. */
