@@ -1,15 +1,15 @@
 package io.quorate.cli;
 
-import io.quorate.client.PhaseTimes;
 import com.google.common.collect.Maps;
-import java.util.SortedMap;
-import java.util.ArrayList;
-import java.util.List;
 import com.google.gson.JsonObject;
 import io.quorate.client.Client;
 import io.quorate.client.Hashing;
+import io.quorate.client.PhaseTimes;
 import io.quorate.transport.Units;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;

@@ -99,12 +99,11 @@ final class PhasesReport {
                 percent(phase.shares().sending()),
                 percent(phase.shares().disk()),
                 describeWaiting(phase.shares()),
-                phase.machines() > 1
-                        ? String.join(", ", Lists.transform(phase.lastMachines(), PhasesReport::describe))
-                        : String.join(", ", Lists.transform(phase.lastMachines(), PhaseTimes.Late::machine)))));
-        List<String> lines = new ArrayList<>(List.of(
-                "When the machines had finished, in seconds since each site " + origin
-                        + ", and what their cores did up to the 90%. Each row is its site's own word, and unverified:"));
+                String.join(", ", Lists.transform(phase.lastMachines(), late -> describe(late, phase))))));
+        List<String> lines = new ArrayList<>(
+                List.of(
+                        "When the machines had finished, in seconds since each site " + origin
+                                + ", and what their cores did up to the 90%. Each row is its site's own word, and unverified:"));
         table.lines().forEach(line -> lines.add("  " + line));
         return lines;
     }
@@ -117,11 +116,11 @@ final class PhasesReport {
         return percent(shares.waiting()) + (causes.isEmpty() ? "" : " (" + causes + ")");
     }
 
-    private static String describe(PhaseTimes.Late late) {
+    private static String describe(PhaseTimes.Late late, PhaseTimes phase) {
         return late.machine() + ": " + late.why()
                 + switch (late.why()) {
                     case SLOWER -> " (" + percent(late.speed()) + " of the usual speed)";
-                    case MORE_WORK -> " (" + percent(late.work()) + " of the usual)";
+                    case MORE_WORK -> phase.machines() == 1 ? " (all of it)" : " (" + percent(late.work()) + " of the usual)";
                     case FAULT, WAITING -> "";
                 };
     }

@@ -185,7 +185,8 @@ final class DatasetWitnesses {
                                 survey.reply().getTotalBytes(),
                                 survey.reply().getReadBytes(),
                                 Optional.ofNullable(differences.get(site)),
-                                Hashing.Maps.of(survey.reply().getPrepared()), PhaseTimes.of(survey.reply().getPrepared().getPhasesList()))));
+                                Hashing.Maps.of(survey.reply().getPrepared()),
+                                PhaseTimes.of(survey.reply().getPrepared().getPhasesList()))));
         return new Hashing(copies, SiteFailure.inWords(WaitReporter.reasons(replies, upAtTheEnd, busy)));
     }
 

@@ -1,7 +1,7 @@
 package io.quorate.client;
 
-import java.util.List;
 import io.quorate.protocol.wire.Prepared;
+import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 
@@ -19,7 +19,13 @@ public record Hashing(SortedMap<String, Copy> copies, SortedMap<String, String> 
      * @param difference how it differs from the most common copy; empty if it does not
      * @param phases only of a call to prepare, in the order in which they began
      */
-    public record Copy(long files, long totalBytes, long readBytes, Optional<String> difference, Maps maps, List<PhaseTimes> phases) {}
+    public record Copy(
+            long files,
+            long totalBytes,
+            long readBytes,
+            Optional<String> difference,
+            Maps maps,
+            List<PhaseTimes> phases) {}
 
     /**
      * The maps that a site keeps for a prepared job, counted once for each of its stripes. All are zero if it only hashed.

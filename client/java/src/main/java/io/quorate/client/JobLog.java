@@ -13,7 +13,8 @@ import java.util.TreeMap;
  * @param times by site, of those that answered
  * @param phases likewise, each site's in the order in which they began
  */
-public record JobLog(List<Incident> incidents, SortedMap<String, SiteTimes> times, SortedMap<String, List<PhaseTimes>> phases) {
+public record JobLog(
+        List<Incident> incidents, SortedMap<String, SiteTimes> times, SortedMap<String, List<PhaseTimes>> phases) {
     static JobLog of(SortedMap<String, JobView> views) {
         return new JobLog(
                 Incident.merge(views),

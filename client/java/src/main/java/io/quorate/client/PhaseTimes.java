@@ -102,13 +102,12 @@ public record PhaseTimes(
     /** Its speed and work are multiples of the median of the other machines. */
     public record Late(String machine, Why why, Duration finished, double speed, double work) {
         static Late of(LateMachine late) {
-            Why why =
-                    switch (late.getWhy()) {
-                        case SLOWER -> Why.SLOWER;
-                        case MORE_WORK -> Why.MORE_WORK;
-                        case FAULT -> Why.FAULT;
-                        case WAITING, UNRECOGNIZED -> Why.WAITING;
-                    };
+            Why why = switch (late.getWhy()) {
+                case SLOWER -> Why.SLOWER;
+                case MORE_WORK -> Why.MORE_WORK;
+                case FAULT -> Why.FAULT;
+                case WAITING, UNRECOGNIZED -> Why.WAITING;
+            };
             return new Late(
                     nameOf(late.getMachine()),
                     why,

@@ -1,20 +1,20 @@
 package io.quorate.coordinator;
 
-import io.quorate.protocol.wire.Phase;
-import io.quorate.coordinator.phases.MeasuredPhase;
-import io.quorate.coordinator.console.JobPhases;
 import com.google.common.collect.Lists;
 import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import io.quorate.coordinator.console.JobPhases;
 import io.quorate.coordinator.core.CoreLoop;
+import io.quorate.coordinator.phases.MeasuredPhase;
 import io.quorate.protocol.evidence.Authority;
 import io.quorate.protocol.site.SiteCore;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.JobView;
 import io.quorate.protocol.wire.Kept;
+import io.quorate.protocol.wire.Phase;
 import io.quorate.protocol.wire.SiteView;
 import io.quorate.transport.Caller;
 import io.quorate.transport.wire.ClientServiceGrpc;
@@ -140,7 +140,8 @@ final class ClientService extends ClientServiceGrpc.ClientServiceImplBase {
                 loop.readIfCaughtUp(client(), core -> core.jobView(request.getJobId(), request.getWithIncidents()))
                         .thenApply(view -> view.orElseThrow(
                                 () -> error(Status.NOT_FOUND, "no job has the ID '" + request.getJobId() + "'")))
-                        .thenApply(view -> view.toBuilder().addAllPhases(measured).build()));
+                        .thenApply(
+                                view -> view.toBuilder().addAllPhases(measured).build()));
     }
 
     @Override

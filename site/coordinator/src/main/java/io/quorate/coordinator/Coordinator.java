@@ -1,7 +1,5 @@
 package io.quorate.coordinator;
 
-import io.quorate.coordinator.console.JobPhases;
-import io.quorate.coordinator.phases.PhaseLog;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.grpc.Server;
 import io.grpc.ServerBuilder;
@@ -12,6 +10,7 @@ import io.quorate.coordinator.console.AttemptLog;
 import io.quorate.coordinator.console.Chronicle;
 import io.quorate.coordinator.console.Console;
 import io.quorate.coordinator.console.DeliveryWatch;
+import io.quorate.coordinator.console.JobPhases;
 import io.quorate.coordinator.console.WatchedRoots;
 import io.quorate.coordinator.core.CoreLoop;
 import io.quorate.coordinator.core.CoreShell;
@@ -22,6 +21,7 @@ import io.quorate.coordinator.delivery.BankDesk;
 import io.quorate.coordinator.delivery.Receiver;
 import io.quorate.coordinator.engine.EngineSupervisor;
 import io.quorate.coordinator.peers.Peers;
+import io.quorate.coordinator.phases.PhaseLog;
 import io.quorate.coordinator.store.FileIdentity;
 import io.quorate.coordinator.store.SiteFiles;
 import io.quorate.coordinator.store.StoreWatch;

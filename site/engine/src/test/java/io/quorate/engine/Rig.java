@@ -2,7 +2,6 @@ package io.quorate.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.quorate.protocol.wire.MachineTime;
 import com.google.protobuf.ByteString;
 import io.quorate.engine.task.MachineSettings;
 import io.quorate.prerequisites.Prerequisites;
@@ -10,6 +9,7 @@ import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.EngineEvent;
+import io.quorate.protocol.wire.MachineTime;
 import io.quorate.protocol.wire.SurveyFiles;
 import io.quorate.protocol.wire.Surveyed;
 import io.quorate.sandbox.ChildSandbox;

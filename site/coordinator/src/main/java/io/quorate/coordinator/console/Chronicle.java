@@ -2,8 +2,6 @@ package io.quorate.coordinator.console;
 
 import static java.util.Comparator.naturalOrder;
 
-import io.quorate.protocol.wire.Proposal;
-import io.quorate.protocol.wire.JobBinding;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.StringValue;
 import io.quorate.protocol.core.Effects;
@@ -14,6 +12,8 @@ import io.quorate.protocol.model.Corrections;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.Incident;
+import io.quorate.protocol.wire.JobBinding;
+import io.quorate.protocol.wire.Proposal;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;

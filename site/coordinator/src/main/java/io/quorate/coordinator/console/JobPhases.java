@@ -4,8 +4,8 @@ import io.quorate.coordinator.phases.MeasuredPhase;
 import io.quorate.coordinator.phases.PhaseLog;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.Federation;
-import io.quorate.protocol.model.StripeOrders;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.model.StripeOrders;
 import io.quorate.protocol.wire.JobBinding;
 import java.time.Instant;
 import java.util.List;
@@ -22,6 +22,7 @@ public record JobPhases(PhaseLog log, Chronicle chronicle, Federation federation
         }
         StripeOrders orders = Requests.ordersOf(binding.get(), federation);
         int rounds = Requests.submitOf(binding.get()).getSpecification().getPartitionsCount();
-        return log.ofJob(id, bound.get(), rounds, stripe -> orders.active(stripe).contains(site));
+        return log.ofJob(
+                id, bound.get(), rounds, stripe -> orders.active(stripe).contains(site));
     }
 }

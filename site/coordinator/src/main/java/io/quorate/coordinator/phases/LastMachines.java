@@ -2,6 +2,9 @@ package io.quorate.coordinator.phases;
 
 import static java.util.Comparator.comparingDouble;
 
+import io.quorate.protocol.wire.Phase;
+import java.util.stream.Collectors;
+import java.util.Map;
 import com.google.common.collect.Lists;
 import com.google.common.math.Quantiles;
 import com.google.common.primitives.Ints;
@@ -65,16 +68,36 @@ final class LastMachines {
                 .toList();
     }
 
+    /** A machine that had a phase to itself has no other to be compared with, except in the job's other phases. */
+    static List<MeasuredPhase> withLoneOnesJudged(List<MeasuredPhase> phases) {
+        Map<String, Integer> farSlower = phases.stream()
+                .flatMap(phase -> phase.summary().getLastMachinesList().stream())
+                .filter(late -> late.getWhy() == LateMachine.Why.SLOWER && late.getSpeedPercent() * FAR_SLOWER <= 100)
+                .collect(Collectors.toMap(LateMachine::getMachine, LateMachine::getSpeedPercent, Math::max));
+        return phases.stream()
+                .map(phase -> {
+                    Phase.Builder summary = phase.summary().toBuilder();
+                    LateMachine.Builder last = summary.getLastMachinesBuilder(0);
+                    if (summary.getMachines() == 1
+                            && last.getWhy() == LateMachine.Why.MORE_WORK
+                            && farSlower.containsKey(last.getMachine())) {
+                        last.setWhy(LateMachine.Why.SLOWER).setSpeedPercent(farSlower.get(last.getMachine()));
+                    }
+                    return new MeasuredPhase(summary.build(), phase.lanes());
+                })
+                .toList();
+    }
+
     private static boolean isFarSlower(Pace pace, double usualSpeed) {
         return pace.speed * FAR_SLOWER <= usualSpeed && pace.lostBySlowness(usualSpeed) >= NOTABLE_MILLIS;
     }
 
-    private static Pace paceOf(Work machine, double work, long began) {
+    private static Pace paceOf(Work machine, long work, long began) {
         double ownShare = machine.ownShare();
         double ownMillis = machine.occupiedMillis * ownShare;
         double ownSeconds = machine.busyMicros() * ownShare / 1e6;
         return new Pace(
-                machine, work, ownSeconds > 0 ? work / ownSeconds : 0, ownMillis, machine.finished - began - ownMillis);
+                machine, (double) work, ownSeconds > 0 ? work / ownSeconds : 0, ownMillis, machine.finished - began - ownMillis);
     }
 
     /** Its lateness is the sum of three parts, and the largest is the cause. A site's only machine has all the work. */

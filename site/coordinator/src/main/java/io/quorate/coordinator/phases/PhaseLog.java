@@ -1,9 +1,8 @@
 package io.quorate.coordinator.phases;
 
-import io.quorate.protocol.site.Event;
-import java.util.function.Predicate;
 import com.google.common.collect.Lists;
 import io.quorate.protocol.model.Stripes;
+import io.quorate.protocol.site.Event;
 import io.quorate.protocol.wire.Activity;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.EngineCommand;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Listens to what a coordinator and its engine say, and adds up the machines' readings of the latest jobs and preparations. Thread-safe. */
@@ -179,8 +179,8 @@ public final class PhaseLog {
         }
         List<MeasuredPhase> phases = call == null ? List.of() : measure(call.name, call.at, Row::step);
         return answer.toBuilder()
-                .setPrepared(answer.getPrepared().toBuilder()
-                        .addAllPhases(Lists.transform(phases, MeasuredPhase::summary)))
+                .setPrepared(
+                        answer.getPrepared().toBuilder().addAllPhases(Lists.transform(phases, MeasuredPhase::summary)))
                 .build();
     }
 
@@ -209,11 +209,11 @@ public final class PhaseLog {
                     .computeIfAbsent(row.machine, machine -> new Work(machine, work.cores))
                     .include(work, now));
         }
-        return machinesByPhase.entrySet().stream()
+        return LastMachines.withLoneOnesJudged(machinesByPhase.entrySet().stream()
                 .map(phase -> MeasuredPhase.of(phase.getKey(), phase.getValue().values(), siteCores, origin))
                 .sorted(Comparator.<MeasuredPhase>comparingLong(
                                 phase -> phase.summary().getBeganMillis())
                         .thenComparing(phase -> phase.summary().getName()))
-                .toList();
+                .toList());
     }
 }

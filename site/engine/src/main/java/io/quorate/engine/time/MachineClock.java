@@ -22,18 +22,24 @@ public final class MachineClock {
     /** So each heartbeat has a reading, unless another message has just had one. */
     private static final long READ_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(DriverStatus.HEARTBEAT_MILLIS) * 4 / 5;
 
-    private final Supplier<Usage> exchange;
+    /** For which tasks have been blocked in the exchange since it started: on other machines, and on its disk. */
+    record ExchangeWaits(long pullNanos, long writeNanos) {
+        static ExchangeWaits of(Usage usage) {
+            return new ExchangeWaits(usage.pullWaitNanos(), usage.writeWaitNanos());
+        }
+    }
+
+    private final Supplier<ExchangeWaits> exchange;
     private final Supplier<ThreadTimes> threads;
     private final List<RunClock> runs = new ArrayList<>();
     private long readNanos = System.nanoTime();
-    private long pullWaitNanos;
-    private long writeWaitNanos;
+    private ExchangeWaits shared = new ExchangeWaits(0, 0);
 
     public MachineClock(Supplier<Usage> exchange) {
-        this(exchange, ThreadTimes::ofThisThread);
+        this(() -> ExchangeWaits.of(exchange.get()), ThreadTimes::ofThisThread);
     }
 
-    MachineClock(Supplier<Usage> exchange, Supplier<ThreadTimes> threads) {
+    MachineClock(Supplier<ExchangeWaits> exchange, Supplier<ThreadTimes> threads) {
         this.exchange = exchange;
         this.threads = threads;
     }
@@ -110,16 +116,15 @@ public final class MachineClock {
             }
         }
         // The exchange times its own waits, since a clock for each of its cells would cost more than the cell.
-        Usage usage = exchange.get();
+        ExchangeWaits waits = exchange.get();
         List<RunTime.Builder> reduces =
                 times.stream().filter(time -> time.getActivity().getRound() > 0).toList();
-        share(usage.pullWaitNanos() - pullWaitNanos, reduces, RunTime.Builder::setSendingNanos);
+        share(waits.pullNanos - shared.pullNanos, reduces, RunTime.Builder::setSendingNanos);
         share(
-                usage.writeWaitNanos() - writeWaitNanos,
+                waits.writeNanos - shared.writeNanos,
                 times,
                 (time, nanos) -> time.setDiskNanos(time.getDiskNanos() + nanos));
-        pullWaitNanos = usage.pullWaitNanos();
-        writeWaitNanos = usage.writeWaitNanos();
+        shared = waits;
         MachineTime.Builder reading = MachineTime.newBuilder()
                 .setMachine(machine.name())
                 .setExecutor(machine.executor())
