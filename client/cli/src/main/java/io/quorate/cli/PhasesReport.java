@@ -120,7 +120,8 @@ final class PhasesReport {
         return late.machine() + ": " + late.why()
                 + switch (late.why()) {
                     case SLOWER -> " (" + percent(late.speed()) + " of the usual speed)";
-                    case MORE_WORK -> phase.machines() == 1 ? " (all of it)" : " (" + percent(late.work()) + " of the usual)";
+                    case MORE_WORK ->
+                        phase.machines() == 1 ? " (all of it)" : " (" + percent(late.work()) + " of the usual)";
                     case FAULT, WAITING -> "";
                 };
     }

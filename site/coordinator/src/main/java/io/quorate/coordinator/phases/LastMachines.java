@@ -2,17 +2,17 @@ package io.quorate.coordinator.phases;
 
 import static java.util.Comparator.comparingDouble;
 
-import io.quorate.protocol.wire.Phase;
-import java.util.stream.Collectors;
-import java.util.Map;
 import com.google.common.collect.Lists;
 import com.google.common.math.Quantiles;
 import com.google.common.primitives.Ints;
 import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.wire.LateMachine;
+import io.quorate.protocol.wire.Phase;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Finds the machines that held a phase up, and why, by comparing each with the median of the others. */
@@ -97,7 +97,11 @@ final class LastMachines {
         double ownMillis = machine.occupiedMillis * ownShare;
         double ownSeconds = machine.busyMicros() * ownShare / 1e6;
         return new Pace(
-                machine, (double) work, ownSeconds > 0 ? work / ownSeconds : 0, ownMillis, machine.finished - began - ownMillis);
+                machine,
+                (double) work,
+                ownSeconds > 0 ? work / ownSeconds : 0,
+                ownMillis,
+                machine.finished - began - ownMillis);
     }
 
     /** Its lateness is the sum of three parts, and the largest is the cause. A site's only machine has all the work. */

@@ -176,7 +176,11 @@ class PhaseLogTest {
     @Test
     void aMachineThatIsBlockedOnOthersOrStartsLateIsWaiting() {
         usualMachines(REDUCES, 20);
-        read("blocked", 1, 30, run(REDUCES, 30, 1_000).setRunningNanos(10 * SECOND).setSendingNanos(20 * SECOND));
+        read(
+                "blocked",
+                1,
+                30,
+                run(REDUCES, 30, 1_000).setRunningNanos(10 * SECOND).setSendingNanos(20 * SECOND));
         read("tardy", 1, 31, run(REDUCES, 10, 1_000));
 
         expectNamed("blocked", WAITING);

@@ -48,7 +48,8 @@ class MachineClockTest {
 
     private final Scripted thread = new Scripted();
     private long pullWait;
-    private final MachineClock clock = new MachineClock(() -> new MachineClock.ExchangeWaits(pullWait, 0), () -> thread);
+    private final MachineClock clock =
+            new MachineClock(() -> new MachineClock.ExchangeWaits(pullWait, 0), () -> thread);
 
     private RunClock start(int round) {
         JobHandle job = new JobHandle(1, "night", Specification.getDefaultInstance(), "root");
