@@ -12,6 +12,8 @@ import io.quorate.protocol.model.Corrections;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.Incident;
+import io.quorate.protocol.wire.JobBinding;
+import io.quorate.protocol.wire.Proposal;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -139,6 +141,12 @@ public final class Chronicle {
     Optional<Bound> find(String name) {
         return journal.get(JournalKeys.DECISIONS + name)
                 .map(decision -> bound(decision, journal.get(JournalKeys.DATES + name)));
+    }
+
+    Optional<JobBinding> bindingOf(String jobId) {
+        return journal.get(JournalKeys.DECISIONS + Names.JOB + jobId)
+                .map(decision -> Bound.parse(Decision.parser(), decision).getProposal())
+                .map(proposal -> Bound.parse(Proposal.parser(), proposal).getJob());
     }
 
     /** When this site learned that the name was bound. */

@@ -7,11 +7,15 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.quorate.engine.model.DriverStatus;
+import io.quorate.engine.model.HashingResult;
+import io.quorate.engine.model.HashingStep;
 import io.quorate.engine.model.MachineInfo;
 import io.quorate.engine.model.ProbeResult;
 import io.quorate.engine.plan.Heartbeat;
 import io.quorate.engine.task.ScratchDisk;
 import io.quorate.engine.task.TaskRunner;
+import io.quorate.engine.time.RunClock;
+import io.quorate.engine.time.Timed;
 import io.quorate.exchange.Exchange;
 import io.quorate.exchange.Share;
 import java.io.IOException;
@@ -79,9 +83,24 @@ final class ExecutorAgent implements ExecutorPlugin {
             }
         }
 
+        /** Spark returns the result, so no other message follows that could take the reading along. */
+        HashingResult hash(String root, HashingStep step) {
+            try (RunClock unused = taskRunner.clock().start(root, step)) {
+                return taskRunner.hash(step);
+            } finally {
+                try {
+                    if (taskRunner.clock().attachTo(null, machine) instanceof Timed reading) {
+                        driver.send(reading);
+                    }
+                } catch (IOException e) {
+                    LOG.debug("The driver has not heard how long a step took", e);
+                }
+            }
+        }
+
         Object ask(Object message) throws IOException {
             try {
-                return driver.ask(message);
+                return driver.ask(taskRunner.clock().attachTo(message, machine));
             } catch (Exception e) {
                 throw new IOException("the driver did not answer", e);
             }

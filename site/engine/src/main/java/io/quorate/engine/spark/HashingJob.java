@@ -36,6 +36,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.broadcast.Broadcast;
 import org.apache.spark.util.CollectionAccumulator;
@@ -285,7 +286,8 @@ final class HashingJob {
     /** It has either the step, or its broadcast. */
     private record Task(int position, HashingStep step, Broadcast<HashingStep> sent) implements Serializable {
         Done perform() {
-            return new Done(position, ExecutorAgent.services().taskRunner().hash(step != null ? step : sent.value()));
+            String root = TaskContext.get().getLocalProperty(SparkDriver.HASHED_ROOT);
+            return new Done(position, ExecutorAgent.services().hash(root, step != null ? step : sent.value()));
         }
     }
 }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
 import io.quorate.engine.task.MachineSettings.Compression;
+import io.quorate.engine.time.RunClock;
 import io.quorate.kernel.InputFiles;
 import io.quorate.kernel.SampleExchange;
 import io.quorate.kernel.Split;
@@ -139,7 +140,7 @@ final class DirectTaskStore implements TaskStore, Closeable {
         return new SampleExchange() {
             @Override
             public Optional<byte[]> await(String sample) throws IOException {
-                progress.waitForSite();
+                progress.waitFor(RunClock.Call.DRIVER);
                 Optional<byte[]> bounds = samples.await(sample);
                 progress.returnToJob();
                 return bounds;
