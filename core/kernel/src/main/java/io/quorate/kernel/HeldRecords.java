@@ -54,7 +54,10 @@ final class HeldRecords {
                 + (areMany() ? sortBytes : 0);
     }
 
-    /** Checks the piece. Returns records that end as it does, or just before, and stay in place until {@link #clear}. */
+    /**
+     * Checks the piece. Unless that is its segment's last, it returns records that end as it does, or just before, and stay in
+     * place until {@link #clear}.
+     */
     Bytes add(Frame piece, Trailer trailer) throws Trailer.Damage {
         int length = trailer.recordsLength();
         if (words == null || length > Packer.MOST_BYTES) {
@@ -64,9 +67,11 @@ final class HeldRecords {
             return new Bytes().view(pages.pageOf(address), Pages.offsetOf(address), length);
         }
         unpacked = unpacked.length < length ? new byte[length + length / 2] : unpacked;
-        trailer.unpack(piece, unpacked, 0);
+        int alike = trailer.unpack(piece, unpacked, 0);
         for (int position = 0; position < length; position = record.end()) {
-            int count = words.countFitting(unpacked, position, length, length);
+            int count = position == 0 && alike > 0 && words.fits(unpacked, 0)
+                    ? alike
+                    : words.countFitting(unpacked, position, length, length);
             record.moveTo(unpacked, position + Math.max(0, count - 1) * Records.size(words.width()));
             if (count > 0) {
                 words.addByFirstByte(unpacked, position, count);
@@ -74,7 +79,7 @@ final class HeldRecords {
                 hold(piece.task(), store(record), record.end() - position);
             }
         }
-        return Bytes.of(Slicer.lowerBoundOf(record).array);
+        return trailer.last() ? null : Bytes.of(Slicer.lowerBoundOf(record).array);
     }
 
     void copy(SortedRecords run) throws IOException {

@@ -174,6 +174,10 @@ final class Records {
         return (char) CHARS.get(array, start);
     }
 
+    static void writeHeader(byte[] array, int start, int header) {
+        CHARS.set(array, start, (char) header);
+    }
+
     static int headerOf(PairWidth width) {
         return Long.BYTES * (width.keyWords() | width.valueWords() << Byte.SIZE);
     }
@@ -266,7 +270,7 @@ final class Records {
         return (long) LITTLE_LONGS.get(left, leftOffset + word) ^ (long) LITTLE_LONGS.get(right, rightOffset + word);
     }
 
-    /** For bookkeeping between records in memory. No stored or hashed byte is written so. */
+    /** Little-endian. No hashed byte is written so. */
     static void writeInt(byte[] array, int offset, int value) {
         INTS.set(array, offset, value);
     }
@@ -289,7 +293,7 @@ final class Records {
         }
     }
 
-    private static int writeVarint(int value, byte[] target, int start) {
+    static int writeVarint(int value, byte[] target, int start) {
         int position = start;
         int rest = value;
         for (; rest >= 0x80; rest >>>= 7) {

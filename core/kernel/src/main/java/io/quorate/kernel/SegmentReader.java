@@ -33,7 +33,7 @@ final class SegmentReader implements SortedRecords {
 
     /** A segment whose last piece has not come. */
     private static final class Unfinished {
-        int nextPiece;
+        int nextPiece = 1;
 
         /** The records of its latest piece. Null once {@link #bound} stands for them. */
         Bytes latestPiece;
@@ -63,7 +63,7 @@ final class SegmentReader implements SortedRecords {
     private final Optional<PairWidth> width;
     private final Spills spills;
     private final SortedMap<Integer, Unfinished> unfinished = new TreeMap<>();
-    private final BitSet finishedTasks = new BitSet();
+    private final BitSet startedTasks = new BitSet();
     private final List<HeldRecords> merging = new ArrayList<>();
     private long mergingBytes;
     private SortedRecords merged;
@@ -246,7 +246,10 @@ final class SegmentReader implements SortedRecords {
         try {
             Trailer trailer = Trailer.of(piece);
             Unfinished segment = checkPlace(piece, trailer);
-            segment.latestPiece = arriving.add(piece, trailer);
+            Bytes records = arriving.add(piece, trailer);
+            if (segment != null) {
+                segment.latestPiece = records;
+            }
             arrivingRecordBytes += trailer.recordsLength();
             return trailer.recordsLength();
         } catch (Trailer.Damage e) {
@@ -254,23 +257,26 @@ final class SegmentReader implements SortedRecords {
         }
     }
 
+    /** Returns the piece's segment, or null if it ends here. */
     private Unfinished checkPlace(Frame piece, Trailer trailer) throws Trailer.Damage {
         if (piece.partition() != partition) {
             throw new Trailer.Damage("it is for partition " + piece.partition() + ", not " + partition);
         }
-        Unfinished segment = unfinished.getOrDefault(piece.task(), new Unfinished());
-        if (finishedTasks.get(piece.task()) || trailer.index() != segment.nextPiece++) {
+        boolean isFirst = trailer.index() == 0;
+        Unfinished segment = isFirst ? null : unfinished.get(piece.task());
+        if (isFirst ? startedTasks.get(piece.task()) : segment == null || trailer.index() != segment.nextPiece++) {
             throw new Trailer.Damage("piece " + trailer.index() + " came twice or out of turn");
         }
-        if (trailer.index() == 0 && firstSliceEnded) {
+        if (isFirst && firstSliceEnded) {
             throw new Trailer.Damage("it does not start in the first slice");
         }
-        if (!trailer.last()) {
+        startedTasks.set(piece.task());
+        if (isFirst && !trailer.last()) {
+            segment = new Unfinished();
             unfinished.put(piece.task(), segment);
-        } else {
+        } else if (!isFirst && trailer.last()) {
             unfinished.remove(piece.task());
-            finishedTasks.set(piece.task());
         }
-        return segment;
+        return trailer.last() ? null : segment;
     }
 }

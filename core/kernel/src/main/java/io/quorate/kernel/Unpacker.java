@@ -1,8 +1,9 @@
 package io.quorate.kernel;
 
-import java.util.Arrays;
-
-/** Restores the records that a {@link Packer} was given. Whatever the bytes are, it stays within the piece and the target. */
+/**
+ * Restores the records that a {@link Packer} was given. Whatever the bytes are, it stays within the piece and the target.
+ * Each value is written as a word that ends where the value does, and the next column overwrites what lies before it.
+ */
 final class Unpacker {
     private final byte[] packed;
     private final int end;
@@ -22,95 +23,129 @@ final class Unpacker {
         this.target = target;
     }
 
-    /** Eight bytes must follow the packed ones, as a trailer's do. */
-    static void unpack(byte[] packed, int start, int length, byte[] target, int offset, int recordsLength)
+    /** Eight bytes must follow the packed ones, as a trailer's do. Returns how many records at the start have the form. */
+    static int unpack(byte[] packed, int start, int length, byte[] target, int offset, int recordsLength)
             throws Trailer.Damage {
-        new Unpacker(packed, start, length, target).restore(offset, offset + recordsLength);
+        return new Unpacker(packed, start, length, target).restore(offset, offset + recordsLength);
     }
 
-    private void restore(int offset, int limit) throws Trailer.Damage {
-        int words = packed[take(1)] & 0xFF;
+    private int restore(int offset, int limit) throws Trailer.Damage {
+        int words = takeByte();
         int header = Long.BYTES * (words >> 4 | (words & 0xF) << Byte.SIZE);
         recordBytes = Records.sizeOfSimple(header);
-        int fieldBytes = 2 * (packed[take(1)] & 0xFF);
-        byte[] fields = Arrays.copyOfRange(packed, take(fieldBytes), position);
         require(recordBytes > Long.BYTES);
+        int leading = 0;
         for (first = offset; position < end; ) {
-            long lengths = Records.readLittle(packed, take(Packer.BLOCK_HEADER_BYTES));
-            count = (char) lengths;
-            int others = (int) (lengths >>> Character.SIZE);
-            require(others >= 0 && (long) count * recordBytes + others <= limit - first);
-            restoreColumns(header, fields);
-            first += count * recordBytes;
-            System.arraycopy(packed, take(others), target, first, others);
-            first += others;
+            count = takeVarint();
+            int others = takeVarint();
+            require((long) count * recordBytes + others <= limit - first);
+            leading = first == offset ? count : leading;
+            if (count > 0) {
+                restoreColumns(header);
+                first += count * recordBytes;
+            }
+            if (others > 0) {
+                System.arraycopy(packed, take(others), target, first, others);
+                first += others;
+            }
         }
         require(first == limit);
+        return leading;
     }
 
-    private void restoreColumns(int header, byte[] fields) throws Trailer.Damage {
-        for (int at = first; at < first + count * recordBytes; at += recordBytes) {
-            Records.writeLittle(target, at, header);
-        }
-        int place = 2;
-        for (int field = 0; field < fields.length; field += 2) {
-            int start = 2 + (fields[field] & 0xFF);
-            int width = 2 + (fields[field + 1] & 0xFF) - start;
-            require(start >= place && width > 0 && width <= Long.BYTES && start + width <= recordBytes);
-            restorePlain(place, start);
-            int known = packed[take(1)] & 0xFF;
-            if (known == 0) {
-                restorePlain(start, start + width);
+    private void restoreColumns(int header) throws Trailer.Damage {
+        for (int stop = recordBytes, width; stop > 2; stop -= width) {
+            int kind = takeByte();
+            int size = kind >> Packer.WIDTH_BITS;
+            width = 1 + (kind & ((1 << Packer.WIDTH_BITS) - 1));
+            require(width <= stop - 2);
+            if (size == 0) {
+                restorePlain(packed, take(count * width), width, count, target, first + stop, recordBytes, stop);
             } else {
-                restoreCoded(start, width, known);
+                restoreCoded(stop, width, size == FieldCoder.MANY_VALUES ? takeByte() : size);
             }
-            place = start + width;
         }
-        restorePlain(place, recordBytes);
-    }
-
-    private void restorePlain(int start, int stop) throws Trailer.Damage {
-        for (int place = start; place < stop; place += Long.BYTES) {
-            int width = Math.min(Long.BYTES, stop - place);
-            int excess = excessAt(place);
-            int from = take(count * width);
-            for (int at = first + place; from < position; from += width, at += recordBytes) {
-                put(target, at, excess, Records.readLittle(packed, from));
-            }
+        for (int at = first, stop = first + count * recordBytes; at < stop; at += recordBytes) {
+            Records.writeHeader(target, at, header);
         }
     }
 
-    private void restoreCoded(int place, int width, int known) throws Trailer.Damage {
-        int excess = excessAt(place);
-        int codes = take(count);
-        int values = take(known * width);
-        for (int from = codes, at = first + place; from < values; from++, at += recordBytes) {
-            int code = packed[from] & 0xFF;
+    private static void restorePlain(
+            byte[] packed, int start, int width, int count, byte[] target, int firstEnd, int stride, int stop) {
+        int shift = Long.SIZE - Byte.SIZE * width;
+        for (int from = start, at = firstEnd, limit = start + count * width; from < limit; from += width, at += stride) {
+            put(target, at, stop, Records.readLittle(packed, from) << shift);
+        }
+    }
+
+    private void restoreCoded(int stop, int width, int size) throws Trailer.Damage {
+        int shape = takeByte();
+        int leading = shape & 0xF;
+        int trailing = shape >> 4 & 7;
+        int rest = width - leading - trailing;
+        boolean hasEscapes = (shape & FieldCoder.HAS_ESCAPES) != 0;
+        // Only one way to write a column passes, so that every flip is found.
+        require(size == 1 ? leading == width && trailing == 0 : size > 1 && rest > 0);
+        int shift = Long.SIZE - Byte.SIZE * width;
+        long shared = Records.readLittle(packed, take(leading + trailing));
+        long trailingPart = trailing == 0 ? 0 : shared >>> (Byte.SIZE * leading) << (Long.SIZE - Byte.SIZE * trailing);
+        long base = (leading == 0 ? 0 : shared & Records.maskOfBytes(leading)) << shift | trailingPart;
+        long restMask = rest == 0 ? 0 : Records.maskOfBytes(rest);
+        int restShift = shift + Byte.SIZE * leading;
+        int values = take(size * rest);
+        int bits = hasEscapes ? Byte.SIZE : FieldCoder.bitsFor(size);
+        int codes = take((count * bits + 7) >> 3);
+        int codesEnd = position;
+        require((count * bits & 7) == 0 || (packed[codesEnd - 1] & 0xFF) >> (count * bits & 7) == 0);
+        int codeMask = (1 << bits) - 1;
+        byte[] source = packed;
+        int stride = recordBytes;
+        for (int bit = 0, at = first + stop, limit = at + count * stride; at < limit; bit += bits, at += stride) {
+            int code = Records.readInt(source, codes + (bit >> 3)) >> (bit & 7) & codeMask;
             put(
                     target,
                     at,
-                    excess,
-                    Records.readLittle(packed, code < known ? values + code * width : escaped(code, width)));
+                    stop,
+                    code < size
+                            ? base | (Records.readLittle(source, values + code * rest) & restMask) << restShift
+                            : takeEscaped(code, width) << shift);
+        }
+        require(hasEscapes == (position > codesEnd));
+    }
+
+    private long takeEscaped(int code, int width) throws Trailer.Damage {
+        require(code == FieldCoder.ESCAPED);
+        return Records.readLittle(packed, take(width));
+    }
+
+    /**
+     * Writes the word so that it ends here, but nothing before its record.
+     *
+     * @param stop how far that is into the record
+     */
+    private static void put(byte[] target, int end, int stop, long word) {
+        if (stop >= Long.BYTES) {
+            Records.writeLittle(target, end - Long.BYTES, word);
+        } else {
+            long after = Records.readLittle(target, end - stop) & ~Records.maskOfBytes(stop);
+            Records.writeLittle(target, end - stop, after | word >>> (Long.SIZE - Byte.SIZE * stop));
         }
     }
 
-    private int escaped(int code, int width) throws Trailer.Damage {
-        require(code == Packer.ESCAPED);
-        return take(width);
+    private int takeByte() throws Trailer.Damage {
+        return packed[take(1)] & 0xFF;
     }
 
-    /** By how many bytes a word at this place would pass the record's end. */
-    private int excessAt(int place) {
-        return Math.max(0, place + Long.BYTES - recordBytes);
-    }
-
-    /** What it writes beyond the value is overwritten by the next column. It leaves the next record alone. */
-    private static void put(byte[] target, int at, int excess, long value) {
-        if (excess == 0) {
-            Records.writeLittle(target, at, value);
-        } else {
-            long before = Records.readLittle(target, at - excess) & Records.maskOfBytes(excess);
-            Records.writeLittle(target, at - excess, before | value << (Byte.SIZE * excess));
+    /** Of up to three bytes, which is enough for {@link Packer#MOST_BYTES}. */
+    private int takeVarint() throws Trailer.Damage {
+        int value = 0;
+        for (int shift = 0; ; shift += 7) {
+            int part = takeByte();
+            value |= (part & 0x7F) << shift;
+            if (part < 0x80) {
+                return value;
+            }
+            require(shift < 14);
         }
     }
 

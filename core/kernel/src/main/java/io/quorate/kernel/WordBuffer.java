@@ -22,6 +22,9 @@ final class WordBuffer {
     /** The blocks that are being filled stay in a second-level cache, even those of three stripes. */
     private static final int OPEN_BLOCKS_BYTES = 256 * 1024;
 
+    /** Half of a second-level cache. */
+    private static final int FETCHED_WORDS = 512 * 1024 / Long.BYTES;
+
     private static final int LEAST_BLOCK_PAIRS = 6;
     private static final int MOST_BLOCK_PAIRS = 128;
     private static final int CACHE_LINE_WORDS = 8;
@@ -95,6 +98,10 @@ final class WordBuffer {
         return count;
     }
 
+    boolean fits(byte[] records, int start) {
+        return Records.headerAt(records, start) == header;
+    }
+
     boolean fits(Bytes key, Bytes value) {
         return key.length() == Long.BYTES * width.keyWords() && value.length() == Long.BYTES * width.valueWords();
     }
@@ -149,6 +156,7 @@ final class WordBuffer {
 
     /** Writes an entry for each of the bucket's pairs: {@code | the key's first four bytes | the address |}. */
     void listPairs(int bucket, long[] entries) {
+        fetch(bucket);
         int count = 0;
         int filled = blockWords - (limits[bucket] - positions[bucket]);
         for (int block = lastBlocks[bucket]; block != NO_BLOCK; block = earlierBlocks[block], filled = blockWords) {
@@ -158,6 +166,26 @@ final class WordBuffer {
                 entries[count++] = page[address & OFFSET_MASK] >>> Integer.SIZE << Integer.SIZE | address;
             }
         }
+    }
+
+    /** Brings a bucket's latest blocks into the cache, in a loop so tight that many misses overlap. */
+    private void fetch(int bucket) {
+        long sum = 0;
+        int left = FETCHED_WORDS;
+        for (int block = lastBlocks[bucket]; block != NO_BLOCK && left > 0; block = earlierBlocks[block]) {
+            sum += touch(blockAddresses[block]);
+            left -= blockWords;
+        }
+        prefetched = sum;
+    }
+
+    private long touch(int block) {
+        long[] page = pages[block >>> OFFSET_BITS];
+        long sum = 0;
+        for (int at = block & OFFSET_MASK, end = at + blockWords; at < end; at += CACHE_LINE_WORDS) {
+            sum += page[at];
+        }
+        return sum;
     }
 
     void clear() {
@@ -190,12 +218,7 @@ final class WordBuffer {
         }
         int address = (pageCount - 1) << OFFSET_BITS | pageEnd;
         // Stores that miss the cache wait one after another. Loading the block first lets its misses overlap.
-        long[] page = pages[pageCount - 1];
-        long sum = 0;
-        for (int at = pageEnd; at < pageEnd + blockWords; at += CACHE_LINE_WORDS) {
-            sum += page[at];
-        }
-        prefetched = sum;
+        prefetched = touch(address);
         pageEnd += blockWords;
         blockAddresses[blocks] = address;
         earlierBlocks[blocks] = blockCounts[bucket] == 0 ? NO_BLOCK : lastBlocks[bucket];
