@@ -73,7 +73,9 @@ final class Unpacker {
     private static void restorePlain(
             byte[] packed, int start, int width, int count, byte[] target, int firstEnd, int stride, int stop) {
         int shift = Long.SIZE - Byte.SIZE * width;
-        for (int from = start, at = firstEnd, limit = start + count * width; from < limit; from += width, at += stride) {
+        for (int from = start, at = firstEnd, limit = start + count * width;
+                from < limit;
+                from += width, at += stride) {
             put(target, at, stop, Records.readLittle(packed, from) << shift);
         }
     }

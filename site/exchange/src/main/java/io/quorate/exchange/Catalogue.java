@@ -26,8 +26,8 @@ import java.util.zip.CheckedOutputStream;
 record Catalogue(OutputFile file, List<Entry> entries) {
     static final String SUFFIX = ".kept";
 
-    /** Another format's files are deleted, and their maps run again. */
-    private static final int FORMAT = 0x514B_0001;
+    /** It covers the kernel's frames too. Files of another format are deleted, and their maps run again. */
+    private static final int FORMAT = 0x514B_0002;
 
     record Entry(OutputId id, int member, int task, long bytes, ByteString label) {}
 
