@@ -9,8 +9,10 @@ import io.quorate.engine.plan.JobStages;
 import io.quorate.engine.plan.Planner;
 import io.quorate.engine.plan.PlannerEffects;
 import io.quorate.engine.plan.PreparationJob;
+import io.quorate.engine.spark.DriversStore;
 import io.quorate.engine.spark.DynamicAllocation;
 import io.quorate.engine.spark.SparkDriver;
+import io.quorate.engine.task.DatasetHasher;
 import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.wire.ChecksumFiles;
@@ -54,6 +56,8 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
     private final ExpectedPriority expected;
     private final SplitLocator locator;
     private final Preparer preparer;
+    private final boolean warmsUp;
+    private final DriversStore driversStore = new OwnStore();
     private final Map<Long, Assignment> markedRuns = new HashMap<>();
 
     /** Null while Spark starts, when executors may call already. */
@@ -62,6 +66,8 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
     private Optional<Connection> coordinator = Optional.empty();
     private Set<String> loggedAsSilent = Set.of();
     private List<String> loggedAsSlow = List.of();
+    private int coresAtLastTick;
+    private int rehearsedCores;
 
     Engine(EngineProperties settings, WorkDirectory work) throws IOException {
         this.settings = settings;
@@ -78,6 +84,8 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
         this.expected = new ExpectedPriority(work.highMarker());
         this.locator = new SplitLocator(settings.machineSettings());
         this.preparer = new Preparer(this, locator);
+        this.warmsUp = settings.warmUpJobs() > 0
+                && new DynamicAllocation(settings).demand().isEmpty();
         if (storeHasHosts() && settings.warmUpJobs() > 0) {
             locator.openStoreSoon();
         }
@@ -119,6 +127,18 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
         if (planner.doubtsScheduler()) {
             spark.probeScheduler();
         }
+        rehearseIfIdle();
+    }
+
+    /** Once no further machine has joined for a tick. */
+    private void rehearseIfIdle() {
+        if (warmsUp && planner.cores() == coresAtLastTick && planner.cores() > rehearsedCores) {
+            rehearsedCores = planner.cores();
+            if (!planner.hasWork()) {
+                spark.rehearse(rehearsedCores);
+            }
+        }
+        coresAtLastTick = planner.cores();
     }
 
     @Override
@@ -333,15 +353,27 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
 
     void checksum(ChecksumFiles request, Work work, Consumer<Checksummed> answer) {
         planner.workArrived();
-        spark.checksum(request, this::hostsOf, work::isPaused, answer);
+        spark.checksum(request, driversStore, work::isPaused, answer);
     }
 
     List<HashingResult> perform(String root, List<HashingStep> steps) {
-        return spark.perform(root, steps);
+        return spark.perform(root, steps, driversStore);
     }
 
-    private Map<Integer, List<String>> hostsOf(List<HashingStep> steps) {
-        return storeHasHosts() ? locator.hostsOf(steps) : Map.of();
+    private final class OwnStore implements DriversStore {
+        @Override
+        public Map<Integer, List<String>> hostsOf(List<HashingStep> steps) {
+            return storeHasHosts() ? locator.hostsOf(steps) : Map.of();
+        }
+
+        @Override
+        public HashingResult perform(HashingStep.Bookkeeping step) {
+            try {
+                return new DatasetHasher(locator.store(), spark.machineHeapBytes()).perform(step);
+            } catch (IOException e) {
+                return new HashingResult.Failed(e.toString());
+            }
+        }
     }
 
     private void survey(SurveyFiles request) {
@@ -359,6 +391,6 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
             UnaryOperator<HashingResult.Listed> afterListing,
             Consumer<Surveyed> answer) {
         planner.workArrived();
-        spark.survey(request, this::hostsOf, work::isPaused, afterListing, answer);
+        spark.survey(request, driversStore, work::isPaused, afterListing, answer);
     }
 }

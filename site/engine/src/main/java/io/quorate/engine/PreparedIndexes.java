@@ -1,8 +1,6 @@
 package io.quorate.engine;
 
-import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Futures;
-import com.google.common.util.concurrent.ListenableFuture;
 import io.quorate.engine.model.HashingResult;
 import io.quorate.engine.model.HashingStep;
 import io.quorate.engine.plan.PreparationJob;
@@ -11,12 +9,16 @@ import io.quorate.store.ChunkSums;
 import io.quorate.store.ChunksRead;
 import io.quorate.store.Inputs;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletionService;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
@@ -26,13 +28,16 @@ import java.util.function.Function;
  */
 final class PreparedIndexes {
     /** Storing an index in HDFS or a bucket is mostly waiting. */
-    private static final int INDEXES_AT_ONCE = 64;
+    private static final int INDEXES_AT_ONCE = 128;
 
     private final Inputs inputs;
-    private final Executor threads;
+    private final CompletionService<Written> writes;
     private final Function<List<HashingStep>, List<HashingResult>> machines;
     private final BiConsumer<PreparationJob.Hashed, Optional<ManifestFile>> indexed;
     private final List<PreparationJob.Hashed> spooled = new ArrayList<>();
+    private int writing;
+
+    private record Written(PreparationJob.Hashed read, Optional<ManifestFile> file) {}
 
     /** @param indexed is given no digest for a file whose reads leave a gap, or contradict each other */
     PreparedIndexes(
@@ -41,24 +46,45 @@ final class PreparedIndexes {
             Function<List<HashingStep>, List<HashingResult>> machines,
             BiConsumer<PreparationJob.Hashed, Optional<ManifestFile>> indexed) {
         this.inputs = inputs;
-        this.threads = threads;
+        this.writes = new ExecutorCompletionService<>(threads);
         this.machines = machines;
         this.indexed = indexed;
     }
 
-    /** Files with spooled sums wait for {@link #flush}. */
+    /**
+     * Takes note of the writes that have ended, and starts more. It waits only for a free place, so one slow disk holds up only
+     * its own files. Files with spooled sums wait for {@link #flush}.
+     */
     void add(List<PreparationJob.Hashed> files) throws IOException {
-        List<PreparationJob.Hashed> reported = new ArrayList<>();
-        files.forEach(file -> (file.reads().stream().anyMatch(ChunksRead::isSpooled) ? spooled : reported).add(file));
-        for (List<PreparationJob.Hashed> some : Lists.partition(reported, INDEXES_AT_ONCE)) {
-            List<ListenableFuture<Optional<ManifestFile>>> writes = some.stream()
-                    .map(file -> Futures.submit(() -> indexHere(file), threads))
-                    .toList();
-            List<Optional<ManifestFile>> digests = Futures.getChecked(Futures.allAsList(writes), IOException.class);
-            for (int index = 0; index < some.size(); index++) {
-                indexed.accept(some.get(index), digests.get(index));
+        for (Future<Written> ended = writes.poll(); ended != null; ended = writes.poll()) {
+            note(ended);
+        }
+        for (PreparationJob.Hashed file : files) {
+            if (file.reads().stream().anyMatch(ChunksRead::isSpooled)) {
+                spooled.add(file);
+            } else {
+                awaitAllBut(INDEXES_AT_ONCE - 1);
+                var unused = writes.submit(() -> new Written(file, indexHere(file)));
+                writing++;
             }
         }
+    }
+
+    private void awaitAllBut(int most) throws IOException {
+        try {
+            while (writing > most) {
+                note(writes.take());
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("interrupted while indexes were stored");
+        }
+    }
+
+    private void note(Future<Written> ended) throws IOException {
+        writing--;
+        Written written = Futures.getChecked(ended, IOException.class);
+        indexed.accept(written.read(), written.file());
     }
 
     private Optional<ManifestFile> indexHere(PreparationJob.Hashed file) throws IOException {
@@ -66,6 +92,12 @@ final class PreparedIndexes {
         return sums.isEmpty()
                 ? Optional.empty()
                 : Optional.of(inputs.indexWithoutSync(file.path(), file.lengthBytes(), sums.get()));
+    }
+
+    /** Returns when all that was added is indexed. */
+    void finish() throws IOException {
+        flush();
+        awaitAllBut(0);
     }
 
     void flush() throws IOException {

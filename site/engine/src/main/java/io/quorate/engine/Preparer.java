@@ -348,7 +348,7 @@ final class Preparer {
                     Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
                 }
             }
-            indexes.flush();
+            indexes.finish();
             inputs.spool().delete(request.getRoot());
         } catch (IOException | RuntimeException e) {
             engine.act(() -> engine.close(preparation));

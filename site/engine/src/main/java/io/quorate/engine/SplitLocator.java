@@ -74,6 +74,7 @@ final class SplitLocator {
         threads.execute(() -> {
             try {
                 store().inputs().hosts("warm-up", "absent", 0, 1);
+                store().probe();
             } catch (IOException | RuntimeException e) {
                 LOG.debug("The store cannot be reached yet", e);
             }

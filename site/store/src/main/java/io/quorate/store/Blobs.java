@@ -121,11 +121,25 @@ public final class Blobs {
     /** Returns the blob's digest, once it is synced. */
     public ByteString put(ByteString bytes) throws IOException {
         ByteString digest = Digests.sha256(bytes);
+        if (syncIfIntact(digest)) {
+            return digest;
+        }
         try (Upload upload = upload(digest)) {
             bytes.writeTo(upload);
             upload.finish();
         }
         return digest;
+    }
+
+    /** Its writer may have been killed before it had synced. */
+    private boolean syncIfIntact(ByteString digest) throws IOException {
+        if (!isIntact(digest)) {
+            return false;
+        }
+        try (Volume.Source existing = volume.open(StorePaths.blob(digest))) {
+            existing.sync();
+        }
+        return true;
     }
 
     public Upload upload(ByteString digest) throws IOException {
@@ -145,11 +159,7 @@ public final class Blobs {
                     throw new WrongBytesException("the bytes sent for " + path + " have another digest");
                 }
                 // Not every file system replaces a file in one step, so a good copy is left alone.
-                if (isIntact(digest)) {
-                    try (Volume.Source existing = volume.open(path)) {
-                        existing.sync();
-                    }
-                } else {
+                if (!syncIfIntact(digest)) {
                     draft.name(path);
                 }
             }

@@ -3,7 +3,10 @@ package io.quorate.store;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Manifests;
 import java.io.IOException;
+import java.io.ObjectInputStream;
+import java.io.ObjectOutputStream;
 import java.io.Serializable;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
@@ -13,7 +16,11 @@ import java.util.TreeMap;
 public final class ChunksRead implements Serializable {
     private static final long serialVersionUID = 1;
 
-    final TreeMap<Long, byte[]> sums = new TreeMap<>();
+    /** | chunk number (8) | the chunk's sums (40) | */
+    private static final int ENTRY_BYTES = Long.BYTES + ChunkSums.BYTES;
+
+    /** It travels {@linkplain #packSums packed}, since a driver receives 100,000 sums a second from a large site. */
+    transient TreeMap<Long, byte[]> sums = new TreeMap<>();
 
     /** Of the open files that the chunks came from. */
     final HashSet<Stamp> stamps = new HashSet<>();
@@ -89,5 +96,30 @@ public final class ChunksRead implements Serializable {
         if (changedPath != null) {
             throw new IOException(changedPath + " changed while it was read");
         }
+    }
+
+    byte[] packSums() {
+        ByteBuffer entries = ByteBuffer.allocate(Math.multiplyExact(sums.size(), ENTRY_BYTES));
+        sums.forEach((chunk, sum) -> entries.putLong(chunk).put(sum));
+        return entries.array();
+    }
+
+    void unpackSums(ByteBuffer entries) {
+        sums = new TreeMap<>();
+        while (entries.hasRemaining()) {
+            byte[] sum = new byte[ChunkSums.BYTES];
+            sums.put(entries.getLong(), sum);
+            entries.get(sum);
+        }
+    }
+
+    private void writeObject(ObjectOutputStream out) throws IOException {
+        out.defaultWriteObject();
+        out.writeObject(packSums());
+    }
+
+    private void readObject(ObjectInputStream in) throws IOException, ClassNotFoundException {
+        in.defaultReadObject();
+        unpackSums(ByteBuffer.wrap((byte[]) in.readObject()));
     }
 }

@@ -1,8 +1,13 @@
 package io.quorate.store;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -20,6 +25,9 @@ import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 public final class DataNodeWatch {
     /** By then the NameNode has usually given it up. If a listing still names it, it is asked again. */
     private static final Duration FORGET_SILENT_AFTER = Duration.ofMinutes(15);
+
+    /** Each takes a thread and a socket. */
+    private static final int MOST_STRANGERS_AT_ONCE = 128;
 
     enum Answer {
         SERVED,
@@ -66,6 +74,21 @@ public final class DataNodeWatch {
     /** Whether a DataNode has ceased or begun to serve since the last call. Earlier listings are then out of date. */
     public boolean takeChange() {
         return hasChange.getAndSet(false);
+    }
+
+    /** Asks those holders of these blocks that it does not know yet, side by side. One after another they take a large site seconds. */
+    void meet(ListMultimap<Path, LocatedBlock> blocks) {
+        Map<DatanodeInfo, Witness> strangers = new HashMap<>();
+        blocks.forEach((file, block) -> Stream.of(block.getLocations())
+                .filter(node -> block.getBlockSize() > 0 && !nodes.containsKey(node))
+                .forEach(node -> strangers.putIfAbsent(node, new Witness(file, block))));
+        for (List<DatanodeInfo> some : Iterables.partition(strangers.keySet(), MOST_STRANGERS_AT_ONCE)) {
+            CompletableFuture.allOf(some.stream()
+                            .map(node ->
+                                    CompletableFuture.supplyAsync(() -> serves(node, strangers.get(node)), threads))
+                            .toArray(CompletableFuture<?>[]::new))
+                    .join();
+        }
     }
 
     int countServing(Path file, LocatedBlock block) {

@@ -421,9 +421,11 @@ class HadoopVolume implements Volume {
         Subfolder next = unlisted.pop();
         Path folder = next.path();
         boolean isInput = StorePaths.RESERVED.stream().noneMatch(own -> isUnder(folder, resolve(own)));
+        Optional<DataNodeWatch> watch = isInput ? dataNodes : Optional.empty();
         RemoteIterator<? extends FileStatus> entries = entriesOf(folder);
-        while (entries.hasNext()) {
-            FileStatus status = entries.next();
+        for (Deque<FileStatus> page = new ArrayDeque<>();
+                !page.isEmpty() || page.addAll(HdfsReplicas.nextPage(entries, watch)); ) {
+            FileStatus status = page.remove();
             if (status.getPath().depth() <= folder.depth()) {
                 // An object store's key with ".." in it, which leads back up.
                 continue;
@@ -435,7 +437,7 @@ class HadoopVolume implements Volume {
             } else {
                 String name = escaped ? UploadedNames.original(path) : path;
                 limit.addFile(name.length());
-                Optional<Gap> gap = firstGapIn(status, isInput ? dataNodes : Optional.empty());
+                Optional<Gap> gap = firstGapIn(status, watch);
                 if (isDelivery && gap.isPresent()) {
                     // Its digest may be remembered, so the site could otherwise sign for it without a read.
                     throw new IOException("no DataNode serves byte " + gap.get().startBytes() + " of "

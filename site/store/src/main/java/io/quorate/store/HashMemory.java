@@ -1,5 +1,6 @@
 package io.quorate.store;
 
+import com.google.common.collect.Lists;
 import io.quorate.protocol.wire.HashedFile;
 import io.quorate.protocol.wire.HashedFiles;
 import io.quorate.protocol.wire.Manifest;
@@ -128,8 +129,11 @@ public final class HashMemory {
      *     read. Another file can take a listed one's name for a while and leave no trace. A file without one is not remembered
      */
     public void remember(String root, Manifest manifest, Map<String, String> stamps) throws IOException {
-        Map<String, String> current = stampsUnder(root);
         HashedFiles before = read(StorePaths.hashed(root));
+        if (saysJustThis(before, manifest, stamps)) {
+            return;
+        }
+        Map<String, String> current = stampsUnder(root);
         HashedFiles.Builder files = before.toBuilder().clearFiles();
         for (ManifestFile file : manifest.getFilesList()) {
             files.removeSuspectChunks(file.getPath());
@@ -144,6 +148,15 @@ public final class HashMemory {
                 .forEach(files::addFiles);
         Memo.writeWithoutSync(
                 volume, key, StorePaths.hashed(root), files.build().toByteString());
+    }
+
+    /** Then nothing new is remembered, so no listing need vouch for it. */
+    private static boolean saysJustThis(HashedFiles memory, Manifest manifest, Map<String, String> stamps) {
+        return memory.getSuspectChunksCount() == 0
+                && Lists.transform(memory.getFilesList(), HashedFile::getFile).equals(manifest.getFilesList())
+                && memory.getFilesList().stream()
+                        .allMatch(each ->
+                                each.getStamp().equals(stamps.get(each.getFile().getPath())));
     }
 
     private Map<String, String> stampsUnder(String root) {

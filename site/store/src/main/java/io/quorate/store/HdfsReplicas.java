@@ -1,8 +1,11 @@
 package io.quorate.store;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -23,6 +26,9 @@ import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 final class HdfsReplicas {
     /** Opening a file brings the locations of its first ten blocks, so up to here a look at all of them is free. */
     private static final long PREFETCHED_BYTES = 1L << 30;
+
+    /** Files and blocks: about as many as the NameNode lists in one answer. */
+    private static final int PAGE_ITEMS = 512;
 
     private HdfsReplicas() {}
 
@@ -71,20 +77,38 @@ final class HdfsReplicas {
         return listed > 0 && (firstByteServedByFewerThan(wanted, file, watch).isPresent() || listed < wanted);
     }
 
-    /** Empty for an open file, whose last block still changes, and for an erasure-coded one, whose DataNodes hold only cells. */
     private static OptionalLong firstByteServedByFewerThan(int wanted, FileStatus file, Optional<DataNodeWatch> watch) {
-        if (watch.isPresent()
-                && file instanceof HdfsLocatedFileStatus located
-                && located.getLocatedBlocks() != null
-                && !located.getLocatedBlocks().isUnderConstruction()
-                && !file.isErasureCoded()) {
-            return located.getLocatedBlocks().getLocatedBlocks().stream()
-                    .filter(block ->
-                            block.getBlockSize() > 0 && watch.get().countServing(file.getPath(), block) < wanted)
-                    .mapToLong(LocatedBlock::getStartOffset)
-                    .findFirst();
+        return watch.isEmpty()
+                ? OptionalLong.empty()
+                : watchedBlocksOf(file).stream()
+                        .filter(block ->
+                                block.getBlockSize() > 0 && watch.get().countServing(file.getPath(), block) < wanted)
+                        .mapToLong(LocatedBlock::getStartOffset)
+                        .findFirst();
+    }
+
+    /** None for an open file, whose last block still changes, and for an erasure-coded one, whose DataNodes hold only cells. */
+    private static List<LocatedBlock> watchedBlocksOf(FileStatus file) {
+        return file instanceof HdfsLocatedFileStatus located
+                        && located.getLocatedBlocks() != null
+                        && !located.getLocatedBlocks().isUnderConstruction()
+                        && !file.isErasureCoded()
+                ? located.getLocatedBlocks().getLocatedBlocks()
+                : List.of();
+    }
+
+    /** The next entries of a listing, whose DataNodes the watch has {@linkplain DataNodeWatch#meet met}. Empty at its end. */
+    static List<FileStatus> nextPage(RemoteIterator<? extends FileStatus> entries, Optional<DataNodeWatch> watch)
+            throws IOException {
+        List<FileStatus> page = new ArrayList<>();
+        ListMultimap<Path, LocatedBlock> blocks = ArrayListMultimap.create();
+        while (page.size() + blocks.size() < (watch.isEmpty() ? 1 : PAGE_ITEMS) && entries.hasNext()) {
+            FileStatus entry = entries.next();
+            page.add(entry);
+            blocks.putAll(entry.getPath(), watchedBlocksOf(entry));
         }
-        return OptionalLong.empty();
+        watch.ifPresent(known -> known.meet(blocks));
+        return page;
     }
 
     /** Reading such a file would say the same, but only after many seconds of retries for each block. */

@@ -187,7 +187,13 @@ public final class Inputs {
 
     /** Only the file's path and length count. */
     public UnhashedFile openUnhashed(String root, ManifestFile file, ReadAheads speed) throws IOException {
-        return new UnhashedFile(volume.openToHash(StorePaths.input(root, file.getPath())), speed, key, root, file);
+        return openUnhashed(root, file, speed, Optional.empty());
+    }
+
+    public UnhashedFile openUnhashed(String root, ManifestFile file, ReadAheads speed, Optional<ReadAhead> readAhead)
+            throws IOException {
+        return new UnhashedFile(
+                volume.openToHash(StorePaths.input(root, file.getPath())), speed, readAhead, key, root, file);
     }
 
     /** Returns at once. It spares the readers of those files that have no digest their waiting for the disk. */
@@ -201,7 +207,12 @@ public final class Inputs {
     /** The same without a sync or a wait for writers, so no digest of what it reads is remembered. Nor does its speed count. */
     public UnhashedFile openToSample(String root, ManifestFile file) throws IOException {
         return new UnhashedFile(
-                volume.open(StorePaths.input(root, file.getPath())), new ReadAheads(volume), key, root, file);
+                volume.open(StorePaths.input(root, file.getPath())),
+                new ReadAheads(volume),
+                Optional.empty(),
+                key,
+                root,
+                file);
     }
 
     /** The machines whose disks hold most of this range, best first. Empty if that makes no difference. */

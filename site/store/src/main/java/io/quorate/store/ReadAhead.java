@@ -2,15 +2,20 @@ package io.quorate.store;
 
 import static io.quorate.protocol.model.Manifests.CHUNK_BYTES;
 
+import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.ManifestFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.zip.CRC32C;
 
 /**
  * Keeps a slow store busy while a task computes. The task says which ranges it expects to read, and which the next
@@ -18,7 +23,8 @@ import java.util.Optional;
  * is, there is no thread and no buffer.
  *
  * <p>{@link InputFile} checks what it gets from here after the last copy, and reads the store itself if that fails. An
- * {@link UnhashedFile} cannot, so it is never read ahead. No block and no open file serves two jobs.
+ * {@link UnhashedFile} has no digest to check against, so its chunks carry a checksum, and the stamp of the file that they came from.
+ * No block and no open file serves two jobs.
  * One task uses a read-ahead at a time.
  */
 public final class ReadAhead implements Closeable {
@@ -36,13 +42,16 @@ public final class ReadAhead implements Closeable {
     /** The buffer is freed when nobody has used it for so long. */
     private static final long IDLE_MILLIS = 30_000;
 
-    private record Place(int job, String path, long position, int length) {}
+    private record Place(int job, String path, boolean isUnhashed, long position, int length) {}
 
-    /** Nobody changes its bytes once they are set. They are empty if the block was not read ahead. */
+    /** @param checksums one for each chunk of an unhashed file, and otherwise none */
+    private record Content(byte[] bytes, Stamp stamp, int[] checksums) {}
+
+    /** Nobody changes its content until the task has passed it. That is empty if the block was not read ahead. */
     private static final class Block {
         final Place place;
         boolean claimed;
-        Optional<byte[]> bytes = Optional.empty();
+        Optional<Content> content = Optional.empty();
         boolean done;
 
         Block(Place place) {
@@ -55,6 +64,9 @@ public final class ReadAhead implements Closeable {
 
     /** In the order in which they will be read. Those before {@code first} have been passed. */
     private List<Block> plan = List.of();
+
+    /** The arrays of passed blocks. New ones would live just long enough to fill the heap's old generation. */
+    private final Deque<byte[]> spare = new ArrayDeque<>();
 
     private int first;
     private long mostBlocks;
@@ -77,9 +89,7 @@ public final class ReadAhead implements Closeable {
         plan = new ArrayList<>();
         first = 0;
         for (Range range : ranges) {
-            if (range.file().getDigest().equals(UnhashedFile.NO_DIGEST)) {
-                continue;
-            }
+            boolean isUnhashed = range.file().getDigest().equals(UnhashedFile.NO_DIGEST);
             String path = StorePaths.input(range.root(), range.file());
             long fileBytes = range.file().getLengthBytes();
             long end = Math.min(fileBytes, range.offsetBytes() + range.lengthBytes());
@@ -87,7 +97,7 @@ public final class ReadAhead implements Closeable {
             for (long at = Math.max(0, range.offsetBytes() - 1) / BLOCK_BYTES * BLOCK_BYTES;
                     at < end && plan.size() < MOST_PLANNED_BLOCKS;
                     at += BLOCK_BYTES) {
-                Place place = new Place(range.job(), path, at, (int) Math.min(BLOCK_BYTES, fileBytes - at));
+                Place place = new Place(range.job(), path, isUnhashed, at, (int) Math.min(BLOCK_BYTES, fileBytes - at));
                 if (plan.isEmpty() || !plan.get(plan.size() - 1).place.equals(place)) {
                     Block kept = plan.size() < mostBlocks ? known.remove(place) : null;
                     plan.add(kept == null ? new Block(place) : kept);
@@ -110,11 +120,27 @@ public final class ReadAhead implements Closeable {
         if (block.isEmpty()) {
             return false;
         }
-        if (block.get().bytes.isEmpty()) {
+        if (block.get().content.isEmpty()) {
             return pool.timedRead(source, position, target, offset, length);
         }
-        System.arraycopy(block.get().bytes.get(), (int) (position % BLOCK_BYTES), target, offset, length);
+        System.arraycopy(block.get().content.get().bytes(), (int) (position % BLOCK_BYTES), target, offset, length);
         return true;
+    }
+
+    /** Reads one chunk of an unhashed file, and returns the stamp of the open file that gave it. Empty if the task must read it itself. */
+    Optional<Stamp> readUnhashed(String path, long position, byte[] target, int offset, int length) throws IOException {
+        Optional<Content> content =
+                await(path, position).filter(block -> block.place.isUnhashed()).flatMap(block -> block.content);
+        int at = (int) (position % BLOCK_BYTES);
+        content.ifPresent(found -> System.arraycopy(found.bytes(), at, target, offset, length));
+        return content.filter(found -> found.checksums()[at / CHUNK_BYTES] == checksumOf(target, offset, length))
+                .map(Content::stamp);
+    }
+
+    private static int checksumOf(byte[] bytes, int offset, int length) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes, offset, length);
+        return (int) checksum.getValue();
     }
 
     private synchronized Optional<Block> await(String path, long position) throws InterruptedIOException {
@@ -122,7 +148,7 @@ public final class ReadAhead implements Closeable {
             Block block = plan.get(index);
             if (contains(block, path, position)) {
                 while (first < index - 1) {
-                    plan.set(first++, null);
+                    plan.set(first++, null).content.ifPresent(passed -> spare.push(passed.bytes()));
                 }
                 wakeThread();
                 while (!block.done && hasThread && (block.claimed || isSlow)) {
@@ -169,17 +195,16 @@ public final class ReadAhead implements Closeable {
     private void readBlocks() {
         try {
             for (Block block = claim(); block != null; ) {
-                String path = block.place.path();
-                int job = block.place.job();
-                try (Volume.Source source = volume.open(path)) {
+                Place file = block.place;
+                try (Volume.Source source =
+                        file.isUnhashed() ? volume.openToHash(file.path()) : volume.open(file.path())) {
+                    Stamp stamp = file.isUnhashed() ? source.stamp() : Stamp.NONE;
                     for (;
                             block != null
-                                    && block.place.job() == job
-                                    && block.place.path().equals(path);
+                                    && block.place.job() == file.job()
+                                    && block.place.path().equals(file.path());
                             block = claim()) {
-                        byte[] bytes = new byte[block.place.length()];
-                        boolean whole = pool.timedRead(source, block.place.position(), bytes, 0, bytes.length);
-                        deliver(block, whole ? Optional.of(bytes) : Optional.empty());
+                        deliver(block, read(source, stamp, block.place));
                     }
                 }
             }
@@ -188,6 +213,23 @@ public final class ReadAhead implements Closeable {
         } finally {
             endThread();
         }
+    }
+
+    private Optional<Content> read(Volume.Source source, Stamp stamp, Place place) throws IOException {
+        byte[] bytes = takeArray();
+        if (!pool.timedRead(source, place.position(), bytes, 0, place.length())) {
+            return Optional.empty();
+        }
+        int[] checksums = new int[place.isUnhashed() ? (int) Manifests.countChunks(place.length()) : 0];
+        Arrays.setAll(
+                checksums,
+                chunk -> checksumOf(
+                        bytes, chunk * CHUNK_BYTES, Math.min(CHUNK_BYTES, place.length() - chunk * CHUNK_BYTES)));
+        return Optional.of(new Content(bytes, stamp, checksums));
+    }
+
+    private synchronized byte[] takeArray() {
+        return spare.isEmpty() ? new byte[BLOCK_BYTES] : spare.pop();
     }
 
     /** Waits for a block to read. Returns null if the buffer has lain idle, or nothing is expected. */
@@ -204,9 +246,9 @@ public final class ReadAhead implements Closeable {
         return null;
     }
 
-    private synchronized void deliver(Block block, Optional<byte[]> bytes) {
+    private synchronized void deliver(Block block, Optional<Content> content) {
         if (!block.done) {
-            block.bytes = bytes;
+            block.content = content;
             block.done = true;
         }
         notifyAll();
@@ -220,6 +262,7 @@ public final class ReadAhead implements Closeable {
     /** Frees the buffer, and lets the thread end. */
     synchronized void discard() {
         plan = List.of();
+        spare.clear();
         first = 0;
         notifyAll();
     }

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
 import java.io.IOException;
 import java.io.Serializable;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -16,7 +15,6 @@ import java.util.UUID;
  * <pre>| chunk number (8) | the chunk's sums (40) | ...</pre>
  */
 public final class SumsSpool {
-    private static final int ENTRY_BYTES = Long.BYTES + ChunkSums.BYTES;
 
     /** The sums of 32 MiB take 20 KB, which cost less in a task's report than in a file of their own. */
     private static final int MOST_REPORTED_CHUNKS = 512;
@@ -47,13 +45,12 @@ public final class SumsSpool {
         long offsetBytes = 0;
         try (Volume.Sink sink = volume.create(path)) {
             for (ChunksRead read : reads) {
-                ByteBuffer entries = ByteBuffer.allocate(Math.multiplyExact(read.sums.size(), ENTRY_BYTES));
-                read.sums.forEach((chunk, sum) -> entries.putLong(chunk).put(sum));
-                sink.write(entries.array());
-                read.spooled = new Place(
-                        path, offsetBytes, entries.capacity(), Digests.sha256(ByteString.copyFrom(entries.array())));
+                byte[] entries = read.packSums();
+                sink.write(entries);
+                read.spooled =
+                        new Place(path, offsetBytes, entries.length, Digests.sha256(ByteString.copyFrom(entries)));
                 read.sums.clear();
-                offsetBytes += entries.capacity();
+                offsetBytes += entries.length;
             }
         }
     }
@@ -76,11 +73,7 @@ public final class SumsSpool {
             throw new WrongBytesException(place.path() + " changed after it was written");
         }
         ChunksRead read = new ChunksRead();
-        for (ByteBuffer entries = bytes.asReadOnlyByteBuffer(); entries.hasRemaining(); ) {
-            byte[] sum = new byte[ChunkSums.BYTES];
-            read.sums.put(entries.getLong(), sum);
-            entries.get(sum);
-        }
+        read.unpackSums(bytes.asReadOnlyByteBuffer());
         return read;
     }
 

@@ -23,16 +23,26 @@ public final class UnhashedFile implements Closeable {
     private final Volume.Source source;
     private final ReadAheads speed;
     private final Stamp stamp;
+    private final Optional<ReadAhead> readAhead;
 
     /** The first chunk is asked for twice: to judge the file's format, and for its lines. Empty until it has been read. */
     private byte[] head = new byte[0];
 
-    UnhashedFile(Volume.Source source, ReadAheads speed, StoreKey key, String root, ManifestFile file) {
+    private Stamp stampOfHead = Stamp.NONE;
+
+    UnhashedFile(
+            Volume.Source source,
+            ReadAheads speed,
+            Optional<ReadAhead> readAhead,
+            StoreKey key,
+            String root,
+            ManifestFile file) {
         this.key = key;
         this.path = StorePaths.input(root, file.getPath());
         this.lengthBytes = file.getLengthBytes();
         this.source = source;
         this.speed = speed;
+        this.readAhead = readAhead;
         this.stamp = source.stamp();
     }
 
@@ -52,22 +62,31 @@ public final class UnhashedFile implements Closeable {
                     "%s bytes at %s are not a chunk",
                     step,
                     at);
-            readChunk(at, buffer, offset + done, step);
+            Stamp from = readChunk(at, buffer, offset + done, step);
             if (noted.isPresent()) {
-                noted.get().stamps.add(stamp);
+                noted.get().stamps.add(from);
                 noted.get().add(key, path, at / CHUNK_BYTES, buffer, offset + done, step);
             }
         }
     }
 
-    private void readChunk(long position, byte[] buffer, int offset, int length) throws IOException {
+    /** Returns the stamp of the open file that the bytes came from. */
+    private Stamp readChunk(long position, byte[] buffer, int offset, int length) throws IOException {
         if (position == 0 && head.length == length) {
             System.arraycopy(head, 0, buffer, offset, length);
-        } else if (!speed.timedRead(source, position, buffer, offset, length)) {
-            throw new IOException(path + " shrank while it was read");
-        } else if (position == 0) {
-            head = Arrays.copyOfRange(buffer, offset, offset + length);
+            return stampOfHead;
         }
+        Optional<Stamp> ahead = readAhead.isEmpty()
+                ? Optional.empty()
+                : readAhead.get().readUnhashed(path, position, buffer, offset, length);
+        if (ahead.isEmpty() && !speed.timedRead(source, position, buffer, offset, length)) {
+            throw new IOException(path + " shrank while it was read");
+        }
+        if (position == 0) {
+            head = Arrays.copyOfRange(buffer, offset, offset + length);
+            stampOfHead = ahead.orElse(stamp);
+        }
+        return ahead.orElse(stamp);
     }
 
     @Override

@@ -1,5 +1,10 @@
 package io.quorate.store;
 
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.CountDownLatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.store.DataNodeWatch.Answer;
@@ -52,7 +57,25 @@ class DataNodeWatchTest {
         assertThat(watch.countServing(FILE, block)).isEqualTo(2);
     }
 
-    private void answer(String node, Answer answer) {
+    @Test
+void strangersAreAskedSideBySideAndOnlyOnce() {
+CountDownLatch asked = new CountDownLatch(2);
+AtomicInteger questions = new AtomicInteger();
+DataNodeWatch threaded = new DataNodeWatch((node, file, any) -> {
+questions.incrementAndGet();
+asked.countDown();
+return Uninterruptibles.awaitUninterruptibly(asked, Duration.ofSeconds(30)) ? Answer.SERVED : Answer.SILENT;
+});
+block.getBlock().setNumBytes(1);
+
+threaded.meet(ImmutableListMultimap.of(FILE, block, FILE, block));
+
+assertThat(questions).hasValue(2);
+assertThat(threaded.countServing(FILE, block)).isEqualTo(2);
+assertThat(questions).hasValue(2);
+}
+
+private void answer(String node, Answer answer) {
         answers.put(node, answer);
         watch.probeAll();
     }

@@ -12,12 +12,14 @@ import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -38,6 +40,7 @@ class ReadAheadTest {
 
     private final Semaphore blocksReadAhead = new Semaphore(0);
     private final AtomicLong bytesReadByTask = new AtomicLong();
+    private final AtomicReference<byte[]> firstBuffer = new AtomicReference<>();
     private volatile Trouble trouble = Trouble.NONE;
 
     @TempDir
@@ -148,17 +151,70 @@ class ReadAheadTest {
     }
 
     @Test
-    void aFileWithoutADigestIsNotReadAhead() throws IOException {
+    void aFileWithoutADigestIsReadAheadAndHashedAsItIs() throws IOException {
         makeSlow();
+        ChunksRead read = new ChunksRead();
+
+        assertThat(readUnhashed(read, () -> {})).isEqualTo(BYTES);
+
+        assertThat(bytesReadByTask).hasValue(0);
+        assertThat(store.inputs()
+                        .spool()
+                        .join(BYTES.length, List.of(read))
+                        .orElseThrow()
+                        .fileDigest())
+                .isEqualTo(first.getDigest());
+        assertThat(read.stamps()).hasSize(1);
+    }
+
+    /** No digest would show the change, so the task reads such a chunk itself. */
+    @Test
+    void aChunkWithoutADigestThatChangesInTheBufferIsNotUsed() throws IOException {
+        makeSlow();
+
+        byte[] found = readUnhashed(new ChunksRead(), () -> {
+            blocksReadAhead.acquireUninterruptibly(2);
+            firstBuffer.get()[CHUNK_BYTES + 5] ^= 1;
+        });
+
+        assertThat(found).isEqualTo(BYTES);
+        assertThat(bytesReadByTask).hasValue(CHUNK_BYTES);
+    }
+
+    /** Otherwise the old file's digest would be remembered under the new one's stamp. */
+    @Test
+    void whatWasReadAheadOfAReplacedFileHasTheOldStamp() throws IOException {
+        makeSlow();
+        Stamp old = Stamp.parse(store.inputs().list("in").get(0).stamp());
+        ChunksRead read = new ChunksRead();
+
+        var unused = readUnhashed(read, () -> {
+            blocksReadAhead.acquireUninterruptibly(2);
+            Files.move(folder.resolve("in/second"), folder.resolve("in/first"), StandardCopyOption.REPLACE_EXISTING);
+        });
+
+        assertThat(read.stamps()).extracting(Stamp::identity).contains(old.identity());
+    }
+
+    private interface Meanwhile {
+        void run() throws IOException;
+    }
+
+    /** Something happens after the reading ahead has begun, and before the task opens the file. */
+    private byte[] readUnhashed(ChunksRead read, Meanwhile meanwhile) throws IOException {
         ManifestFile unhashed =
                 first.toBuilder().setDigest(UnhashedFile.NO_DIGEST).build();
-        try (ReadAhead ahead = store.readAheads().take(whole(unhashed));
-                Volume.Source own = new LocalVolume(folder).open("in/first")) {
+        byte[] found = new byte[BYTES.length];
+        try (ReadAhead ahead = store.readAheads().take(whole(unhashed))) {
             ahead.expect(List.of(whole(unhashed)), LIMIT_BYTES);
-            assertThat(ahead.read("in/first", 0, new byte[CHUNK_BYTES], 0, CHUNK_BYTES, own))
-                    .isFalse();
+            meanwhile.run();
+            try (UnhashedFile file =
+                    store.inputs().openUnhashed("in", unhashed, store.readAheads(), Optional.of(ahead))) {
+                file.read(0, found, 0, found.length, Optional.of(read));
+            }
         }
-        assertThat(blocksReadAhead.availablePermits()).isZero();
+        read.finish();
+        return found;
     }
 
     /** Otherwise a preparation on slow disks would not compress its output. */
@@ -254,6 +310,7 @@ class ReadAheadTest {
                 bytesReadByTask.addAndGet(count);
                 return count;
             }
+            firstBuffer.compareAndSet(null, buffer);
             if (trouble == Trouble.THROWS) {
                 throw new IOException("the connection was reset");
             }
@@ -264,8 +321,9 @@ class ReadAheadTest {
             return count;
         }
 
-        @Override
-        public void sync() {}
+        @Override public Stamp stamp() { return source.stamp(); }
+
+@Override public void sync() {}
 
         @Override
         public void close() throws IOException {

@@ -144,6 +144,13 @@ final class DatasetHashing {
                         whenDurable(surveyed, earlier.knows(surveyed)).thenApplyAsync(written -> surveyed, syncing));
     }
 
+    /** Returns at once. The adoption that follows a preparation then need not find out whether it must wait. */
+    void askDataNodes(String root) {
+        if (mayBeUnsynced(root)) {
+            writeback.askDataNodes();
+        }
+    }
+
     /** The wait begins with the first call, so files that were prepared early need none when they are adopted. */
     CompletableFuture<?> whenDurable(Surveyed files) {
         return whenDurable(files, Writeback.Known.NOT_ALL);

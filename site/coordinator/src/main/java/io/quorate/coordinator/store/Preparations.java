@@ -97,6 +97,7 @@ final class Preparations {
                 "the note is too long, or a stripe is named twice");
         String root = DatasetHashing.checkRoot(request.getRoot());
         surveys.withRoomFor(root, maxBytes -> surveys.filesUnder(root, maxBytes).size());
+        surveys.askDataNodes(root);
         return run(
                         root,
                         request.getSpecification(),

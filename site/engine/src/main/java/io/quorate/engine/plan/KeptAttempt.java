@@ -24,9 +24,11 @@ record KeptAttempt(Attempt withoutCounters, CounterNames names, Optional<ByteStr
 
     /** It must be {@linkplain #isWhole whole}. */
     Attempt unpack() {
-        return withoutCounters.toBuilder()
-                .addAllCounters(names.unpack(counters.orElseThrow()))
-                .build();
+        return counters.orElseThrow().isEmpty()
+                ? withoutCounters
+                : withoutCounters.toBuilder()
+                        .addAllCounters(names.unpack(counters.orElseThrow()))
+                        .build();
     }
 
     KeptAttempt reusedAs(String jobId, int task) {

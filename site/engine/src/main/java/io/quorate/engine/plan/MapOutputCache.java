@@ -155,7 +155,7 @@ public final class MapOutputCache {
 
     /** A line may cross into any later split, and the first bytes give the format, so the whole file counts. */
     static List<ByteString> digestsOfMaps(JobHandle job, Manifest manifest) {
-        return job.splitsByMap(manifest).stream()
+        return job.splitsByMap(manifest).parallelStream()
                 .map(splits -> {
                     Hasher hasher = new Hasher("quorate kept map");
                     for (Manifests.Split split : splits) {
@@ -188,11 +188,17 @@ public final class MapOutputCache {
     }
 
     Optional<Output> find(Predicate<Key> usable, ByteString map, Predicate<Output> fits) {
-        return groups(usable)
-                .flatMap(group -> group.outputs().get(map).stream())
-                .filter(this::isAtHand)
-                .filter(fits)
-                .findFirst();
+        // No streams: a large job asks a million times while its machines wait.
+        for (Map.Entry<Key, Group> group : groups.entrySet()) {
+            if (usable.test(group.getKey())) {
+                for (Output output : group.getValue().outputs().get(map)) {
+                    if (fits.test(output) && isAtHand(output)) {
+                        return Optional.of(output);
+                    }
+                }
+            }
+        }
+        return Optional.empty();
     }
 
     Optional<SetAsideRecords> recordsOf(Output output) {

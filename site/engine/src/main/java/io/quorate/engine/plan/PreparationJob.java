@@ -101,9 +101,11 @@ public final class PreparationJob {
         if (!stripes.isEmpty() && mayGoOn()) {
             job.reuse().rounds().newScan(stripes);
             Stripes numbers = job().stripes();
-            List<ByteString> maps = MapOutputCache.digestsOfMaps(job(), manifest.build());
-            IntStream.range(0, maps.size())
-                    .filter(map -> findKept(maps.get(map)).isEmpty())
+            List<ByteString> earlier =
+                    kept.hasAny(key::equals) ? MapOutputCache.digestsOfMaps(job(), manifest.build()) : List.of();
+            IntStream.range(0, splits.size())
+                    .filter(map ->
+                            earlier.isEmpty() || findKept(earlier.get(map)).isEmpty())
                     .forEach(map -> tasks.addTasks(numbers.jobTask(stripes.get(0), map)));
         }
         return tasks.build();

@@ -37,11 +37,10 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.spark.api.java.JavaSparkContext;
-import org.apache.spark.broadcast.Broadcast;
 import org.apache.spark.util.CollectionAccumulator;
 
 /**
- * Hashes a dataset as a series of Spark jobs: listing, hashing, indexing the large files, and storing the manifest. The next
+ * Hashes a dataset: it lists the files, has Spark jobs hash them and index the large ones, and stores the manifest. The next
  * job is submitted while the last still runs, so no core waits for a straggler.
  */
 final class HashingJob {
@@ -56,12 +55,9 @@ final class HashingJob {
 
     private static final long WATCH_MILLIS = 100;
 
-    /** Spark warns of a larger one. */
-    private static final int MOST_BYTES_IN_A_TASK = 256 << 10;
-
     private final JavaSparkContext spark;
     private final Supplier<List<String>> locations;
-    private final Function<List<HashingStep>, Map<Integer, List<String>>> hosts;
+    private final DriversStore store;
     private final BooleanSupplier isPaused;
     private final AtomicInteger unfinishedJobs;
 
@@ -73,12 +69,12 @@ final class HashingJob {
     HashingJob(
             JavaSparkContext spark,
             Supplier<List<String>> locations,
-            Function<List<HashingStep>, Map<Integer, List<String>>> hosts,
+            DriversStore store,
             BooleanSupplier isPaused,
             AtomicInteger unfinishedJobs) {
         this.spark = spark;
         this.locations = locations;
-        this.hosts = hosts;
+        this.store = store;
         this.isPaused = isPaused;
         this.unfinishedJobs = unfinishedJobs;
     }
@@ -164,9 +160,15 @@ final class HashingJob {
                 running.forEach(Submitted::resume);
                 List<HashingStep> steps =
                         running.size() < MOST_JOBS_AT_ONCE ? take.apply(MOST_STEPS_IN_A_JOB) : List.of();
+                if (steps.size() == 1 && steps.get(0) instanceof HashingStep.Bookkeeping step) {
+                    if (goesOn.test(store.perform(step))) {
+                        continue;
+                    }
+                    return;
+                }
                 if (!steps.isEmpty()) {
                     running.add(new Submitted(PlacedStep.join(
-                            steps, hosts.apply(steps), waiting.getAsInt(), Math.max(1, spark.defaultParallelism()))));
+                            steps, store.hostsOf(steps), waiting.getAsInt(), Math.max(1, spark.defaultParallelism()))));
                     continue;
                 }
                 if (running.isEmpty()) {
@@ -202,8 +204,6 @@ final class HashingJob {
         /** Unlike a job's result, it has what the finished tasks of a cancelled job gave. */
         private CollectionAccumulator<Done> done;
 
-        private final List<Broadcast<HashingStep>> broadcasts = new ArrayList<>();
-
         Submitted(List<PlacedStep> steps) {
             this.steps = steps;
             resume();
@@ -217,7 +217,9 @@ final class HashingJob {
                     .filter(position -> !results.containsKey(position))
                     .boxed()
                     .toList();
-            List<Task> tasks = left.stream().map(this::taskFor).toList();
+            List<Task> tasks = left.stream()
+                    .map(position -> new Task(position, steps.get(position).step()))
+                    .toList();
             List<String> executors = locations.get();
             CollectionAccumulator<Done> collected = spark.sc().collectionAccumulator();
             done = collected;
@@ -232,26 +234,12 @@ final class HashingJob {
             unfinishedJobs.incrementAndGet();
         }
 
-        /** The manifest of a large dataset is more than Spark lets a task have. */
-        private Task taskFor(int position) {
-            HashingStep step = steps.get(position).step();
-            if (step instanceof HashingStep.StoreManifest last
-                    && last.manifest().getSerializedSize() > MOST_BYTES_IN_A_TASK) {
-                Broadcast<HashingStep> sent = spark.broadcast(step);
-                broadcasts.add(sent);
-                return new Task(position, null, sent);
-            }
-            return new Task(position, step, null);
-        }
-
         void suspend() {
             if (job != null) {
                 done.value().forEach(each -> results.put(each.position(), each.result()));
                 job.cancel(true);
                 job = null;
                 unfinishedJobs.decrementAndGet();
-                broadcasts.forEach(Broadcast::unpersist);
-                broadcasts.clear();
             }
         }
 
@@ -282,10 +270,9 @@ final class HashingJob {
         }
     }
 
-    /** It has either the step, or its broadcast. */
-    private record Task(int position, HashingStep step, Broadcast<HashingStep> sent) implements Serializable {
+    private record Task(int position, HashingStep step) implements Serializable {
         Done perform() {
-            return new Done(position, ExecutorAgent.services().taskRunner().hash(step != null ? step : sent.value()));
+            return new Done(position, ExecutorAgent.services().taskRunner().hash(step));
         }
     }
 }

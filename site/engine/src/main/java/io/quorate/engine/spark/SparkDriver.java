@@ -17,7 +17,6 @@ import io.quorate.protocol.wire.Surveyed;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -92,6 +91,12 @@ public final class SparkDriver {
         ExecutorFolders.pinSparksFolders(scratch);
     }
 
+    public long machineHeapBytes() {
+        return settings.isEmbedded()
+                ? Runtime.getRuntime().maxMemory()
+                : spark.getConf().getSizeAsMb("spark.executor.memory") << 20;
+    }
+
     public boolean isStopped() {
         return spark.sc().isStopped();
     }
@@ -143,6 +148,18 @@ public final class SparkDriver {
                 }
             });
         }
+    }
+
+    /** Gives each core an empty task, and returns at once. Spark's first takes the driver and each executor about a second. */
+    public void rehearse(int cores) {
+        threads.execute(() -> {
+            try {
+                label("warm-up", "Warming up", "probe");
+                spark.parallelize(List.of(), cores).foreachPartition(nothing -> {});
+            } catch (Exception e) {
+                LOG.debug("Spark has given up a warm-up: {}", firstLineOf(e));
+            }
+        });
     }
 
     /** Returns at once. */
@@ -208,26 +225,23 @@ public final class SparkDriver {
 
     public void survey(
             SurveyFiles request,
-            Function<List<HashingStep>, Map<Integer, List<String>>> hosts,
+            DriversStore store,
             BooleanSupplier isPaused,
             UnaryOperator<HashingResult.Listed> afterListing,
             Consumer<Surveyed> answer) {
-        HashingJob job = new HashingJob(spark, this::allowedExecutors, hosts, isPaused, hashingJobs);
+        HashingJob job = new HashingJob(spark, this::allowedExecutors, store, isPaused, hashingJobs);
         hash(request.getRoot(), () -> job.run(request, afterListing, answer));
     }
 
     public void checksum(
-            ChecksumFiles request,
-            Function<List<HashingStep>, Map<Integer, List<String>>> hosts,
-            BooleanSupplier isPaused,
-            Consumer<Checksummed> answer) {
-        HashingJob job = new HashingJob(spark, this::allowedExecutors, hosts, isPaused, hashingJobs);
+            ChecksumFiles request, DriversStore store, BooleanSupplier isPaused, Consumer<Checksummed> answer) {
+        HashingJob job = new HashingJob(spark, this::allowedExecutors, store, isPaused, hashingJobs);
         hash(request.getRoot(), () -> answer.accept(job.checksum(request)));
     }
 
     /** Returns when they have ended. No higher priority pauses them. */
-    public List<HashingResult> perform(String root, List<HashingStep> steps) {
-        HashingJob job = new HashingJob(spark, this::allowedExecutors, any -> Map.of(), () -> false, hashingJobs);
+    public List<HashingResult> perform(String root, List<HashingStep> steps, DriversStore store) {
+        HashingJob job = new HashingJob(spark, this::allowedExecutors, store, () -> false, hashingJobs);
         CompletableFuture<List<HashingResult>> results = new CompletableFuture<>();
         hash(root, () -> results.completeAsync(() -> job.perform(steps), Runnable::run));
         return results.join();

@@ -118,7 +118,7 @@ final class CheckedDataset implements Closeable {
             lastFile = file;
             if (isUnhashed(file)) {
                 unhashed = file == hashedFile
-                        ? store.inputs().openUnhashed(root, manifest.getFiles(file), store.readAheads())
+                        ? store.inputs().openUnhashed(root, manifest.getFiles(file), store.readAheads(), readAhead)
                         : store.inputs().openToSample(root, manifest.getFiles(file));
             } else {
                 open = store.inputs().open(root, manifest.getFiles(file), readAhead);

@@ -32,17 +32,25 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /** Performs the steps of hashing a dataset. */
-final class DatasetHasher {
+public final class DatasetHasher {
     /** A small file is mostly waiting: for its sync, or for the round trips that open it. */
     private static final int FILES_AT_ONCE = 8;
 
     private final Store store;
 
+    private final long machineHeapBytes;
+
+    /** For an executor. */
     DatasetHasher(Store store) {
-        this.store = store;
+        this(store, Runtime.getRuntime().maxMemory());
     }
 
-    HashingResult perform(HashingStep step) {
+    public DatasetHasher(Store store, long machineHeapBytes) {
+        this.store = store;
+        this.machineHeapBytes = machineHeapBytes;
+    }
+
+    public HashingResult perform(HashingStep step) {
         try {
             if (step instanceof HashingStep.ListFiles list) {
                 long epochMillis = System.currentTimeMillis();
@@ -55,7 +63,7 @@ final class DatasetHasher {
                                         Long.MAX_VALUE);
                 Map<String, ManifestFile> known =
                         list.onlyNewFiles() ? store.inputs().recallAndSync(list.root(), files) : Map.of();
-                files.stream().filter(file -> !known.containsKey(file.path())).forEach(DatasetHasher::requireRoomFor);
+                files.stream().filter(file -> !known.containsKey(file.path())).forEach(this::requireRoomFor);
                 return new HashingResult.Listed(files, epochMillis, known);
             }
             if (step instanceof HashingStep.Hash hash) {
@@ -95,8 +103,8 @@ final class DatasetHasher {
     }
 
     /** The sums of all of a file's chunks meet in one executor. */
-    private static void requireRoomFor(StoredFile file) {
-        long mostBytes = FileSums.longestFileBytes(Runtime.getRuntime().maxMemory());
+    private void requireRoomFor(StoredFile file) {
+        long mostBytes = FileSums.longestFileBytes(machineHeapBytes);
         checkArgument(
                 file.lengthBytes() <= mostBytes,
                 "%s has %s GiB, and this site's machines have memory to hash a file of %s GiB; deliver it as several files",
