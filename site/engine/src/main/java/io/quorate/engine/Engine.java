@@ -26,6 +26,7 @@ import io.quorate.protocol.wire.Surveyed;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +39,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -113,7 +113,7 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
         }
 
         planner.tick();
-        planner.openJobs().forEach(job -> lookUp(job, job.batching().takeDue()));
+
         if (!keptList.isWriting()) {
             planner.kept().takeList().ifPresent(keptList::write);
         }
@@ -151,6 +151,7 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
             planner.setHashing(spark != null && spark.isHashing());
             T result = decision.apply(planner);
             PlannerEffects effects = planner.step();
+            planner.openJobs().forEach(job -> lookUp(job, job.batching().takeDue()));
             if (planner.kept().takeVoid()) {
                 keptList.remove();
             }
@@ -206,17 +207,19 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
 
     private void locate(JobStages job, List<Integer> tasks, boolean again) {
         Stripes stripes = job.job().stripes();
-        Map<Boolean, List<Integer>> byKept = tasks.stream()
-                .filter(task -> stripes.contains(task)
-                        && stripes.taskInStripe(task) < stripes.layout().maps())
-                .collect(Collectors.partitioningBy(
-                        task -> !again && job.reuse().isKept(task),
-                        Collectors.mapping(stripes::taskInStripe, Collectors.toList())));
-        job.batching().postponeLocating(byKept.get(true));
-        lookUp(
-                job,
-                job.batching()
-                        .startLocating(byKept.get(false).stream().distinct().toList()));
+        BitSet asked = new BitSet();
+        for (int task : tasks) {
+            if (stripes.contains(task)
+                    && stripes.taskInStripe(task) < stripes.layout().maps()) {
+                asked.set(stripes.taskInStripe(task));
+            }
+        }
+        List<Integer> maps = asked.stream().boxed().toList();
+        if (!again && job.reuse().mayNeedNoInput()) {
+            job.batching().postponeLocating(maps);
+        } else {
+            lookUp(job, job.batching().startLocating(maps));
+        }
     }
 
     private void lookUp(JobStages job, List<Integer> maps) {

@@ -64,6 +64,12 @@ final class Preparer {
     /** A restart of the engine costs the hashing of so long. Noting what is hashed lists the folder. */
     private static final Duration SAVE_INTERVAL = Duration.ofSeconds(30);
 
+    /**
+     * A restart of the engine costs the maps of so long. The machines write what is kept to their disks, and a short scan is
+     * better off with those to itself.
+     */
+    private static final Duration KEEP_INTERVAL = Duration.ofMinutes(5);
+
     private static final String NO_CALLER = "its caller has gone";
     private static final String OUTRANKED = "it gave way to a call of a higher priority on this folder; repeat it";
 
@@ -324,6 +330,7 @@ final class Preparer {
                     file.ifPresent(whole -> digested.ifPresent(all -> all.add(whole, read.reads())));
                 });
         Stopwatch sinceSaved = Stopwatch.createStarted();
+        Stopwatch sinceKept = Stopwatch.createStarted();
         try {
             for (boolean running = true; running; ) {
                 whyUnwanted(request).ifPresent(why -> engine.act(() -> preparation.interrupt(why)));
@@ -343,6 +350,10 @@ final class Preparer {
                     indexes.flush();
                     digested.get().save();
                     sinceSaved.reset().start();
+                    if (sinceKept.elapsed().compareTo(KEEP_INTERVAL) >= 0) {
+                        engine.act(preparation::keepSoFar);
+                        sinceKept.reset().start();
+                    }
                 }
                 if (running && poll.completed().isEmpty()) {
                     Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);

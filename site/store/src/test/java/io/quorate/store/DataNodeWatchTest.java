@@ -1,15 +1,15 @@
 package io.quorate.store;
 
-import com.google.common.collect.ImmutableListMultimap;
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.time.Duration;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.CountDownLatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.quorate.store.DataNodeWatch.Answer;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.protocol.DatanodeID;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
@@ -58,24 +58,24 @@ class DataNodeWatchTest {
     }
 
     @Test
-void strangersAreAskedSideBySideAndOnlyOnce() {
-CountDownLatch asked = new CountDownLatch(2);
-AtomicInteger questions = new AtomicInteger();
-DataNodeWatch threaded = new DataNodeWatch((node, file, any) -> {
-questions.incrementAndGet();
-asked.countDown();
-return Uninterruptibles.awaitUninterruptibly(asked, Duration.ofSeconds(30)) ? Answer.SERVED : Answer.SILENT;
-});
-block.getBlock().setNumBytes(1);
+    void strangersAreAskedSideBySideAndOnlyOnce() {
+        CountDownLatch asked = new CountDownLatch(2);
+        AtomicInteger questions = new AtomicInteger();
+        DataNodeWatch threaded = new DataNodeWatch((node, file, any) -> {
+            questions.incrementAndGet();
+            asked.countDown();
+            return Uninterruptibles.awaitUninterruptibly(asked, Duration.ofSeconds(30)) ? Answer.SERVED : Answer.SILENT;
+        });
+        block.getBlock().setNumBytes(1);
 
-threaded.meet(ImmutableListMultimap.of(FILE, block, FILE, block));
+        threaded.meet(ImmutableListMultimap.of(FILE, block, FILE, block));
 
-assertThat(questions).hasValue(2);
-assertThat(threaded.countServing(FILE, block)).isEqualTo(2);
-assertThat(questions).hasValue(2);
-}
+        assertThat(questions).hasValue(2);
+        assertThat(threaded.countServing(FILE, block)).isEqualTo(2);
+        assertThat(questions).hasValue(2);
+    }
 
-private void answer(String node, Answer answer) {
+    private void answer(String node, Answer answer) {
         answers.put(node, answer);
         watch.probeAll();
     }

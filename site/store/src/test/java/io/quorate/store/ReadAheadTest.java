@@ -321,9 +321,13 @@ class ReadAheadTest {
             return count;
         }
 
-        @Override public Stamp stamp() { return source.stamp(); }
+        @Override
+        public Stamp stamp() {
+            return source.stamp();
+        }
 
-@Override public void sync() {}
+        @Override
+        public void sync() {}
 
         @Override
         public void close() throws IOException {

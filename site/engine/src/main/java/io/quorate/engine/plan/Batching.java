@@ -50,6 +50,9 @@ public final class Batching {
 
     private static final int FEW_MAPS = 4;
 
+    /** A few blocks of small splits. */
+    private static final int FIRST_MAPS_FOR_EACH_CORE = 64;
+
     private final long mapBytes;
     private final long wantedBytes;
     private final Map<Integer, List<String>> hostsByMap = new HashMap<>();
@@ -61,6 +64,7 @@ public final class Batching {
 
     private final List<Integer> due = new ArrayList<>();
     private int mostMaps;
+    private boolean hadFirstWave;
 
     Batching(Specification job) {
         mapBytes =
@@ -94,7 +98,7 @@ public final class Batching {
         return unknown;
     }
 
-    /** These have a kept output or set-aside records. They are looked up only if they must read their input after all. */
+    /** These may have a kept output or set-aside records. They are looked up only if they must read their input after all. */
     public void postponeLocating(List<Integer> maps) {
         maps.forEach(postponed::set);
     }
@@ -122,6 +126,13 @@ public final class Batching {
 
     public void stopAwaiting(Collection<Integer> maps) {
         maps.forEach(awaited::clear);
+    }
+
+    /** True once, when so many maps have been located that every core will find some at its own host. */
+    boolean takeFirstWave(int cores) {
+        boolean isDue = !hadFirstWave && hostsByMap.size() >= (long) FIRST_MAPS_FOR_EACH_CORE * cores;
+        hadFirstWave |= isDue;
+        return isDue;
     }
 
     boolean isLocating() {

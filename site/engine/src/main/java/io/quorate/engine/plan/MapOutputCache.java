@@ -1,9 +1,6 @@
 package io.quorate.engine.plan;
 
-import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Multimaps;
 import com.google.common.math.LongMath;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
@@ -19,8 +16,10 @@ import io.quorate.protocol.wire.Kept;
 import io.quorate.protocol.wire.KeptOutputs;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
+import io.quorate.protocol.wire.ManifestOrBuilder;
 import io.quorate.protocol.wire.Specification;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -94,8 +93,7 @@ public final class MapOutputCache {
         }
     }
 
-    /** The outputs are listed under the digests of their splits. */
-    private record Group(KeptOutputs.Builder summary, ListMultimap<ByteString, Output> outputs) {}
+    private record Group(KeptOutputs.Builder summary, KeptGroup outputs) {}
 
     private final Settings settings;
     private final ExecutorRegistry executors;
@@ -156,16 +154,18 @@ public final class MapOutputCache {
     /** A line may cross into any later split, and the first bytes give the format, so the whole file counts. */
     static List<ByteString> digestsOfMaps(JobHandle job, Manifest manifest) {
         return job.splitsByMap(manifest).parallelStream()
-                .map(splits -> {
-                    Hasher hasher = new Hasher("quorate kept map");
-                    for (Manifests.Split split : splits) {
-                        ManifestFile file = manifest.getFiles(split.file());
-                        hasher.add(file.getPath()).add(file.getLengthBytes()).add(file.getDigest());
-                        hasher.add(split.offsetBytes()).add(split.lengthBytes());
-                    }
-                    return hasher.finish();
-                })
+                .map(splits -> digestOfMap(splits, manifest))
                 .toList();
+    }
+
+    static ByteString digestOfMap(List<Manifests.Split> splits, ManifestOrBuilder manifest) {
+        Hasher hasher = new Hasher("quorate kept map");
+        for (Manifests.Split split : splits) {
+            ManifestFile file = manifest.getFiles(split.file());
+            hasher.add(file.getPath()).add(file.getLengthBytes()).add(file.getDigest());
+            hasher.add(split.offsetBytes()).add(split.lengthBytes());
+        }
+        return hasher.finish();
     }
 
     long limitBytes() {
@@ -175,11 +175,14 @@ public final class MapOutputCache {
 
     /** How much more may be kept under this key, if all others give way. */
     long roomBytes(Key key) {
-        return limitBytes() - bytesOf(atHand(key));
+        return limitBytes()
+                - groups(key::equals)
+                        .mapToLong(group -> group.outputs().bytesAt(executors::isAlive))
+                        .sum();
     }
 
     boolean hasAny(Predicate<Key> usable) {
-        return outputs(usable).findAny().isPresent();
+        return groups(usable).anyMatch(group -> group.outputs().size() > 0);
     }
 
     /** An output of the map that has all of these stripes. */
@@ -214,42 +217,42 @@ public final class MapOutputCache {
     private void trimRecords() {
         setAsideBytes
                 .keySet()
-                .retainAll(outputs(any -> true)
-                        .flatMap(output -> output.records().stream())
-                        .map(SetAsideRecords::job)
+                .retainAll(groups(any -> true)
+                        .flatMap(group -> group.outputs().setAsideBytes().keySet().stream())
                         .collect(Collectors.toSet()));
-        long roomBytes = Math.max(0, limitBytes() - bytesOf(outputs(any -> true)));
+        long roomBytes = Math.max(0, limitBytes() - allBytes());
         while (setAsideBytes.values().stream().mapToLong(Long::longValue).sum() > roomBytes) {
             setAsideBytes.pollFirstEntry();
         }
     }
 
-    /** Adds outputs. Those of the key's maps that are no longer among the current ones are dropped. */
-    void keep(
-            Key key, KeptOutputs description, ListMultimap<ByteString, Output> added, Predicate<ByteString> isCurrent) {
+    /** Takes the added outputs over. Earlier ones of the key's maps that are no longer among the current ones are dropped. */
+    void keep(Key key, KeptOutputs description, KeptGroup added, Predicate<ByteString> isCurrent) {
+        added.replaceAt(holder -> !isSound(holder), output -> Optional.empty());
+        setAsideBytes.putAll(added.setAsideBytes());
         Group earlier = groups.remove(key);
-        Group group = new Group(
-                description.toBuilder()
-                        .setSinceEpochMillis(
-                                earlier == null
-                                        ? nowEpochMillis
-                                        : earlier.summary().getSinceEpochMillis()),
-                earlier == null ? ArrayListMultimap.create(added.keySet().size(), 1) : earlier.outputs());
-        group.outputs().keySet().removeIf(isCurrent.negate());
-        added.forEach((map, output) -> {
-            if (isSound(output.place().holder())) {
-                group.outputs().get(map).removeIf(old -> output.stripes().containsAll(old.stripes()));
-                group.outputs().put(map, output);
-                output.records().ifPresent(records -> setAsideBytes.put(records.job(), output.setAsideBytes()));
-            }
-        });
-        groups.put(key, group);
+        if (earlier != null) {
+            earlier.outputs().retain(isCurrent);
+            added.forEach(earlier.outputs()::add);
+        }
+        groups.put(
+                key,
+                new Group(
+                        description.toBuilder()
+                                .setSinceEpochMillis(
+                                        earlier == null
+                                                ? nowEpochMillis
+                                                : earlier.summary().getSinceEpochMillis()),
+                        earlier == null ? added : earlier.outputs()));
         listChanged |= key.isPrepared();
         long forOutputsBytes = limitBytes() - bytesForRecords(key);
         // The latest may pass the limit in bytes by the maps that were running when it was reached.
         while (groups.size() > Limits.MAX_KEPT_LAYOUTS
-                || countOf(outputs(any -> true)) > MOST_OUTPUTS
-                || (groups.size() > 1 && bytesOf(outputs(any -> true)) > forOutputsBytes)) {
+                || groups(any -> true)
+                                .mapToLong(group -> group.outputs().countAt(any -> true))
+                                .sum()
+                        > MOST_OUTPUTS
+                || (groups.size() > 1 && allBytes() > forOutputsBytes)) {
             groups.remove(groups.keySet().iterator().next());
         }
         changed = true;
@@ -257,11 +260,9 @@ public final class MapOutputCache {
 
     /** A prepared job is yet to run, so its records outrank earlier nights' outputs, if that makes them fit. */
     private long bytesForRecords(Key key) {
-        long bytes = outputs(key::equals)
-                .flatMap(output -> recordsOf(output).stream())
-                .map(SetAsideRecords::job)
-                .distinct()
-                .mapToLong(setAsideBytes::get)
+        long bytes = groups(key::equals)
+                .flatMap(group -> group.outputs().setAsideBytes().keySet().stream())
+                .mapToLong(job -> setAsideBytes.getOrDefault(job, 0L))
                 .sum();
         return (key.root().isEmpty() || bytes > roomBytes(key)) ? 0 : bytes;
     }
@@ -270,50 +271,45 @@ public final class MapOutputCache {
     void drop(ByteString layout, ByteString map, List<Integer> stripes) {
         voided |= !stripes.isEmpty() && listedLayouts.contains(layout);
         groups(key -> key.layout().equals(layout))
-                .map(group -> group.outputs().get(map))
-                .forEach(outputs -> {
-                    changed |= !outputs.isEmpty();
-                    outputs.removeIf(output -> !Collections.disjoint(output.stripes(), stripes));
-                    outputs.replaceAll(Output::withoutRecords);
-                });
+                .forEach(group -> changed |= group.outputs()
+                        .replace(
+                                map,
+                                output -> Optional.of(output.withoutRecords())
+                                        .filter(any -> Collections.disjoint(output.stripes(), stripes))));
     }
 
     void quarantine(List<String> machines) {
         quarantined = Set.copyOf(machines);
         voided |= !machines.isEmpty() && !listedLayouts.isEmpty();
-        dropIf(
-                any -> true,
-                output -> quarantined.contains(output.place().holder().name()));
+        dropAt(any -> true, holder -> quarantined.contains(holder.name()));
     }
 
-    /** Set-aside records go with their executor. */
+    /** Set-aside records go with their executor. What an earlier engine has listed names no executor, and has none. */
     void executorsChanged() {
-        dropIf(key -> !key.isPrepared(), output -> !isAtHand(output));
-        replacePrepared(output -> isAtHand(output) ? output : output.withoutRecords());
+        dropAt(key -> !key.isPrepared(), holder -> !executors.isAlive(holder));
+        replacePrepared(
+                holder -> !executors.isAlive(holder) && !holder.executor().isEmpty(), Output::withoutRecords);
     }
 
-    private void replacePrepared(UnaryOperator<Output> replacement) {
+    private void replacePrepared(Predicate<MachineInfo> at, UnaryOperator<Output> replacement) {
         groups(Key::isPrepared).forEach(group -> {
-            Multimaps.asMap(group.outputs()).values().forEach(outputs -> outputs.replaceAll(replacement));
+            group.outputs().replaceAt(at, replacement.andThen(Optional::of));
             changed = true;
         });
     }
 
     /** An executor that is about to join has found these on its disks. */
     public void found(MachineInfo executor, Set<OutputId> ids) {
-        replacePrepared(output -> ids.contains(output.place().id())
-                        && output.place().holder().name().equals(executor.name())
-                ? output.at(executor)
-                : output);
+        replacePrepared(
+                holder -> holder.name().equals(executor.name()),
+                output -> ids.contains(output.place().id()) ? output.at(executor) : output);
     }
 
     /** Takes over an earlier engine's list, before anything else is kept. */
     public void restore(KeptList list) {
         for (KeptList.Group saved : list.groups) {
-            Group group = new Group(
-                    saved.summary().toBuilder(),
-                    ArrayListMultimap.create(saved.outputs().size(), 1));
-            saved.outputs().forEach(entry -> group.outputs().put(entry.getKey(), entry.getValue()));
+            Group group = new Group(saved.summary().toBuilder(), new KeptGroup());
+            saved.outputs().forEach(entry -> group.outputs().add(entry.getKey(), entry.getValue()));
             groups.put(saved.key(), group);
             listedLayouts.add(saved.key().layout());
         }
@@ -342,9 +338,7 @@ public final class MapOutputCache {
                 .map(group -> new KeptList.Group(
                         group.getKey(),
                         group.getValue().summary().build(),
-                        group.getValue().outputs().entries().stream()
-                                .map(Map.Entry::copyOf)
-                                .toList()))
+                        entriesOf(group.getValue().outputs())))
                 .toList()));
     }
 
@@ -352,8 +346,10 @@ public final class MapOutputCache {
         return executors.isAlive(output.place().holder());
     }
 
-    private Stream<Output> atHand(Key key) {
-        return outputs(key::equals).filter(this::isAtHand);
+    private static List<Map.Entry<ByteString, Output>> entriesOf(KeptGroup group) {
+        List<Map.Entry<ByteString, Output>> entries = new ArrayList<>();
+        group.forEach((map, output) -> entries.add(Map.entry(map, output)));
+        return entries;
     }
 
     Stream<OutputId> preparedIds() {
@@ -365,16 +361,15 @@ public final class MapOutputCache {
     }
 
     void freeDisk(String machine) {
-        listChanged |=
-                dropIf(any -> true, output -> output.place().holder().name().equals(machine));
+        listChanged |= dropAt(any -> true, holder -> holder.name().equals(machine));
     }
 
     /** Returns whether there were any. */
     @CanIgnoreReturnValue
-    private boolean dropIf(Predicate<Key> among, Predicate<Output> unwanted) {
+    private boolean dropAt(Predicate<Key> among, Predicate<MachineInfo> unwanted) {
         boolean dropped = false;
         for (Group group : groups(among).toList()) {
-            dropped |= group.outputs().values().removeIf(unwanted);
+            dropped |= group.outputs().replaceAt(unwanted, output -> Optional.empty());
         }
         changed |= dropped;
         return dropped;
@@ -393,7 +388,8 @@ public final class MapOutputCache {
         boolean was = changed;
         changed = false;
         if (was) {
-            holders = places().map(RoundState.Place::holder)
+            holders = groups(any -> true)
+                    .flatMap(group -> group.outputs().holders().stream())
                     .filter(executors::isAlive)
                     .collect(Collectors.toSet());
             trimRecords();
@@ -412,7 +408,10 @@ public final class MapOutputCache {
     Kept describe() {
         Kept.Builder kept = Kept.newBuilder().setLimitBytes(limitBytes());
         groups.forEach((key, group) -> kept.addLayouts(
-                0, group.summary().setOutputs(countOf(atHand(key))).setBytes(bytesOf(atHand(key)))));
+                0,
+                group.summary()
+                        .setOutputs(group.outputs().countAt(executors::isAlive))
+                        .setBytes(group.outputs().bytesAt(executors::isAlive))));
         return kept.build();
     }
 
@@ -423,14 +422,12 @@ public final class MapOutputCache {
     }
 
     private Stream<Output> outputs(Predicate<Key> which) {
-        return groups(which).flatMap(group -> group.outputs().values().stream());
+        return groups(which).flatMap(group -> group.outputs().outputs());
     }
 
-    private static long countOf(Stream<Output> outputs) {
-        return outputs.mapToLong(output -> output.stripes().size()).sum();
-    }
-
-    static long bytesOf(Stream<Output> outputs) {
-        return outputs.mapToLong(Output::bytes).sum();
+    private long allBytes() {
+        return groups(any -> true)
+                .mapToLong(group -> group.outputs().bytesAt(any -> true))
+                .sum();
     }
 }

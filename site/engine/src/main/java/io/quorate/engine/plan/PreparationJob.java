@@ -1,9 +1,9 @@
 package io.quorate.engine.plan;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import io.quorate.api.LineTally;
 import io.quorate.engine.model.JobHandle;
 import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.model.Manifests;
@@ -21,6 +21,8 @@ import io.quorate.protocol.wire.StripesCut;
 import io.quorate.store.ChunksRead;
 import io.quorate.store.UnhashedFile;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +30,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -53,7 +58,13 @@ public final class PreparationJob {
     private final Manifest.Builder manifest;
     private final List<List<Manifests.Split>> splits;
     private final long roomBytes;
+
+    /** By file, and one more: its first map. */
+    private final int[] firstMaps;
+
+    /** By file, the maps that were asked for and have not ended. */
     private final int[] unreadSplits;
+
     private final Map<Integer, List<ChunksRead>> partlyRead = new HashMap<>();
 
     /** By map, its first run. Only that one's chunks go into the digest, and a later run may have read other bytes. */
@@ -61,6 +72,20 @@ public final class PreparationJob {
 
     /** By file, what its map has thrown, as it does if the file cannot be decoded or is not text. */
     private final SortedMap<Integer, String> failedFiles = new TreeMap<>();
+
+    /** By map, the digest of its splits. Null until it is needed, and while its file has no digest. */
+    private final ByteString[] digests;
+
+    /** The files whose outputs have been gathered. That is done as each ends, so that little is left when the machines fall idle. */
+    private final BitSet gathered = new BitSet();
+
+    private final SortedMap<Integer, LineTally> tallies = new TreeMap<>();
+
+    /** The maps whose outputs were gathered, and those of them that are not kept yet. */
+    private final BitSet fresh = new BitSet();
+
+    private final BitSet unkept = new BitSet();
+    private KeptGroup added = new KeptGroup();
 
     private Optional<List<ByteString>> starts = Optional.empty();
     private String whyMissing = "";
@@ -81,7 +106,10 @@ public final class PreparationJob {
         this.manifest = files.toBuilder();
         this.splits = job.job().splitsByMap(files);
         this.unreadSplits = new int[files.getFilesCount()];
-        splits.forEach(ofMap -> unreadSplits[ofMap.get(0).file()]++);
+        this.digests = new ByteString[splits.size()];
+        this.firstMaps = new int[files.getFilesCount() + 1];
+        splits.forEach(ofMap -> firstMaps[ofMap.get(0).file() + 1]++);
+        Arrays.parallelPrefix(firstMaps, Integer::sum);
         long totalBytes = files.getFilesList().stream()
                 .mapToLong(ManifestFile::getLengthBytes)
                 .sum();
@@ -101,18 +129,31 @@ public final class PreparationJob {
         if (!stripes.isEmpty() && mayGoOn()) {
             job.reuse().rounds().newScan(stripes);
             Stripes numbers = job().stripes();
-            List<ByteString> earlier =
-                    kept.hasAny(key::equals) ? MapOutputCache.digestsOfMaps(job(), manifest.build()) : List.of();
-            IntStream.range(0, splits.size())
-                    .filter(map ->
-                            earlier.isEmpty() || findKept(earlier.get(map)).isEmpty())
-                    .forEach(map -> tasks.addTasks(numbers.jobTask(stripes.get(0), map)));
+            boolean hasEarlier = kept.hasAny(key::equals);
+            for (int map = 0; map < splits.size(); map++) {
+                if (!hasEarlier || findKept(map).isEmpty()) {
+                    tasks.addTasks(numbers.jobTask(stripes.get(0), map));
+                    unreadSplits[fileOf(map)]++;
+                }
+            }
         }
         return tasks.build();
     }
 
-    private Optional<MapOutputCache.Output> findKept(ByteString map) {
-        return kept.find(key::equals, map, stripes);
+    private int fileOf(int map) {
+        return splits.get(map).get(0).file();
+    }
+
+    /** Its file must have a digest. */
+    private ByteString digestOf(int map) {
+        if (digests[map] == null) {
+            digests[map] = MapOutputCache.digestOfMap(splits.get(map), manifest);
+        }
+        return digests[map];
+    }
+
+    private Optional<MapOutputCache.Output> findKept(int map) {
+        return isHashed(fileOf(map)) ? kept.find(key::equals, digestOf(map), stripes) : Optional.empty();
     }
 
     private boolean mayGoOn() {
@@ -174,10 +215,7 @@ public final class PreparationJob {
             } else if (job().onlyCutsStripes()) {
                 starts = Optional.of(mapped.basis().stripeStarts());
             } else if (firstRuns.putIfAbsent(mapped.task(), mapped.run()) == null) {
-                addChunks(
-                                splits.get(mapped.task()).get(0).file(),
-                                mapped.basis().chunks())
-                        .ifPresent(complete::add);
+                addChunks(fileOf(mapped.task()), mapped.basis().chunks()).ifPresent(complete::add);
             }
         }
         if (!mayGoOn()) {
@@ -189,8 +227,7 @@ public final class PreparationJob {
     private void explain(Attempt attempt) {
         String thrown = attempt.getDetail().lines().findFirst().orElse("");
         if (attempt.getResult().getFailure() == FailureKind.FAILURE_KIND_EXCEPTION) {
-            failedFiles.putIfAbsent(
-                    splits.get(job().ownTask(attempt.getTask())).get(0).file(), thrown);
+            failedFiles.putIfAbsent(fileOf(job().ownTask(attempt.getTask())), thrown);
         }
         if (whyMissing.isEmpty() && attempt.hasTrouble()) {
             whyMissing = attempt.getTrouble().getDescription();
@@ -201,11 +238,15 @@ public final class PreparationJob {
 
     private Optional<Hashed> addChunks(int index, ChunksRead chunks) {
         ManifestFile file = manifest.getFiles(index);
+        unreadSplits[index]--;
         if (isHashed(index)) {
+            if (unreadSplits[index] == 0) {
+                gather(index);
+            }
             return Optional.empty();
         }
         partlyRead.computeIfAbsent(index, any -> new ArrayList<>()).add(chunks);
-        if (--unreadSplits[index] > 0) {
+        if (unreadSplits[index] > 0) {
             return Optional.empty();
         }
         return Optional.of(new Hashed(index, file.getPath(), file.getLengthBytes(), partlyRead.remove(index)));
@@ -221,6 +262,38 @@ public final class PreparationJob {
 
     public void indexed(int file, ManifestFile withDigest) {
         manifest.setFiles(file, withDigest);
+        gather(file);
+    }
+
+    /** The file must have a digest. */
+    private void gather(int file) {
+        gathered.set(file);
+        List<Optional<MapOutputCache.Output>> outputs = new ArrayList<>();
+        for (int map = firstMaps[file]; map < firstMaps[file + 1]; map++) {
+            Optional<RoundState.Output> output = firstOutputOf(map);
+            if (output.filter(any -> !any.canBeReported()).isPresent()) {
+                whyMissing = "the job " + Limits.TOO_MANY_COUNTERS;
+            }
+            Optional<MapOutputCache.Output> own = output.filter(RoundState.Output::canBeReported)
+                    .map(whole -> job.reuse().toKeep(scan(), whole));
+            if (own.isPresent()) {
+                added.add(digestOf(map), own.get());
+                fresh.set(map);
+                unkept.set(map);
+            }
+            outputs.add(own.isPresent() ? own : findKept(map));
+        }
+        PreparedFiles.tallyOf(request, outputs).ifPresent(whole -> tallies.put(file, whole));
+    }
+
+    private RoundState scan() {
+        return job.reuse().rounds().of(0, stripes.get(0));
+    }
+
+    /** Empty if the map has not ended, or another run's output has taken the place of the first's. */
+    private Optional<RoundState.Output> firstOutputOf(int map) {
+        Long run = firstRuns.get(map);
+        return run == null ? Optional.empty() : scan().output(map).filter(output -> output.run() == run);
     }
 
     /** The answer of a preparation that only cuts stripes. Keys that are alike for too long share a stripe. */
@@ -232,32 +305,18 @@ public final class PreparationJob {
                 .orElse(StripesCut.newBuilder().setError("the files cannot be sampled: " + whyMissing));
     }
 
-    /** Keeps the outputs. Call it once nothing is running. */
-    public Prepared.Builder finish() {
-        List<ByteString> maps = MapOutputCache.digestsOfMaps(job(), manifest.build());
-        ListMultimap<ByteString, MapOutputCache.Output> added = ArrayListMultimap.create();
-        firstRuns.forEach((map, run) -> {
-            RoundState scan = job.reuse().rounds().of(0, stripes.get(0));
-            if (scan.output(map).filter(output -> !output.canBeReported()).isPresent()) {
-                whyMissing = "the job " + Limits.TOO_MANY_COUNTERS;
-            }
-            scan.output(map)
-                    .filter(output -> output.run() == run
-                            && output.canBeReported()
-                            && isHashed(splits.get(map).get(0).file()))
-                    .ifPresent(output -> added.put(maps.get(map), job.reuse().toKeep(scan, output)));
-        });
-        Prepared.Builder answer = Prepared.newBuilder();
-        PreparedFiles.judge(
-                        request,
-                        manifest.build(),
-                        splits,
-                        failedFiles,
-                        map -> added.get(maps.get(map)).stream().findFirst().or(() -> findKept(maps.get(map))))
-                .ifPresent(answer::setVerdicts);
-        if (request.getKeepNothing()) {
-            return answer;
+    /** Keeps the outputs of the files that have been mapped to their end, so that they outlast the engine. */
+    public void keepSoFar() {
+        if (!request.getKeepNothing()) {
+            keep(any -> true);
         }
+    }
+
+    private void keep(Predicate<ByteString> isCurrent) {
+        // The machines may have deleted those that were replaced since they were gathered.
+        unkept.stream()
+                .filter(map -> firstOutputOf(map).isEmpty())
+                .forEach(map -> added.replace(digestOf(map), output -> Optional.empty()));
         KeptOutputs description = KeptOutputs.newBuilder()
                 .setSpecification(MapOutputCache.withoutDataset(request.getSpecification())
                         .clearSplitsPerMap()
@@ -265,13 +324,33 @@ public final class PreparationJob {
                 .setPreparedRoot(request.getRoot())
                 .setNote(request.getNote())
                 .build();
-        kept.keep(key, description, added, stripes.isEmpty() ? any -> true : Set.copyOf(maps)::contains);
-        List<ByteString> present =
-                maps.stream().filter(map -> findKept(map).isPresent()).toList();
-        long fresh = present.stream().filter(added::containsKey).count();
-        long missing = (long) (maps.size() - present.size()) * stripes.size();
-        return answer.setNewMaps(fresh * stripes.size())
-                .setEarlierMaps((present.size() - fresh) * stripes.size())
+        kept.keep(key, description, added, isCurrent);
+        added = new KeptGroup();
+        unkept.clear();
+    }
+
+    /** Keeps the outputs. Call it once nothing is running. */
+    public Prepared.Builder finish() {
+        IntStream.range(0, manifest.getFilesCount())
+                .filter(file -> isHashed(file) && !gathered.get(file))
+                .forEach(this::gather);
+        Prepared.Builder answer = Prepared.newBuilder();
+        PreparedFiles.judge(request, manifest, failedFiles, tallies).ifPresent(answer::setVerdicts);
+        if (request.getKeepNothing()) {
+            return answer;
+        }
+        Supplier<Set<ByteString>> current = Suppliers.memoize(() -> IntStream.range(0, splits.size())
+                .filter(map -> isHashed(fileOf(map)))
+                .mapToObj(this::digestOf)
+                .collect(Collectors.toSet()));
+        keep(map -> stripes.isEmpty() || current.get().contains(map));
+        int[] present = IntStream.range(0, splits.size())
+                .filter(map -> findKept(map).isPresent())
+                .toArray();
+        long own = Arrays.stream(present).filter(fresh::get).count();
+        long missing = (long) (splits.size() - present.length) * stripes.size();
+        return answer.setNewMaps(own * stripes.size())
+                .setEarlierMaps((present.length - own) * stripes.size())
                 .setMissingMaps(missing)
                 .setWhyMissing(
                         missing == 0

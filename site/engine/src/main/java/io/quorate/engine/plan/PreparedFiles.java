@@ -7,17 +7,15 @@ import io.quorate.api.BytesReader;
 import io.quorate.api.LineTally;
 import io.quorate.api.RejectLimit;
 import io.quorate.api.RejectReport;
-import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.model.PathMarks;
 import io.quorate.protocol.wire.FileVerdicts;
-import io.quorate.protocol.wire.Manifest;
+import io.quorate.protocol.wire.ManifestOrBuilder;
 import io.quorate.protocol.wire.PrepareFiles;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.function.IntFunction;
 
 /** Judges prepared files as the job's reducers will, from the tallies that their maps have left. It stops no job. */
 public final class PreparedFiles {
@@ -34,39 +32,26 @@ public final class PreparedFiles {
     /**
      * Empty unless the last stripe was asked for, since only its maps see every rejected line.
      *
-     * @param splits by map, in the order of files and offsets. Each map has one
      * @param failures one for each file on which a map has failed, so that no limit lets it through
      */
     static Optional<FileVerdicts> judge(
             PrepareFiles request,
-            Manifest files,
-            List<List<Manifests.Split>> splits,
+            ManifestOrBuilder files,
             SortedMap<Integer, String> failures,
-            IntFunction<Optional<MapOutputCache.Output>> outputOfMap) {
-        int lastStripe = Math.max(1, request.getSpecification().getStripes()) - 1;
-        if (!request.getStripesList().contains(lastStripe)) {
+            SortedMap<Integer, LineTally> tallies) {
+        if (!request.getStripesList().contains(lastStripeOf(request))) {
             return Optional.empty();
         }
         RejectLimit limit = limitOf(request);
         RejectReport report = new RejectReport();
         SortedSet<Integer> refused = new TreeSet<>(failures.keySet());
-        for (int map = 0; map < splits.size(); ) {
-            int file = splits.get(map).get(0).file();
-            LineTally whole = new LineTally();
-            boolean isWhole = true;
-            for (; map < splits.size() && splits.get(map).get(0).file() == file; map++) {
-                Optional<LineTally> tally = outputOfMap.apply(map).flatMap(output -> tallyIn(output, lastStripe));
-                tally.ifPresent(whole::append);
-                isWhole &= tally.isPresent();
+        tallies.forEach((file, whole) -> {
+            String path = files.getFiles(file).getPath();
+            report.add(path, whole, limit);
+            if (limit.objectionTo(path, whole).isPresent()) {
+                refused.add(file);
             }
-            if (isWhole) {
-                String path = files.getFiles(file).getPath();
-                report.add(path, whole, limit);
-                if (limit.objectionTo(path, whole).isPresent()) {
-                    refused.add(file);
-                }
-            }
-        }
+        });
         return Optional.of(FileVerdicts.newBuilder()
                 .setInvalidFiles(failures.size() + report.filesOverLimit())
                 .addAllObjections(Iterables.limit(
@@ -74,6 +59,31 @@ public final class PreparedFiles {
                 .setPathMarks(PathMarks.pack(refused.stream()
                         .mapToLong(file -> PathMarks.of(files.getFiles(file).getPath()))))
                 .build());
+    }
+
+    private static int lastStripeOf(PrepareFiles request) {
+        return Math.max(1, request.getSpecification().getStripes()) - 1;
+    }
+
+    /**
+     * Empty unless the file can be judged.
+     *
+     * @param outputs of all its maps, in order
+     */
+    static Optional<LineTally> tallyOf(PrepareFiles request, List<Optional<MapOutputCache.Output>> outputs) {
+        int lastStripe = lastStripeOf(request);
+        if (outputs.isEmpty() || !request.getStripesList().contains(lastStripe)) {
+            return Optional.empty();
+        }
+        LineTally whole = new LineTally();
+        for (Optional<MapOutputCache.Output> output : outputs) {
+            Optional<LineTally> tally = output.flatMap(found -> tallyIn(found, lastStripe));
+            if (tally.isEmpty()) {
+                return Optional.empty();
+            }
+            whole.append(tally.get());
+        }
+        return Optional.of(whole);
     }
 
     private static Optional<LineTally> tallyIn(MapOutputCache.Output output, int stripe) {

@@ -1,10 +1,8 @@
 package io.quorate.engine.plan;
 
-import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
-import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import io.quorate.engine.model.Assignment;
@@ -107,11 +105,9 @@ public final class Reuse {
         }
     }
 
-    /** Whether a map that the coordinator names has a kept output or set-aside records. */
-    public boolean isKept(int jobTask) {
-        List<Integer> stripe = List.of(job.stripes().stripeOf(jobTask));
-        return find(job.ownTask(jobTask), stripe).isPresent()
-                || recordsOf(job.ownTask(jobTask), stripe).isPresent();
+    /** Whether some of its maps may have a kept output or set-aside records. */
+    public boolean mayNeedNoInput() {
+        return !records.isEmpty() || (!maps.isEmpty() && kept.hasAny(usable));
     }
 
     /** What this job, or else an earlier one, has set aside of the map for all of these stripes. */
@@ -263,9 +259,8 @@ public final class Reuse {
 
     /** A machine may have sampled other starts than the rest, so the outputs are sorted by theirs, and the most are kept. */
     private void leave(Set<Integer> doubtful) {
-        Map<List<ByteString>, ListMultimap<ByteString, MapOutputCache.Output>> byStarts = new HashMap<>();
-        Function<List<ByteString>, ListMultimap<ByteString, MapOutputCache.Output>> with =
-                cuts -> byStarts.computeIfAbsent(cuts, key -> ArrayListMultimap.create());
+        Map<List<ByteString>, KeptGroup> byStarts = new HashMap<>();
+        Function<List<ByteString>, KeptGroup> with = cuts -> byStarts.computeIfAbsent(cuts, key -> new KeptGroup());
         for (RoundState scan : rounds.all()) {
             for (int map : scan.round() == 0 ? scan.wanted() : Set.<Integer>of()) {
                 if (scan.isPending(map)
@@ -276,19 +271,18 @@ public final class Reuse {
                 if (output.attempts().get(0).withoutCounters().getReused()) {
                     find(map, scan.stripes())
                             .ifPresent(same -> with.apply(job.specification().getStripeStartsList())
-                                    .put(maps.get(map), same));
+                                    .add(maps.get(map), same));
                 } else if (output.canBeReported()) {
-                    output.reusableWith().ifPresent(cuts -> with.apply(cuts).put(maps.get(map), toKeep(scan, output)));
+                    output.reusableWith().ifPresent(cuts -> with.apply(cuts).add(maps.get(map), toKeep(scan, output)));
                 }
             }
         }
         byStarts.entrySet().stream()
                 .max(Comparator.comparingInt(entry -> entry.getValue().size()))
                 .filter(most -> most.getKey().stream().allMatch(start -> start.size() <= Limits.MAX_STRIPE_START_BYTES))
-                .filter(most -> MapOutputCache.bytesOf(most.getValue().values().stream()) <= kept.limitBytes())
+                .filter(most -> most.getValue().bytesAt(any -> true) <= kept.limitBytes())
                 .ifPresent(most -> {
-                    boolean ignoreLimit =
-                            most.getValue().values().stream().allMatch(MapOutputCache.Output::ignoresLimit);
+                    boolean ignoreLimit = most.getValue().outputs().allMatch(MapOutputCache.Output::ignoresLimit);
                     boolean inputInvalid = verdict.orElseThrow().getInputInvalid();
                     Specification used = (ignoreLimit
                                     ? MapOutputCache.withoutLimit(job.specification())

@@ -82,7 +82,9 @@ final class TaskQueue {
 
     /** Queues the waiting tasks whose input is there. While the store says where splits lie, maps are collected for a tick. */
     void admitWaiting() {
-        boolean admitsMaps = !batching.isLocating() || admittedAtTick < locality.ticks();
+        boolean admitsMaps = !batching.isLocating()
+                || admittedAtTick < locality.ticks()
+                || batching.takeFirstWave(executors.cores());
         admittedAtTick = locality.ticks();
         for (RoundState round : rounds.all()) {
             if (round.hasWaiting()

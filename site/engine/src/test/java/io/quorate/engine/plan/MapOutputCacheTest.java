@@ -41,10 +41,10 @@ class MapOutputCacheTest {
     }
 
     private static void keep(Planner planner, String root, int job, MachineInfo... holders) {
-        ListMultimap<ByteString, MapOutputCache.Output> outputs = ArrayListMultimap.create();
+        KeptGroup outputs = new KeptGroup();
         for (MachineInfo holder : holders) {
             RoundState.Place place = new RoundState.Place(new OutputId(job, 0), 0, holder);
-            outputs.put(
+            outputs.add(
                     ByteString.copyFromUtf8(holder.name()), new MapOutputCache.Output(List.of(0), List.of(), place, 1));
         }
         planner.kept()
@@ -71,8 +71,8 @@ class MapOutputCacheTest {
         for (int job = 1; job <= 3; job++) {
             var records = new SetAsideRecords(A1, List.of(new SetAsideRange(job, 0, 1, 0, 0, 900)));
             var place = new RoundState.Place(new OutputId(job, 0), 0, A1);
-            ListMultimap<ByteString, MapOutputCache.Output> outputs = ArrayListMultimap.create();
-            outputs.put(
+            KeptGroup outputs = new KeptGroup();
+            outputs.add(
                     ByteString.copyFromUtf8("map " + job),
                     new MapOutputCache.Output(List.of(0), List.of(), place, 1, Optional.of(records), 900));
             planner.kept()
@@ -100,8 +100,8 @@ class MapOutputCacheTest {
         for (int night = 1; night <= 2; night++) {
             var records = new SetAsideRecords(A1, List.of(new SetAsideRange(night, 0, 1, 0, 0, 800)));
             var place = new RoundState.Place(new OutputId(night, 0), 0, A1);
-            ListMultimap<ByteString, MapOutputCache.Output> outputs = ArrayListMultimap.create();
-            outputs.put(
+            KeptGroup outputs = new KeptGroup();
+            outputs.add(
                     ByteString.EMPTY,
                     new MapOutputCache.Output(List.of(0), List.of(), place, 800, Optional.of(records), 800));
             var key = new MapOutputCache.Key(ByteString.EMPTY, "night-" + night, ByteString.EMPTY);
@@ -117,9 +117,9 @@ class MapOutputCacheTest {
         Planner planner = planner();
         var place = new RoundState.Place(new OutputId(1, 0), 0, A1);
         var output = new MapOutputCache.Output(IntStream.range(0, 8).boxed().toList(), List.of(), place, 1);
-        ListMultimap<ByteString, MapOutputCache.Output> outputs = ArrayListMultimap.create();
+        KeptGroup outputs = new KeptGroup();
         IntStream.rangeClosed(0, Limits.MAX_TASKS / 8)
-                .forEach(map -> outputs.put(ByteString.copyFromUtf8("map " + map), output));
+                .forEach(map -> outputs.add(ByteString.copyFromUtf8("map " + map), output));
         var key = new MapOutputCache.Key(ByteString.EMPTY, "root", ByteString.EMPTY);
         planner.kept().keep(key, KeptOutputs.getDefaultInstance(), outputs, map -> true);
 

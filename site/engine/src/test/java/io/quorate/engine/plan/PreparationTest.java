@@ -1,5 +1,10 @@
 package io.quorate.engine.plan;
 
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.Digests;
+import io.quorate.store.ChunksRead;
+import io.quorate.engine.model.MapBasis;
+import io.quorate.protocol.wire.Prepared;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.engine.model.Assignment;
@@ -144,7 +149,37 @@ class PreparationTest {
         assertThat(preparation.whyOverdue()).contains("its caller has gone");
     }
 
-    private List<Assignment> fillTheCore() {
+    @Test
+void whatItHasKeptSoFarIsListedForTheNextEngineAndStillCountsAsNew() {
+mapAndIndexTheFile();
+assertThat(planner.kept().takeList()).isEmpty();
+
+preparation.keepSoFar();
+
+assertThat(planner.kept().takeList().orElseThrow().groups.get(0).outputs()).hasSize(1);
+Prepared.Builder answer = preparation.finish();
+assertThat(List.of(answer.getNewMaps(), answer.getEarlierMaps(), answer.getMissingMaps())).containsExactly(1L, 0L, 0L);
+}
+
+@Test
+void anOutputThatGoesAfterItsFileWasIndexedIsNotKept() {
+mapAndIndexTheFile();
+
+maps.reuse().rounds().of(0, 0).discard(0);
+
+assertThat(preparation.finish().getMissingMaps()).isEqualTo(1);
+}
+
+private void mapAndIndexTheFile() {
+maps.taskEnded(RUN, new TaskReport.Computed(
+List.of(Attempt.getDefaultInstance()),
+new SegmentSums(preparation.job().layout(), 0),
+new MapBasis(true, List.of(), new ChunksRead())));
+assertThat(preparation.advance()).hasSize(1);
+preparation.indexed(0, ManifestFile.newBuilder().setPath("bank").setLengthBytes(9).setDigest(Digests.sha256(ByteString.EMPTY)).build());
+}
+
+private List<Assignment> fillTheCore() {
         return planner.fill(new SlotReport(MACHINE.executor(), 1, Set.of(), List.of(new SlotReport.SlotId(1, 0))))
                 .assignments();
     }
