@@ -2,8 +2,6 @@ package io.quorate.engine.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
 import io.quorate.engine.model.MachineInfo;
 import io.quorate.engine.model.ProbeResult;

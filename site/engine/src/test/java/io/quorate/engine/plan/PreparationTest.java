@@ -1,16 +1,14 @@
 package io.quorate.engine.plan;
 
-import com.google.protobuf.ByteString;
-import io.quorate.protocol.model.Digests;
-import io.quorate.store.ChunksRead;
-import io.quorate.engine.model.MapBasis;
-import io.quorate.protocol.wire.Prepared;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.quorate.engine.model.Assignment;
 import io.quorate.engine.model.AttemptOutcome;
 import io.quorate.engine.model.MachineInfo;
+import io.quorate.engine.model.MapBasis;
 import io.quorate.engine.model.ProbeResult;
+import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.FailureKind;
@@ -18,9 +16,11 @@ import io.quorate.protocol.wire.FileVerdicts;
 import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.OpenJob;
 import io.quorate.protocol.wire.PrepareFiles;
+import io.quorate.protocol.wire.Prepared;
 import io.quorate.protocol.wire.RunTasks;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.TaskResult;
+import io.quorate.store.ChunksRead;
 import io.quorate.store.UnhashedFile;
 import java.util.List;
 import java.util.Set;
@@ -150,36 +150,46 @@ class PreparationTest {
     }
 
     @Test
-void whatItHasKeptSoFarIsListedForTheNextEngineAndStillCountsAsNew() {
-mapAndIndexTheFile();
-assertThat(planner.kept().takeList()).isEmpty();
+    void whatItHasKeptSoFarIsListedForTheNextEngineAndStillCountsAsNew() {
+        mapAndIndexTheFile();
+        assertThat(planner.kept().takeList()).isEmpty();
 
-preparation.keepSoFar();
+        preparation.keepSoFar();
 
-assertThat(planner.kept().takeList().orElseThrow().groups.get(0).outputs()).hasSize(1);
-Prepared.Builder answer = preparation.finish();
-assertThat(List.of(answer.getNewMaps(), answer.getEarlierMaps(), answer.getMissingMaps())).containsExactly(1L, 0L, 0L);
-}
+        assertThat(planner.kept().takeList().orElseThrow().groups.get(0).outputs())
+                .hasSize(1);
+        Prepared.Builder answer = preparation.finish();
+        assertThat(List.of(answer.getNewMaps(), answer.getEarlierMaps(), answer.getMissingMaps()))
+                .containsExactly(1L, 0L, 0L);
+    }
 
-@Test
-void anOutputThatGoesAfterItsFileWasIndexedIsNotKept() {
-mapAndIndexTheFile();
+    @Test
+    void anOutputThatGoesAfterItsFileWasIndexedIsNotKept() {
+        mapAndIndexTheFile();
 
-maps.reuse().rounds().of(0, 0).discard(0);
+        maps.reuse().rounds().of(0, 0).discard(0);
 
-assertThat(preparation.finish().getMissingMaps()).isEqualTo(1);
-}
+        assertThat(preparation.finish().getMissingMaps()).isEqualTo(1);
+    }
 
-private void mapAndIndexTheFile() {
-maps.taskEnded(RUN, new TaskReport.Computed(
-List.of(Attempt.getDefaultInstance()),
-new SegmentSums(preparation.job().layout(), 0),
-new MapBasis(true, List.of(), new ChunksRead())));
-assertThat(preparation.advance()).hasSize(1);
-preparation.indexed(0, ManifestFile.newBuilder().setPath("bank").setLengthBytes(9).setDigest(Digests.sha256(ByteString.EMPTY)).build());
-}
+    private void mapAndIndexTheFile() {
+        maps.taskEnded(
+                RUN,
+                new TaskReport.Computed(
+                        List.of(Attempt.getDefaultInstance()),
+                        new SegmentSums(preparation.job().layout(), 0),
+                        new MapBasis(true, List.of(), new ChunksRead())));
+        assertThat(preparation.advance()).hasSize(1);
+        preparation.indexed(
+                0,
+                ManifestFile.newBuilder()
+                        .setPath("bank")
+                        .setLengthBytes(9)
+                        .setDigest(Digests.sha256(ByteString.EMPTY))
+                        .build());
+    }
 
-private List<Assignment> fillTheCore() {
+    private List<Assignment> fillTheCore() {
         return planner.fill(new SlotReport(MACHINE.executor(), 1, Set.of(), List.of(new SlotReport.SlotId(1, 0))))
                 .assignments();
     }
