@@ -39,6 +39,8 @@ public final class ReadAhead implements Closeable {
     /** The first 8 GiB of what is expected. The plan itself then takes 3 MB. */
     private static final int MOST_PLANNED_BLOCKS = 32_768;
 
+    private static final int MOST_SPARE_BLOCKS = 64;
+
     /** The buffer is freed when nobody has used it for so long. */
     private static final long IDLE_MILLIS = 30_000;
 
@@ -148,7 +150,10 @@ public final class ReadAhead implements Closeable {
             Block block = plan.get(index);
             if (contains(block, path, position)) {
                 while (first < index - 1) {
-                    plan.set(first++, null).content.ifPresent(passed -> spare.push(passed.bytes()));
+                    plan.set(first++, null)
+                            .content
+                            .filter(any -> spare.size() < MOST_SPARE_BLOCKS)
+                            .ifPresent(passed -> spare.push(passed.bytes()));
                 }
                 wakeThread();
                 while (!block.done && hasThread && (block.claimed || isSlow)) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 
 /**
  * A site's files. Any number of threads and processes may use one store at once. Nothing that is
@@ -170,6 +171,13 @@ public final class Store implements Closeable {
             return volume.dataNodePages(path);
         } finally {
             volume.delete(path);
+        }
+    }
+
+    /** For an idle machine that is new. It does nothing unless the store is an HDFS. */
+    public void rehearseReading(BooleanSupplier mustGiveWay) throws IOException {
+        if (volume.hasDataNodes()) {
+            ReadingDrill.run(volume, mustGiveWay);
         }
     }
 

@@ -24,6 +24,7 @@ import io.quorate.protocol.wire.TaskResult;
 import io.quorate.store.ChunkSums;
 import io.quorate.store.Store;
 import io.quorate.store.StoreKey;
+import io.quorate.store.UnhashedFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -61,6 +62,7 @@ final class BuiltInJob {
     private final ExchangeSettings exchangeSettings;
     private final long inputBytes;
     private final Specification common;
+    private final ByteString unhashedManifest;
 
     /**
      * @param code a class without nested classes that uses only the job API and the JDK, since its jar holds one file
@@ -78,6 +80,11 @@ final class BuiltInJob {
         Manifest manifest = Manifest.newBuilder()
                 .addFiles(store.inputs().index(FILE, inputBytes, List.of(sums)))
                 .build();
+        unhashedManifest = store.blobs()
+                .put(Manifest.newBuilder()
+                        .addFiles(manifest.getFiles(0).toBuilder().setDigest(UnhashedFile.NO_DIGEST))
+                        .build()
+                        .toByteString());
         common = Specification.newBuilder()
                 .setDataset(ROOT)
                 .setManifestDigest(store.blobs().put(manifest.toByteString()))
@@ -98,12 +105,24 @@ final class BuiltInJob {
     /** Returns the result of the last task, or nothing if the job gave way before it. */
     Optional<TaskResult> run(Specification specification, MachineInfo machine, BooleanSupplier mustGiveWay)
             throws IOException {
-        JobHandle job = new JobHandle(SERIAL, ROOT, specification, ROOT);
+        return run(new JobHandle(SERIAL, ROOT, specification, ROOT), machine, mustGiveWay);
+    }
+
+    /** Runs only the maps, which hash the input as they read it. */
+    void prepare(Specification.Builder specification, MachineInfo machine, BooleanSupplier mustGiveWay)
+            throws IOException {
+        Specification ofNewFile =
+                specification.setManifestDigest(unhashedManifest).build();
+        var unused = run(new JobHandle(SERIAL, ROOT, ofNewFile, ROOT, List.of(), true), machine, mustGiveWay);
+    }
+
+    private Optional<TaskResult> run(JobHandle job, MachineInfo machine, BooleanSupplier mustGiveWay)
+            throws IOException {
         try (Exchange exchange = Exchange.start(exchangeSettings, selection -> Optional.empty())) {
             Streams streams = new Streams(exchange);
             // The scan is what keeps a loader for the next run.
             jobs.of(job).mayShareJvm();
-            for (int round = 0; round <= job.layout().lastRound(); round++) {
+            for (int round = 0; round <= (job.preparing() ? 0 : job.layout().lastRound()); round++) {
                 streams.startRound();
                 for (int task = job.layout().first(round); task < job.layout().end(round); task++) {
                     if (mustGiveWay.getAsBoolean()) {

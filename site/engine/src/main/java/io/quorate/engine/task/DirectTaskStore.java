@@ -32,6 +32,9 @@ final class DirectTaskStore implements TaskStore, Closeable {
     /** Beside a task's memory comes a tenth as much for input that is read ahead: a second of the target's disks. */
     private static final int MEMORY_PER_READ_AHEAD = 10;
 
+    /** Counting words takes about five times the input. */
+    private static final int MEMORY_PER_INPUT = 8;
+
     /** A sync cannot be stopped, so a higher job may wait for the disk to write this much for each core. */
     private static final long OUTRANKED_SYNC_BYTES = 8L << 20;
 
@@ -94,12 +97,20 @@ final class DirectTaskStore implements TaskStore, Closeable {
                         Stream.concat(Stream.of(spec.task()), spec.following().stream())
                                 .flatMap(map -> splitsByMap.get(map).stream())
                                 .toList(),
-                        spec.memoryBytes() / MEMORY_PER_READ_AHEAD);
+                        readAheadBytes(spec.memoryBytes(), splitsByMap.get(spec.task())));
         try {
             chunksRead = dataset.startHashing(firstSplitOf(spec));
         } catch (IOException failure) {
             throw located(failure);
         }
+    }
+
+    /** A small map leaves most of its memory unused. That keeps the disk busy through a compiler's or a neighbour's seconds on the core. */
+    static long readAheadBytes(long memoryBytes, List<Manifests.Split> map) {
+        long unusedBytes = memoryBytes
+                - MEMORY_PER_INPUT
+                        * map.stream().mapToLong(Manifests.Split::lengthBytes).sum();
+        return Math.max(memoryBytes / MEMORY_PER_READ_AHEAD, unusedBytes / 2);
     }
 
     @Override

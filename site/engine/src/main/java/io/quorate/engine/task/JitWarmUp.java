@@ -1,9 +1,12 @@
 package io.quorate.engine.task;
 
+import com.google.protobuf.ByteString;
+import io.quorate.api.BytesBuilder;
 import io.quorate.api.simd.LoopChoice;
 import io.quorate.engine.model.MachineInfo;
 import io.quorate.protocol.wire.Parameter;
 import io.quorate.protocol.wire.Specification;
+import io.quorate.store.Store;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -12,6 +15,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,10 +36,18 @@ final class JitWarmUp {
     // From segments of several pieces down to many small ones.
     private static final List<Integer> PARTITIONS = List.of(2, 64, 1, 8);
 
+    /** Every fourth job follows a preparation in a large site's shape: long maps of a new file, with a few records in each segment. */
+    private static final int JOBS_PER_PREPARATION = 4;
+
+    private static final int PREPARED_MAPS = 4;
+    private static final int PREPARED_PARTITIONS = 700;
+
+    private final Store store;
     private final Path folder;
     private BuiltInJob job;
 
-    JitWarmUp(Path folder) {
+    JitWarmUp(Store store, Path folder) {
+        this.store = store;
         this.folder = folder;
     }
 
@@ -51,8 +63,12 @@ final class JitWarmUp {
                 LoopChoice.chooseSoon();
                 job = new BuiltInJob(folder, WarmUpJob.class, JitWarmUp::writeLines);
             }
+            if (number % JOBS_PER_PREPARATION == 0) {
+                job.prepare(preparation(), machine, mustGiveWay);
+            }
             job.run(specificationOf(number), machine, mustGiveWay);
             if (isLast) {
+                store.rehearseReading(mustGiveWay);
                 clearAway();
                 LOG.info("The warm-up is over");
             }
@@ -62,6 +78,19 @@ final class JitWarmUp {
             clearAway();
             return false;
         }
+    }
+
+    private Specification.Builder preparation() {
+        return job.specification(PREPARED_MAPS)
+                .setStripes(STRIPES)
+                .addAllStripeStarts(IntStream.range(1, STRIPES)
+                        .mapToObj(stripe -> ByteString.copyFrom(new BytesBuilder()
+                                .appendLong(0)
+                                .appendLong(WarmUpJob.SETS * stripe / STRIPES)
+                                .toArray()))
+                        .toList())
+                .addPartitions(PREPARED_PARTITIONS)
+                .addPartitions(1);
     }
 
     private Specification specificationOf(int number) {

@@ -22,7 +22,10 @@ record TaskLoop(
     // More memory makes fewer slices and longer batches, and so larger blocks. Beyond this they are large enough.
     private static final long MOST_SHARE_BYTES = 4L << 30;
     // So many splits of 8 MiB fill the buffer of a read-ahead.
-    private static final int MOST_FOLLOWING = 8;
+    private static final int MOST_FOLLOWING = 20;
+
+    // The next batch may go to another core, which then reads these again.
+    private static final int MOST_OF_NEXT_BATCH = 8;
 
     static long shareBytes(MachineInfo machine) {
         // A figure that does not change, since maps cut their slices for as much memory as they have themselves.
@@ -40,7 +43,8 @@ record TaskLoop(
         boolean first = task == tasks.get(0);
         long memoryBytes = shareBytes(machine) / 2;
         List<Integer> following = Stream.concat(
-                        tasks.subList(tasks.indexOf(task) + 1, tasks.size()).stream(), taskBatch.following().stream())
+                        tasks.subList(tasks.indexOf(task) + 1, tasks.size()).stream(),
+                        taskBatch.following().stream().limit(MOST_OF_NEXT_BATCH))
                 .limit(MOST_FOLLOWING)
                 .toList();
         return new TaskSpec(

@@ -84,7 +84,7 @@ public final class TaskRunner {
         this.setAside = new SetAsideStore(exchange);
         this.clock = new MachineClock(() -> exchange.usage());
         this.hasher = new DatasetHasher(store);
-        this.warmUp = new JitWarmUp(scratch.resolve("warm-up"));
+        this.warmUp = new JitWarmUp(store, scratch.resolve("warm-up"));
         this.prober = new Prober(store, children, scratch.resolve("probe"));
     }
 

@@ -25,7 +25,7 @@ public final class WarmUpJob implements Job, BatchMapper, BatchReducer {
     static final String SHAPE = "shape";
     static final int SHAPES = 3;
 
-    private static final int SETS = 8192;
+    static final int SETS = 8192;
     private static final int WORDS = 5;
 
     private final BytesBuilder recordKey = new BytesBuilder();
