@@ -273,12 +273,8 @@ final class HashingJob {
 
     private record Task(int position, HashingStep step) implements Serializable {
         Done perform() {
-<<<<<<< HEAD
             String root = TaskContext.get().getLocalProperty(SparkDriver.HASHED_ROOT);
-            return new Done(position, ExecutorAgent.services().hash(root, step != null ? step : sent.value()));
-=======
-            return new Done(position, ExecutorAgent.services().taskRunner().hash(step));
->>>>>>> ready/gaps
+            return new Done(position, ExecutorAgent.services().hash(root, step));
         }
     }
 }
