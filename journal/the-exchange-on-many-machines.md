@@ -73,3 +73,5 @@ So the order of the gaps is: 46 s of idle workers around the scan, 42 s of reduc
 Written before the run. A takeover's maps left half of the cores idle. On one host the set-aside records never meet a capped disk or a machine of 4 GiB, so a lab cannot say whether the workers
 wait for their disks or for their head. Four sites of eight such workers, each with the same 8 GB, maps and partitions, have the full night's load on a worker and a twelfth of it on a head.
 What is still idle there is the workers' own; the rest is the head's.
+
+The next question, also written before its run: do early copies fit beside the scan on such a worker, whose core is two thirds busy, and in its memory? They are off on one host, and only the tunnel shows what they cost. Four sites of 16 workers answer it.
