@@ -6,7 +6,6 @@ import io.quorate.api.simd.LoopChoice;
 import io.quorate.engine.model.MachineInfo;
 import io.quorate.protocol.wire.Parameter;
 import io.quorate.protocol.wire.Specification;
-import io.quorate.store.Store;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -42,12 +41,10 @@ final class JitWarmUp {
     private static final int PREPARED_MAPS = 4;
     private static final int PREPARED_PARTITIONS = 700;
 
-    private final Store store;
     private final Path folder;
     private BuiltInJob job;
 
-    JitWarmUp(Store store, Path folder) {
-        this.store = store;
+    JitWarmUp(Path folder) {
         this.folder = folder;
     }
 
@@ -68,7 +65,7 @@ final class JitWarmUp {
             }
             job.run(specificationOf(number), machine, mustGiveWay);
             if (isLast) {
-                store.rehearseReading(mustGiveWay);
+
                 clearAway();
                 LOG.info("The warm-up is over");
             }

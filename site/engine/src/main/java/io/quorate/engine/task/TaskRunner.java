@@ -84,7 +84,7 @@ public final class TaskRunner {
         this.setAside = new SetAsideStore(exchange);
         this.clock = new MachineClock(() -> exchange.usage());
         this.hasher = new DatasetHasher(store);
-        this.warmUp = new JitWarmUp(store, scratch.resolve("warm-up"));
+        this.warmUp = new JitWarmUp(scratch.resolve("warm-up"));
         this.prober = new Prober(store, children, scratch.resolve("probe"));
     }
 
@@ -125,6 +125,13 @@ public final class TaskRunner {
 
     /** See {@link JitWarmUp#run}. */
     public boolean warmUp(int number, boolean isLast, MachineInfo machine, BooleanSupplier mustGiveWay) {
+        if (isLast) {
+            try {
+                store.rehearseReading(mustGiveWay);
+            } catch (IOException | RuntimeException e) {
+                LOG.debug("The store is not warmed up", e);
+            }
+        }
         return warmUp.run(number, isLast, machine, mustGiveWay);
     }
 
