@@ -47,6 +47,7 @@ public final class ReadAhead implements Closeable {
     private record Place(int job, String path, boolean isUnhashed, long position, int length) {}
 
     /** @param checksums one for each chunk of an unhashed file, and otherwise none */
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     private record Content(byte[] bytes, Stamp stamp, int[] checksums) {}
 
     /** Nobody changes its content until the task has passed it. That is empty if the block was not read ahead. */

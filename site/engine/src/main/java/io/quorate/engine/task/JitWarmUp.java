@@ -30,6 +30,8 @@ final class JitWarmUp {
     private static final int LONGEST_LINE_BYTES = 200;
     private static final int MAPS = 12;
     private static final int STRIPES = 3;
+    // With so many a striped job has segments of about 15 records, as a large site has.
+    private static final int MANY_PARTITIONS = 200;
     // More segments than the kernel merges, so that it sorts in slices. Only for one partition, where they cost least.
     private static final int MANY_MAPS = 72;
     // From segments of several pieces down to many small ones.
@@ -60,7 +62,7 @@ final class JitWarmUp {
                 LoopChoice.chooseSoon();
                 job = new BuiltInJob(folder, WarmUpJob.class, JitWarmUp::writeLines);
             }
-            if (number % JOBS_PER_PREPARATION == 0) {
+            if ((number + 1) % JOBS_PER_PREPARATION == 0) {
                 job.prepare(preparation(), machine, mustGiveWay);
             }
             job.run(specificationOf(number), machine, mustGiveWay);
@@ -95,6 +97,9 @@ final class JitWarmUp {
         int maps = partitions == 1 ? MANY_MAPS : MAPS;
         // Only the first shape declares stripes, so that the compiler can still inline a real job's stripe key.
         boolean striped = number % WarmUpJob.SHAPES == 0 && partitions != PARTITIONS.get(1);
+        if (striped && partitions == PARTITIONS.get(3)) {
+            partitions = MANY_PARTITIONS;
+        }
         return job.specification(maps)
                 .setStripes(striped ? STRIPES : 0)
                 .addParameters(Parameter.newBuilder()

@@ -7,6 +7,7 @@ import io.quorate.api.BytesBuilder;
 import io.quorate.api.Context;
 import io.quorate.api.Job;
 import io.quorate.api.Mapper;
+import io.quorate.api.PairForm;
 import io.quorate.api.PairWidth;
 import io.quorate.api.Parameters;
 import io.quorate.api.Partitioner;
@@ -40,6 +41,11 @@ public final class WarmUpJob implements Job, BatchMapper, BatchReducer {
                 Plan.map(WarmUpJob::new)
                         .stripedBy((line, set) -> set.appendLong(0).appendLong(setOf(line.longAt(0))))
                         .reduce(Round.of(WarmUpJob::new)
+                                .packedAs(PairForm.of(width())
+                                        .withFewValues(16, 21)
+                                        .withFewValues(21, 27)
+                                        .withFewValues(27, 32)
+                                        .withFewValues(32, 36))
                                 .combinedBy(() -> WarmUpJob::combine)
                                 .stripedBy(new StripeKey.Within(2 * Long.BYTES, 4 * Long.BYTES))
                                 .partitionedBy(
