@@ -108,12 +108,11 @@ final class EarlyCopies {
      * not give way to its own outputs: it would copy others in their place, and lose those too.
      */
     boolean giveWayTo(Optional<Output> next) {
-        if (!areWithinLimits() && pages * Arena.PAGE_BYTES > arena.limitBytes() / 8 * 7) {
-            return dropSpent() || dropAny();
-        }
-        return next.filter(output -> output.kind != Kind.KEPT)
-                .map(output -> dropSpent() || (output.kind == Kind.LIVE && drop(shelf -> shelf.feed != output.feed)))
-                .orElse(false);
+        return dropSpent()
+                || (pages * Arena.PAGE_BYTES > arena.limitBytes() / 8 * 7 && dropAny())
+                || next.filter(output -> output.kind == Kind.LIVE)
+                        .map(output -> drop(shelf -> shelf.feed != output.feed))
+                        .orElse(false);
     }
 
     boolean dropSpent() {

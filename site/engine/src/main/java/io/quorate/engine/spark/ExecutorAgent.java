@@ -192,7 +192,7 @@ final class ExecutorAgent implements ExecutorPlugin {
 
                 siteHasWork = reply.siteHasWork();
                 services.stoppedRuns().set(reply.stoppedRuns());
-                sweeper.heard(reply.obsolescence());
+                sweeper.heard(reply.obsolescence(), siteHasWork);
                 services.copying().heard(reply.copyPlan(), reply.driverStatus(), services);
                 if (reply.probe()) {
                     threads.execute(() -> probes.add(welcome.keyProbe().before(() -> probe(services, ownFolders))));

@@ -20,12 +20,26 @@ final class ScratchSweeper {
     /** Ten seconds. A sweep comes sooner only if the driver has dropped outputs. */
     private static final int HEARTBEATS_PER_SWEEP = 20;
 
+    /** A job that follows its preparation at once would share its core and disk with the writing. So that waits for 20 s without work. */
+    private static final int QUIET_HEARTBEATS_BEFORE_KEEPING = 40;
+
+    /** Two minutes, at a site that is never quiet. */
+    private static final int MOST_HEARTBEATS_BEFORE_KEEPING = 240;
+
+    /** A slow disk takes this in two seconds, so it need not wait. */
+    private static final long LITTLE_BYTES = 128 << 20;
+
     private final ExecutorFolders folders;
     private final ExchangeFolders exchangeFolders;
     private Future<?> keeping = CompletableFuture.completedFuture(null);
     private final ExecutorAgent.Services services;
     private Future<?> sweep = CompletableFuture.completedFuture(null);
     private int heartbeats;
+    private int quietHeartbeats;
+
+    /** For which prepared outputs have waited to be written, or -1 if none do. */
+    private int waitedHeartbeats = -1;
+
     private int sweptObsolescence;
 
     ScratchSweeper(ExecutorFolders folders, ExchangeFolders exchangeFolders, ExecutorAgent.Services services) {
@@ -35,7 +49,9 @@ final class ScratchSweeper {
     }
 
     /** To be called with the answer to each heartbeat. It never waits for a disk, lest the machine seem silent. */
-    synchronized void heard(int obsolescence) {
+    synchronized void heard(int obsolescence, boolean siteHasWork) {
+        quietHeartbeats = siteHasWork ? 0 : Math.min(quietHeartbeats + 1, QUIET_HEARTBEATS_BEFORE_KEEPING);
+        waitedHeartbeats += waitedHeartbeats < 0 ? 0 : 1;
         if ((++heartbeats >= HEARTBEATS_PER_SWEEP || obsolescence != sweptObsolescence) && sweep.isDone()) {
             heartbeats = 0;
             sweptObsolescence = obsolescence;
@@ -67,8 +83,17 @@ final class ScratchSweeper {
     private void keep(List<OutputId> prepared) {
         Set<OutputId> unwritten =
                 Sets.difference(Set.copyOf(prepared), services.exchange().kept().keySet());
-        if (keeping.isDone() && !unwritten.isEmpty()) {
+        if (keeping.isDone() && isTimeToKeep(!unwritten.isEmpty(), services.exchange().usage().memoryBytes())) {
             keeping = services.exchange().keep(Maps.toMap(unwritten, output -> ByteString.EMPTY));
         }
+    }
+
+    private synchronized boolean isTimeToKeep(boolean hasUnwritten, long memoryBytes) {
+        boolean isTime = hasUnwritten
+                && (memoryBytes < LITTLE_BYTES
+                        || quietHeartbeats == QUIET_HEARTBEATS_BEFORE_KEEPING
+                        || waitedHeartbeats >= MOST_HEARTBEATS_BEFORE_KEEPING);
+        waitedHeartbeats = hasUnwritten && !isTime ? Math.max(0, waitedHeartbeats) : -1;
+        return isTime;
     }
 }
