@@ -195,15 +195,6 @@ final class Arena {
         }
     }
 
-    int touch(int[] pages, long start, long end) {
-        int sum = 0;
-        for (long position = start & -64; position < end; position += 64) {
-            int page = pages[(int) (position / PAGE_BYTES)];
-            sum += views[page / SLAB_PAGES].get(page % SLAB_PAGES * PAGE_BYTES + (int) (position % PAGE_BYTES));
-        }
-        return sum;
-    }
-
     void read(int[] pages, long position, byte[] target, int offset, int length) {
         for (int done = 0, step; done < length; done += step) {
             int page = pages[(int) ((position + done) / PAGE_BYTES)];

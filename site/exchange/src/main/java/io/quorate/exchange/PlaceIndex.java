@@ -74,16 +74,6 @@ final class PlaceIndex {
         return entry;
     }
 
-    int guess(int place) {
-        int from = hint;
-        hint = (int) Math.max(0, Math.min(places.length - 1L, from + ((long) place - places[from]) / Exchange.MOST_SLICES));
-        return hint;
-    }
-
-    int touch(int entry) {
-        return places[entry] + (int) offsets[entry];
-    }
-
     int place(int entry) throws Damage {
         check(entry);
         return places[entry];

@@ -23,7 +23,6 @@ final class Replier {
     private static final int LEAST_RUN_BYTES = 64;
 
     private final Store store;
-    private final Prefetcher prefetcher;
     private ByteBuffer out = ByteBuffer.allocate(Request.LEAST_LIMIT_BYTES);
     private final List<OutputId> damaged = new ArrayList<>();
 
@@ -38,7 +37,6 @@ final class Replier {
 
     Replier(Store store) {
         this.store = store;
-        prefetcher = new Prefetcher(store.arena);
     }
 
     /** The reply starts at index zero of its array. */
@@ -74,12 +72,7 @@ final class Replier {
         for (int looked = 0; ; limit = request.aheadBytes()) {
             int first = index;
             int next = Places.END;
-            int fetched = place == request.from().place() ? 0 : Integer.MAX_VALUE;
             for (index = skipped.nextClearBit(index); index < share.size(); index = skipped.nextClearBit(index + 1)) {
-                if (index >= fetched) {
-                    prefetcher.fetch(share, index, place, request.endPlace());
-                    fetched = index + Prefetcher.OUTPUTS;
-                }
                 if (!copy(share, cells, limit, place == request.from().place())) {
                     return false;
                 }
