@@ -1,10 +1,15 @@
 package io.quorate.cli;
 
+import com.google.common.collect.Maps;
 import com.google.gson.JsonObject;
 import io.quorate.client.Client;
 import io.quorate.client.Hashing;
+import io.quorate.client.PhaseTimes;
 import io.quorate.transport.Units;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -63,7 +68,13 @@ final class HashCommand extends Subcommand {
         Json.object("root", root, "sites", sites, "others", hashing.others())
                 .asMap()
                 .forEach(result::add);
-        terminal.result(result, table.lines());
+        List<String> lines = new ArrayList<>(table.lines());
+        if (withMaps) {
+            SortedMap<String, List<PhaseTimes>> phases = Maps.transformValues(hashing.copies(), Hashing.Copy::phases);
+            result.add("time", PhasesReport.document(phases));
+            lines.addAll(PhasesReport.lines(phases, "got the call"));
+        }
+        terminal.result(result, lines);
     }
 
     private static String describe(Hashing.Maps maps) {

@@ -2,9 +2,14 @@ package io.quorate.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.quorate.store.DataNodeWatch.Answer;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.protocol.DatanodeID;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
@@ -50,6 +55,24 @@ class DataNodeWatchTest {
         answer("a1", Answer.BLOCK_GONE);
         answers.put("a1", Answer.SERVED);
         assertThat(watch.countServing(FILE, block)).isEqualTo(2);
+    }
+
+    @Test
+    void strangersAreAskedSideBySideAndOnlyOnce() {
+        CountDownLatch asked = new CountDownLatch(2);
+        AtomicInteger questions = new AtomicInteger();
+        DataNodeWatch threaded = new DataNodeWatch((node, file, any) -> {
+            questions.incrementAndGet();
+            asked.countDown();
+            return Uninterruptibles.awaitUninterruptibly(asked, Duration.ofSeconds(30)) ? Answer.SERVED : Answer.SILENT;
+        });
+        block.getBlock().setNumBytes(1);
+
+        threaded.meet(ImmutableListMultimap.of(FILE, block, FILE, block));
+
+        assertThat(questions).hasValue(2);
+        assertThat(threaded.countServing(FILE, block)).isEqualTo(2);
+        assertThat(questions).hasValue(2);
     }
 
     private void answer(String node, Answer answer) {

@@ -7,6 +7,7 @@ import io.quorate.engine.plan.Heartbeat;
 import io.quorate.engine.plan.JobStages;
 import io.quorate.engine.plan.Planner;
 import io.quorate.engine.plan.SlotReport;
+import io.quorate.engine.time.TimeRelay;
 import io.quorate.exchange.Share;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -31,11 +32,17 @@ final class DriverEndpoint extends SparkListener implements DriverPlugin {
     private final EngineProperties settings;
     private final SparkDriver.Owner owner;
     private final DynamicAllocation allocation;
+    private final TimeRelay times;
 
     DriverEndpoint(EngineProperties settings, SparkDriver.Owner owner) {
         this.settings = settings;
         this.owner = owner;
         this.allocation = new DynamicAllocation(settings);
+        this.times = new TimeRelay(
+                () -> executors.values().stream()
+                        .mapToInt(Messages.Welcome::cores)
+                        .sum(),
+                owner::report);
     }
 
     SilentExecutors silent() {
@@ -75,6 +82,7 @@ final class DriverEndpoint extends SparkListener implements DriverPlugin {
         LOG.info("Executor {} is gone: {}", removed.executorId(), removed.reason());
         executors.remove(removed.executorId());
         silent.remove(removed.executorId());
+        times.executorRemoved(removed.executorId());
         if (allocation.isRelease(removed)) {
             owner.tell(planner -> planner.executorReleased(removed.executorId()));
         } else {
@@ -83,7 +91,11 @@ final class DriverEndpoint extends SparkListener implements DriverPlugin {
     }
 
     @Override
-    public Object receive(Object message) {
+    public Object receive(Object timed) {
+        Object message = times.unwrap(timed);
+        if (message == null) {
+            return null;
+        }
         return owner.decide(planner -> answer(planner, message)).orElseGet(Messages.Refused::new);
     }
 
