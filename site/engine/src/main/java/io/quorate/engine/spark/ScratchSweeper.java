@@ -83,7 +83,9 @@ final class ScratchSweeper {
     private void keep(List<OutputId> prepared) {
         Set<OutputId> unwritten =
                 Sets.difference(Set.copyOf(prepared), services.exchange().kept().keySet());
-        if (keeping.isDone() && isTimeToKeep(!unwritten.isEmpty(), services.exchange().usage().memoryBytes())) {
+        if (keeping.isDone()
+                && isTimeToKeep(
+                        !unwritten.isEmpty(), services.exchange().usage().memoryBytes())) {
             keeping = services.exchange().keep(Maps.toMap(unwritten, output -> ByteString.EMPTY));
         }
     }
