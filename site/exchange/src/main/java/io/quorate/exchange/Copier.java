@@ -57,11 +57,17 @@ final class Copier {
     private static final class Cursor {
         long after;
         long askedAtBytes;
-        long askedNanos = System.nanoTime();
-        boolean hasMore = true;
+        long askedNanos;
+        boolean hasMore;
 
         /** Whether it had no more when its feed had stopped growing. */
         boolean isDrained;
+
+        /** @param head the part of a period after which it is first due */
+        Cursor(double head, long periodBytes, long periodNanos, long ownBytes) {
+            askedAtBytes = ownBytes - (long) ((1 - head) * (double) periodBytes);
+            askedNanos = System.nanoTime() - (long) ((1 - head) * (double) periodNanos);
+        }
     }
 
     private record Pause(long untilNanos, int doublings) {}
@@ -124,7 +130,11 @@ final class Copier {
             long ownBytes = store.offers.bytes(feed.id());
             Map<Holder, Cursor> ofFeed = cursors.computeIfAbsent(feed.id(), any -> new HashMap<>());
             for (Holder holder : feed.partitions().isEmpty() ? List.<Holder>of() : plan.holders()) {
-                Cursor cursor = ofFeed.computeIfAbsent(holder, any -> new Cursor());
+                // The visits are spread over the period. A burst would keep the maps from their core until the disk ran
+                // idle.
+                double head = (double) ofFeed.size() / plan.holders().size() % 1;
+                Cursor cursor =
+                        ofFeed.computeIfAbsent(holder, any -> new Cursor(head, periodBytes(), periodNanos(), ownBytes));
                 cursor.isDrained &= !feed.grows();
                 isLeft |= !cursor.isDrained;
                 if (hasRoom && isDue(feed, cursor, ownBytes) && !isPaused(holder) && busy.add(holder)) {
@@ -136,13 +146,19 @@ final class Copier {
     }
 
     private boolean isDue(CopyPlan.Feed feed, Cursor cursor, long ownBytes) {
-        int holders = plan.holders().size();
         return !cursor.isDrained
                 && (!feed.grows()
                         || cursor.hasMore
-                        || ownBytes - cursor.askedAtBytes >= holders * WORTH_ASKING_BYTES
-                        || System.nanoTime() - cursor.askedNanos
-                                >= Math.max(holders, FEWEST_HOLDERS_WAITED_FOR) * WAIT_NANOS_FOR_EACH_HOLDER);
+                        || ownBytes - cursor.askedAtBytes >= periodBytes()
+                        || System.nanoTime() - cursor.askedNanos >= periodNanos());
+    }
+
+    private long periodBytes() {
+        return plan.holders().size() * WORTH_ASKING_BYTES;
+    }
+
+    private long periodNanos() {
+        return Math.max(plan.holders().size(), FEWEST_HOLDERS_WAITED_FOR) * WAIT_NANOS_FOR_EACH_HOLDER;
     }
 
     private boolean isPaused(Holder holder) {

@@ -1,7 +1,10 @@
 package io.quorate.engine.model;
 
 import io.quorate.kernel.Digest;
+import java.io.IOException;
 import java.io.Serializable;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.SortedMap;
 
 /** The first eight bytes of the digest of each segment that an attempt wrote. They tell which reduces it affects. */
@@ -14,6 +17,18 @@ public final class SegmentTable implements Serializable {
     public SegmentTable(SortedMap<Integer, Digest> segments) {
         partitions = segments.keySet().stream().mapToInt(Integer::intValue).toArray();
         digests = segments.values().stream().mapToLong(Digest::first).toArray();
+    }
+
+    /**
+     * A reduce is checked against what the exchange took, so that must be what the task's digest covers.
+     *
+     * @param stored the partitions of which the exchange has taken a piece
+     */
+    public void requireAllIn(BitSet stored) throws IOException {
+        if (!Arrays.equals(partitions, stored.stream().toArray())) {
+            throw new IOException("the task made " + partitions.length + " segments, which are not the "
+                    + stored.cardinality() + " that were stored");
+        }
     }
 
     /** The start of each segment's digest, or zero where there is no segment. */

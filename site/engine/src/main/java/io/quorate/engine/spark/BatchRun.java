@@ -21,6 +21,7 @@ import io.quorate.protocol.wire.Specification;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -62,7 +63,8 @@ final class BatchRun implements TaskStreams {
     /** Of the running task, once it has written. */
     private volatile Optional<OutputWriter> output = Optional.empty();
 
-    /** Only the job's thread uses it. */
+    // Only the job's thread uses these.
+    private final BitSet storedPartitions = new BitSet();
     private boolean outputWasRefused;
 
     BatchRun(ExecutorAgent.Services services, Assignment assignment) {
@@ -143,6 +145,7 @@ final class BatchRun implements TaskStreams {
         OutputWriter writer = openOutput();
         try {
             writer.write(piece);
+            storedPartitions.set(piece.partition());
         } catch (IOException e) {
             outputRefused(e);
             throw e;
@@ -184,6 +187,7 @@ final class BatchRun implements TaskStreams {
         if (batch.round() < layout.lastRound()) {
             OutputWriter writer = openOutput();
             try {
+                outcome.segments().requireAllIn(storedPartitions);
                 writer.commit();
                 services.exchange()
                         .offer(
@@ -236,6 +240,7 @@ final class BatchRun implements TaskStreams {
     private boolean report(TaskReport report) throws IOException {
         output.ifPresent(OutputWriter::close);
         output = Optional.empty();
+        storedPartitions.clear();
         synchronized (lock) {
             unsent.add(report);
             if (++endedTasks < batch.tasks().size() && report instanceof TaskReport.Computed && mayPutReportOff()) {
