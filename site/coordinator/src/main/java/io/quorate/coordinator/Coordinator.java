@@ -172,6 +172,7 @@ final class Coordinator implements CoreShell {
                     site.console().get(),
                     loop,
                     chronicle,
+                    jobPhases(),
                     deliveries,
                     site.federation().federation(),
                     metrics,

@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
 /** What a site's operator and monitoring can read over HTTP: a page, its facts as JSON, metrics and probes. */
 public final class Console implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Console.class);
-    private static final Pattern JOB = Pattern.compile("/api/v1/jobs/([^/]+)(/receipt)?");
+    private static final Pattern JOB = Pattern.compile("/api/v1/jobs/([^/]+)(/receipt|/time)?");
     private static final Pattern FILE = Pattern.compile("/[a-z]+\\.(html|css|js|svg)");
     private static final Pattern LIMIT = Pattern.compile("limit=([0-9]{1,9})");
     private static final Map<String, String> TYPES =
@@ -50,12 +50,14 @@ public final class Console implements AutoCloseable {
     private final Guard guard;
     private final Observer observer;
     private final ConsoleReports reports;
+    private final JobPhases phases;
     private final Gauges gauges;
     private final HttpServer server;
 
-    Console(ConsoleSettings settings, ConsoleReports reports, PrometheusMeterRegistry metrics, Executor executor)
+    Console(ConsoleSettings settings, ConsoleReports reports, JobPhases phases, PrometheusMeterRegistry metrics, Executor executor)
             throws IOException {
         this.reports = reports;
+        this.phases = phases;
         guard = new Guard(settings);
         observer = reports.observer();
         gauges = new Gauges(reports, metrics);
@@ -70,6 +72,7 @@ public final class Console implements AutoCloseable {
             ConsoleSettings settings,
             CoreLoop loop,
             Chronicle chronicle,
+            JobPhases phases,
             DeliveryWatch deliveries,
             Federation federation,
             PrometheusMeterRegistry metrics,
@@ -82,7 +85,7 @@ public final class Console implements AutoCloseable {
                 settings.sparkUi(),
                 deliveries::reports,
                 InstantSource.system());
-        return new Console(settings, reports, metrics, executor);
+        return new Console(settings, reports, phases, metrics, executor);
     }
 
     int port() {
@@ -130,6 +133,7 @@ public final class Console implements AutoCloseable {
                 case "/api/v1/jobs" -> Reply.json(reports.jobs(limit(uri)));
                 case "/api/v1/deliveries" ->
                     Reply.json(new ConsoleReports.Nights(reports.deliveries().get()));
+                case "/api/v1/preparation" -> Reply.json(PhaseReport.OfPreparation.of(phases.log().latestPreparation()));
                 case "/api/v1/audit" -> Reply.json(reports.audit(limit(uri)));
                 default -> path.startsWith("/api/") ? job(path) : file(path);
             };
@@ -146,6 +150,9 @@ public final class Console implements AutoCloseable {
         Matcher job = JOB.matcher(path);
         if (!job.matches() || !Names.isValid(job.group(1))) {
             return notFound();
+        }
+        if ("/time".equals(job.group(2))) {
+            return Reply.json(new PhaseReport.OfJob(PhaseReport.of(phases.of(job.group(1)))));
         }
         if (job.group(2) != null) {
             return observer.receipt(job.group(1))

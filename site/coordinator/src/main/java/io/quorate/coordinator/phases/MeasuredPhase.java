@@ -13,8 +13,8 @@ import java.util.function.ToLongFunction;
  * @param lanes in the order in which they finished
  */
 public record MeasuredPhase(Phase summary, List<Lane> lanes) {
-    /** Its moments count as the summary's do. Its time is that for which its cores had tasks. */
-    public record Lane(String machine, int cores, long beganMillis, long finishedMillis, long tasks, CoreTime time) {}
+    /** Its moments count as the summary's do. */
+    public record Lane(String machine, long beganMillis, long finishedMillis, long tasks) {}
 
     /**
      * @param siteCores those that the site had meanwhile
@@ -46,11 +46,9 @@ public record MeasuredPhase(Phase summary, List<Lane> lanes) {
                 byEnd.stream()
                         .map(work -> new Lane(
                                 work.machine,
-                                work.cores,
                                 Math.max(0, work.began - origin),
                                 Math.max(0, work.finished - origin),
-                                work.tasks,
-                                work.time()))
+                                work.tasks))
                         .toList());
     }
 

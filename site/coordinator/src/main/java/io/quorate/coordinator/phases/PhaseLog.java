@@ -56,6 +56,10 @@ public final class PhaseLog {
 
     private record Call(Name name, long at) {}
 
+    /** One call to prepare. Its phases count from the call. */
+    public record Preparation(String root, Instant calledAt, List<MeasuredPhase> phases) {}
+
+    private Optional<Preparation> answered = Optional.empty();
     private int rows;
 
     public PhaseLog(InstantSource clock) {
@@ -81,9 +85,6 @@ public final class PhaseLog {
         } else if (command.hasPrepare()) {
             synchronized (this) {
                 Name name = new Name("", command.getPrepare().getRoot());
-                if (calls.values().stream().noneMatch(call -> call.name.equals(name))) {
-                    forget(name);
-                }
                 calls.put(command.getPrepare().getRequest(), new Call(name, clock.millis()));
             }
         }
@@ -91,6 +92,7 @@ public final class PhaseLog {
 
     /** An engine that is detached answers none. */
     private synchronized void forgetCalls() {
+        calls.values().forEach(call -> forget(call.name));
         calls.clear();
     }
 
@@ -118,7 +120,11 @@ public final class PhaseLog {
             Map<Activity, List<RunTime>> byActivity =
                     reading.getRunsList().stream().collect(Collectors.groupingBy(RunTime::getActivity));
             byActivity.forEach((activity, runs) -> {
-                Subject subject = subject(new Name(activity.getJobId(), activity.getRoot()));
+                Name name = new Name(activity.getJobId(), activity.getRoot());
+                if (name.jobId.isEmpty() && !isCalled(name)) {
+                    return;
+                }
+                Subject subject = subject(name);
                 subject.siteCores = Math.max(subject.siteCores, times.getCores());
                 Row row = new Row(
                         activity.getStep(),
@@ -172,16 +178,36 @@ public final class PhaseLog {
         rows -= subject == null ? 0 : ROWS_OF_A_SUBJECT + subject.rows.size();
     }
 
-    private EngineEvent withPhases(EngineEvent answer) {
-        Call call;
-        synchronized (this) {
-            call = calls.remove(answer.getPrepared().getRequest());
+    private synchronized EngineEvent withPhases(EngineEvent answer) {
+        Call call = calls.remove(answer.getPrepared().getRequest());
+        if (call == null) {
+            return answer;
         }
-        List<MeasuredPhase> phases = call == null ? List.of() : measure(call.name, call.at, Row::step);
+        Preparation ended = measure(call);
+        answered = Optional.of(ended);
+        if (!isCalled(call.name)) {
+            forget(call.name);
+        }
         return answer.toBuilder()
-                .setPrepared(
-                        answer.getPrepared().toBuilder().addAllPhases(Lists.transform(phases, MeasuredPhase::summary)))
+                .setPrepared(answer.getPrepared().toBuilder()
+                        .addAllPhases(Lists.transform(ended.phases, MeasuredPhase::summary)))
                 .build();
+    }
+
+    private boolean isCalled(Name root) {
+        return calls.values().stream().anyMatch(call -> call.name.equals(root));
+    }
+
+    /** The latest call that is under way, or else the one that was answered last. */
+    public synchronized Optional<Preparation> latestPreparation() {
+        return calls.values().stream()
+                .max(Comparator.comparingLong(Call::at))
+                .map(this::measure)
+                .or(() -> answered);
+    }
+
+    private Preparation measure(Call call) {
+        return new Preparation(call.name.root, Instant.ofEpochMilli(call.at), measure(call.name, call.at, Row::step));
     }
 
     /**

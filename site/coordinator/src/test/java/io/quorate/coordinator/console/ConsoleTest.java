@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.quorate.coordinator.phases.PhaseLog;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.quorate.protocol.core.Recovered;
@@ -152,6 +153,7 @@ class ConsoleTest {
                 read(text),
                 new ConsoleReports(
                         observer, chronicle, Fixtures.FEDERATION, Optional.empty(), List::of, InstantSource.system()),
+                new JobPhases(new PhaseLog(InstantSource.system()), chronicle, Fixtures.FEDERATION, "a"),
                 metrics,
                 Runnable::run));
     }

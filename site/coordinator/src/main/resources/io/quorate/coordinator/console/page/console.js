@@ -5,6 +5,7 @@ import { badge, h, icon, patch } from './dom.js';
 import { duration, time, zone } from './format.js';
 import { jobPage, verdictOf } from './job.js';
 import { auditPage, federationPage, jobsCard, overviewPage } from './pages.js';
+import { preparationCard } from './phases.js';
 import { drawVotes, onClick, onPointer } from './votes.js';
 
 const INTERVAL_MILLIS = 1_000;
@@ -35,10 +36,13 @@ async function load(site, [tab, id, unfolded]) {
   if (tab === 'federation') return { content: () => federationPage(site) };
   if (tab === 'deliveries') return get('deliveries').then((deliveries) => ({ content: () => deliveriesPage(deliveries, site) }));
   if (tab === 'audit') return get('audit?limit=500').then((audit) => ({ content: () => auditPage(audit) }));
-  if (tab === 'jobs' && !id) return get('jobs?limit=500').then((jobs) => ({ content: () => jobsCard(jobs, site.now) }));
+  if (tab === 'jobs' && !id) {
+    const [jobs, preparation] = await Promise.all([get('jobs?limit=500'), get('preparation')]);
+    return { content: () => [jobsCard(jobs, site.now), preparationCard(preparation)] };
+  }
   if (tab === 'jobs') {
-    return get(`jobs/${id}`).then(
-      (report) => ({ job: report.job, content: () => jobPage(report, site, Boolean(unfolded)) }),
+    return Promise.all([get(`jobs/${id}`), get(`jobs/${id}/time`)]).then(
+      ([report, times]) => ({ job: report.job, content: () => jobPage(report, times, site, Boolean(unfolded)) }),
       (error) => {
         if (!(error instanceof Unknown)) throw error;
         return { content: () => h('section.card', `Site ${site.name} knows no job with that ID.`) };

@@ -2,6 +2,7 @@
 
 import { adviceList, badge, card, facts, h, icon, note, table } from './dom.js';
 import { between, bytes, count, duration, list, number, sentence, time } from './format.js';
+import { phasesCard } from './phases.js';
 import { agreedIn, votesCard } from './votes.js';
 
 /** The tone, and the words for a table and for a headline. */
@@ -177,10 +178,11 @@ function countersCard({ counters }) {
   return rows.length > 0 && card('counters', "The job's counters", table(['Name', 'Total'], rows));
 }
 
-export const jobPage = (report, site, unfolded) => [
+export const jobPage = (report, times, site, unfolded) => [
   verdictCard(report, site.now, false),
   failureCard(report),
   stripesCard(report),
   votesCard(report, site.name),
+  phasesCard(times),
   h('div.columns', timelineCard(report, unfolded), h('div.stack', receiptCard(report), trafficCard(report), countersCard(report))),
 ];
