@@ -58,8 +58,8 @@ class ClusterPhasesIT {
     private static List<String> lastMachinesOf(JsonObject phase) {
         return phase.getAsJsonArray("lastMachines").asList().stream()
                 .map(JsonElement::getAsJsonObject)
-                .map(late ->
-                        late.get("machine").getAsString() + ": " + late.get("why").getAsString())
+                .map(late -> late.get("machine").getAsString() + ": "
+                        + late.get("why").getAsString())
                 .toList();
     }
 

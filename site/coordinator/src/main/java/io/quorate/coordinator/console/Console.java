@@ -54,7 +54,12 @@ public final class Console implements AutoCloseable {
     private final Gauges gauges;
     private final HttpServer server;
 
-    Console(ConsoleSettings settings, ConsoleReports reports, JobPhases phases, PrometheusMeterRegistry metrics, Executor executor)
+    Console(
+            ConsoleSettings settings,
+            ConsoleReports reports,
+            JobPhases phases,
+            PrometheusMeterRegistry metrics,
+            Executor executor)
             throws IOException {
         this.reports = reports;
         this.phases = phases;
@@ -133,7 +138,8 @@ public final class Console implements AutoCloseable {
                 case "/api/v1/jobs" -> Reply.json(reports.jobs(limit(uri)));
                 case "/api/v1/deliveries" ->
                     Reply.json(new ConsoleReports.Nights(reports.deliveries().get()));
-                case "/api/v1/preparation" -> Reply.json(PhaseReport.OfPreparation.of(phases.log().latestPreparation()));
+                case "/api/v1/preparation" ->
+                    Reply.json(PhaseReport.OfPreparation.of(phases.log().latestPreparation()));
                 case "/api/v1/audit" -> Reply.json(reports.audit(limit(uri)));
                 default -> path.startsWith("/api/") ? job(path) : file(path);
             };

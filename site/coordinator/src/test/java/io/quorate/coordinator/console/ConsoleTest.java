@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.quorate.coordinator.phases.PhaseLog;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.quorate.coordinator.phases.PhaseLog;
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.site.SiteCore;
 import io.quorate.transport.TomlSettings;

@@ -5,6 +5,7 @@ import { card, h, note } from './dom.js';
 import { count, duration, time } from './format.js';
 
 const MOST_LANES = 8;
+const LONG_MILLIS = 20 * 60_000;
 const TICKS = 6;
 const PARTS = ['computing', 'sending', 'disk', 'waiting'];
 const WAITS = { forTask: 'a task', forProcessor: 'a processor', forDriver: 'the driver', forOther: 'other things' };
@@ -12,7 +13,7 @@ const LEAST_WAIT_NAMED = 0.05;
 
 const percent = (share) => `${Math.round(100 * share)}%`;
 
-const seconds = (millis) => (millis < 10_000 ? `${(millis / 1000).toFixed(2)} s` : duration(millis));
+const seconds = (millis) => (millis > LONG_MILLIS ? duration(millis) : `${(millis / 1000).toFixed(millis < 10_000 ? 2 : 1)} s`);
 
 function causeOf({ why, speedPercent, workPercent }, alone) {
   if (why === 'slower') return `slower: ${speedPercent}% of the usual speed`;
@@ -22,7 +23,7 @@ function causeOf({ why, speedPercent, workPercent }, alone) {
 
 /** At round numbers of seconds, or of minutes. */
 function axis(end) {
-  const unit = end > 20 * 60_000 ? 60_000 : 1000;
+  const unit = end > LONG_MILLIS ? 60_000 : 1000;
   const power = unit * 10 ** Math.floor(Math.log10(end / TICKS / unit));
   const step = [1, 2, 5, 10].map((factor) => factor * power).find((each) => each * TICKS >= end);
   const ticks = Array.from({ length: Math.floor(end / step) + 1 }, (_, index) => index * step);
