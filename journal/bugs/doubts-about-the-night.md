@@ -21,3 +21,7 @@ A signer could answer that it lacks them, but the others would then say `ready`,
 
 It can: `SettlementTest.noBankCanSendAllItsLinesToOneReduce` chooses 4,000 payments that all go to the first of eight, and is expected to fail. The result is right, and only later.
 A better hash would not help, since a bank finds an identifier for one of 700 partitions in 700 tries. It takes a secret that all sites share, that prepared maps and corrections keep, and that no bank learns from a receipt.
+
+Splitting the full partition's work cannot replace that secret, if digests are to stay as they are. This is arithmetic; nothing was built. A reducer keeps totals from key to key, and a task's digest covers what it emits,
+so one reducer must still see every record. Other machines could fetch and sort the slices for it, but all of them would then cross its one link. On [100 workers](../the-exchange-on-many-machines.md) a bank with a tenth of the night
+fills a reduce with about 19 GB, and a worker's core takes in some 60 MiB/s: 300 s, on a night whose limit is 127. Several reducers for one partition emit other partial totals, and so need a new compute version, as the secret does.

@@ -93,7 +93,8 @@ class ClusterPhasesIT {
 
         Map<String, JsonObject> prepared =
                 phasesAt("a", "prepare " + root + " --job settlement --stripes 1 --partitions 2 --prefer a,b");
-        lab.commit("early", "--input early --job settlement --prefer a,b");
+        lab.run("dataset adopt prepared %s", root).expect(0);
+        lab.commit("early", "--input prepared --job settlement --prefer a,b");
 
         assertThat(prepared.keySet()).containsSubsequence("listing", "scan");
         assertThat(phasesAt("a", "explain early").keySet()).containsExactly("reused maps", "reduces 1", "reduces 2");
