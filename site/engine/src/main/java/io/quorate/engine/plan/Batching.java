@@ -5,6 +5,7 @@ import static java.math.RoundingMode.CEILING;
 import static java.util.Comparator.comparingInt;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.primitives.Ints;
 import io.quorate.protocol.wire.Specification;
@@ -12,10 +13,12 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 
 /**
  * Cuts one job's maps into batches. Every batch costs messages, so there should be few. But a batch runs on
@@ -50,6 +53,15 @@ public final class Batching {
 
     private static final int FEW_MAPS = 4;
 
+    /** A core makes the maps of so much input in about a second, from one stripe's set-aside records. */
+    private static final long INPUT_BYTES_OF_A_TIED_BATCH = 1L << 30;
+
+    /** A third of a second of a slow disk. */
+    private static final long INPUT_BYTES_OF_A_SHORT_BATCH = 20 << 20;
+
+    /** A few blocks of small splits. */
+    private static final int FIRST_MAPS_FOR_EACH_CORE = 64;
+
     private final long mapBytes;
     private final long wantedBytes;
     private final Map<Integer, List<String>> hostsByMap = new HashMap<>();
@@ -61,6 +73,7 @@ public final class Batching {
 
     private final List<Integer> due = new ArrayList<>();
     private int mostMaps;
+    private boolean hadFirstWave;
 
     Batching(Specification job) {
         mapBytes =
@@ -94,7 +107,7 @@ public final class Batching {
         return unknown;
     }
 
-    /** These have a kept output or set-aside records. They are looked up only if they must read their input after all. */
+    /** These may have a kept output or set-aside records. They are looked up only if they must read their input after all. */
     public void postponeLocating(List<Integer> maps) {
         maps.forEach(postponed::set);
     }
@@ -122,6 +135,13 @@ public final class Batching {
 
     public void stopAwaiting(Collection<Integer> maps) {
         maps.forEach(awaited::clear);
+    }
+
+    /** True once, when so many maps have been located that every core will find some at its own host. */
+    boolean takeFirstWave(int cores) {
+        boolean isDue = !hadFirstWave && hostsByMap.size() >= (long) FIRST_MAPS_FOR_EACH_CORE * cores;
+        hadFirstWave |= isDue;
+        return isDue;
     }
 
     boolean isLocating() {
@@ -172,9 +192,30 @@ public final class Batching {
         return homes;
     }
 
-    /** A map that reads set-aside records costs little more than Spark's task does, so even large ones go a few at a time. */
+    /** A small map that reads set-aside records costs less than a batch's messages do, and even large ones go a few at a time. */
     List<List<Integer>> cutAtHolders(List<Integer> maps, int cores, IntFunction<String> holderOf) {
-        return cut(maps, cores, Math.max(FEW_MAPS, mostMaps), holderOf);
+        int most = mapBytes < LEAST_LARGE_MAP_BYTES ? mapsIn(INPUT_BYTES_OF_A_TIED_BATCH) : FEW_MAPS;
+        return cut(maps, cores, Math.max(most, mostMaps), holderOf);
+    }
+
+    /** Into runs of maps that have the same hosts, and that end soon even if they read their input. */
+    List<List<Integer>> cutShort(List<Integer> maps) {
+        return maps.stream()
+                .collect(Collectors.groupingBy(this::hostsOf, LinkedHashMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                .flatMap(alike -> Lists.partition(alike, mapsIn(INPUT_BYTES_OF_A_SHORT_BATCH)).stream())
+                .map(List::copyOf)
+                .toList();
+    }
+
+    private int mapsIn(long inputBytes) {
+        return (int) Math.max(1, Math.min(MOST_MAPS, inputBytes / Math.max(1, mapBytes)));
+    }
+
+    /** Of one map, at most. */
+    long ticksToReadInput() {
+        return mapBytes / SLOW_BYTES_PER_TICK;
     }
 
     /** The maps of a batch have the same home. */
