@@ -55,6 +55,7 @@
     <zstd.version>1.5.7-7</zstd.version>
     <xz.version>1.10</xz.version>
     <asm.version>9.11.1</asm.version>
+    <bouncycastle.version>1.87</bouncycastle.version>
     <grpc.version>1.85.1</grpc.version>
     <!-- Pinned: DuckDb.VERSION names the same one, and a query's digests depend on it. -->
     <duckdb.version>1.5.6.0</duckdb.version>
@@ -218,12 +219,12 @@
       <dependency>
         <groupId>org.bouncycastle</groupId>
         <artifactId>bcprov-jdk18on</artifactId>
-        <version>1.87</version>
+        <version>${bouncycastle.version}</version>
       </dependency>
       <dependency>
         <groupId>org.bouncycastle</groupId>
         <artifactId>bcpkix-jdk18on</artifactId>
-        <version>1.87</version>
+        <version>${bouncycastle.version}</version>
       </dependency>
       <dependency>
         <groupId>org.xerial</groupId>
@@ -408,6 +409,44 @@
                 <artifact>org.duckdb:duckdb_jdbc:${duckdb.version}</artifact>
                 <includes>libduckdb_java.so_linux_*</includes>
                 <silent>true</silent>
+              </configuration>
+            </execution>
+          </executions>
+        </plugin>
+        <!--
+          A JVM archives no class of a signed jar, and at each start it reads and checks a manifest of 850 KB. Only a JCE
+          provider needs the signature, and BouncyCastle is not used as one. A process names this plugin after the one above.
+        -->
+        <plugin>
+          <artifactId>maven-antrun-plugin</artifactId>
+          <version>3.1.0</version>
+          <executions>
+            <execution>
+              <id>unsigned</id>
+              <phase>package</phase>
+              <goals>
+                <goal>run</goal>
+              </goals>
+              <configuration>
+                <target>
+                  <macrodef name="unsign">
+                    <attribute name="library"/>
+                    <sequential>
+                      <local name="signed"/>
+                      <property name="signed" value="${project.build.directory}/lib/@{library}-jdk18on-${bouncycastle.version}.jar"/>
+                      <jar destfile="${signed}.new" compress="false" modificationtime="${project.build.outputTimestamp}" whenmanifestonly="skip">
+                        <zipfileset src="${signed}" excludes="META-INF/*.MF,META-INF/*.SF,META-INF/*.RSA" erroronmissingarchive="false"/>
+                        <manifest>
+                          <attribute name="Multi-Release" value="true"/>
+                        </manifest>
+                      </jar>
+                      <move file="${signed}.new" tofile="${signed}" failonerror="false" quiet="true"/>
+                    </sequential>
+                  </macrodef>
+                  <unsign library="bcprov"/>
+                  <unsign library="bcpkix"/>
+                  <unsign library="bcutil"/>
+                </target>
               </configuration>
             </execution>
           </executions>

@@ -112,6 +112,8 @@ public final class Main {
     }
 
     public static void main(String[] arguments) {
+        // Netty would load the flight recorder, only to find that nothing records.
+        System.setProperty("io.grpc.netty.shaded.io.netty.jfr.enabled", "false");
         Main main = new Main(System.out, System.err);
         main.readerMayLeave = Main::writesToPipe;
         // A job's own code runs here when it is submitted, and must not print into the results.

@@ -8,6 +8,7 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit((Bundle.current().isPresent() ? Root.hostCommandLine() : Root.commandLine()).execute(arguments));
+        System.exit((Bundle.current().isPresent() ? Root.hostCommandLine() : Root.commandLine(arguments))
+                .execute(arguments));
     }
 }

@@ -134,6 +134,8 @@ public final class Main {
         options.add("-Djqwik.database=" + folder.resolve("jqwik"));
         if (needs.isFiller()) {
             options.addAll(List.of("-XX:ActiveProcessorCount=" + needs.cores(), "-XX:+UseParallelGC"));
+            // The simulation has no hot spot, and the optimising compiler would take a third of its time.
+            options.addAll(List.of("-XX:FreqInlineSize=50", "-XX:MaxInlineLevel=4", "-XX:InlineSmallCode=500"));
         }
         List<String> words = Stream.concat(Stream.of("run", folder.toString(), type), methods.stream())
                 .toList();

@@ -9,8 +9,11 @@ import io.quorate.lab.data.Damage;
 import io.quorate.transport.ConfigurationException;
 import io.quorate.transport.Units;
 import java.io.IOException;
+import java.lang.reflect.Method;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -45,14 +48,23 @@ public final class Root {
             })
     private static final class LabGroup {}
 
-    public static CommandLine commandLine() {
+    /** With only the lab's command that the arguments start with, if they do: reading all takes a third of a start. */
+    public static CommandLine commandLine(String... arguments) {
         CommandLine lab = new CommandLine(new LabGroup());
         CommandLine all = new CommandLine(new Root()).addSubcommand("lab", lab);
-        addMethodsOf(LifeCommands.class, lab);
-        addMethodsOf(DataCommands.class, lab);
-        addMethodsOf(OutageCommands.class, lab);
-        addMethodsOf(InjectionCommands.class, lab);
-        addMethodsOf(PackCommand.class, lab);
+        List<Method> methods = Stream.of(
+                        LifeCommands.class,
+                        DataCommands.class,
+                        OutageCommands.class,
+                        InjectionCommands.class,
+                        PackCommand.class)
+                .flatMap(type -> CommandLine.getCommandMethods(type, null).stream())
+                .toList();
+        List<Method> named = methods.stream()
+                .filter(method ->
+                        arguments.length > 1 && arguments[0].equals("lab") && arguments[1].equals(nameOf(method)))
+                .toList();
+        (named.isEmpty() ? methods : named).forEach(method -> lab.addSubcommand(new CommandLine(method)));
         addMethodsOf(DemoCommand.class, all);
         return withSharedRules(all);
     }
@@ -81,6 +93,11 @@ public final class Root {
 
     Optional<Path> home() {
         return Optional.ofNullable(home);
+    }
+
+    private static String nameOf(Method command) {
+        String given = command.getAnnotation(Command.class).name();
+        return given.equals(CommandLine.Model.CommandSpec.DEFAULT_COMMAND_NAME) ? command.getName() : given;
     }
 
     private static void addMethodsOf(Class<?> commands, CommandLine parent) {

@@ -70,7 +70,7 @@ public record Checkout(Path root) {
     /** The command for a JVM that mostly waits: it starts sooner with one compiler and one collector thread. */
     public static List<String> lightJava(String heap, List<String> classpath) {
         List<String> command = java(heap, classpath);
-        command.add("-XX:TieredStopAtLevel=1");
+        command.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:CICompilerCount=1"));
         return command;
     }
 
@@ -88,7 +88,7 @@ public record Checkout(Path root) {
     }
 
     public static List<String> java(String heap, List<String> classpath) {
-        return new ArrayList<>(List.of(
+        List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xms32m",
                 "-Xmx" + heap,
@@ -97,5 +97,7 @@ public record Checkout(Path root) {
                 "-XX:-UsePerfData",
                 "-cp",
                 String.join(":", classpath)));
+        command.addAll(ClassArchives.options("", classpath));
+        return command;
     }
 }

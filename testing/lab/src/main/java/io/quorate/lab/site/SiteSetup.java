@@ -129,7 +129,7 @@ public record SiteSetup(LabHome home, LabPlan plan, SitePlan site, Checkout chec
         String siteHost = addresses().siteHost(name());
         file.put("engine.classpath", checkout.classpath("engine", labJars()));
         file.put(SitePlan.SPARK_HOME, spark().home());
-        file.put("engine.jvm_options", List.copyOf(options));
+        file.put("engine.jvm_options", withArchive("engine", options));
         if (site.settings().containsKey("engine.sandbox")) {
             file.put("engine.sandbox_writable", List.of(folder().faults().toString()));
         }
@@ -158,8 +158,17 @@ public record SiteSetup(LabHome home, LabPlan plan, SitePlan site, Checkout chec
             // Every process of a lab names it on its command line, so that ps tells whose it is. Spark removes the
             // quotes.
             options.add("-Dquorate.lab=\"" + home.root() + "\"");
-            file.put("engine.executor_jvm_options", options);
+            file.put("engine.executor_jvm_options", withArchive("executor", options));
         }
+    }
+
+    private List<String> withArchive(String process, List<String> options) {
+        List<String> all = new ArrayList<>(options);
+        // A sandboxed engine is not shown the archives.
+        if (!site.settings().containsKey("engine.sandbox")) {
+            all.addAll(ClassArchives.options(process + spark().home(), checkout.classpath("engine", labJars())));
+        }
+        return all;
     }
 
     private static List<String> optionsIn(String variable) {
