@@ -429,23 +429,14 @@
               </goals>
               <configuration>
                 <target>
-                  <macrodef name="unsign">
-                    <attribute name="library"/>
-                    <sequential>
-                      <local name="signed"/>
-                      <property name="signed" value="${project.build.directory}/lib/@{library}-jdk18on-${bouncycastle.version}.jar"/>
-                      <jar destfile="${signed}.new" compress="false" modificationtime="${project.build.outputTimestamp}" whenmanifestonly="skip">
-                        <zipfileset src="${signed}" excludes="META-INF/*.MF,META-INF/*.SF,META-INF/*.RSA" erroronmissingarchive="false"/>
-                        <manifest>
-                          <attribute name="Multi-Release" value="true"/>
-                        </manifest>
-                      </jar>
-                      <move file="${signed}.new" tofile="${signed}" failonerror="false" quiet="true"/>
-                    </sequential>
-                  </macrodef>
-                  <unsign library="bcprov"/>
-                  <unsign library="bcpkix"/>
-                  <unsign library="bcutil"/>
+                  <property name="signed" value="${project.build.directory}/lib/bcprov-jdk18on-${bouncycastle.version}.jar"/>
+                  <jar destfile="${signed}.new" compress="false" modificationtime="${project.build.outputTimestamp}">
+                    <zipfileset src="${signed}" excludes="META-INF/*.MF,META-INF/*.SF,META-INF/*.RSA"/>
+                    <manifest>
+                      <attribute name="Multi-Release" value="true"/>
+                    </manifest>
+                  </jar>
+                  <move file="${signed}.new" tofile="${signed}"/>
                 </target>
               </configuration>
             </execution>
