@@ -20,6 +20,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -124,7 +125,9 @@ final class Copier {
 
     /** Returns whether anything is left to copy. */
     private boolean visitDueHolders() {
-        boolean hasRoom = !plan.feeds().isEmpty() && store.hasSpareRoom();
+        if (!plan.feeds().isEmpty() && !store.hasSpareRoom()) {
+            return true;
+        }
         boolean isLeft = false;
         for (CopyPlan.Feed feed : plan.feeds()) {
             long ownBytes = store.offers.bytes(feed.id());
@@ -137,7 +140,7 @@ final class Copier {
                         ofFeed.computeIfAbsent(holder, any -> new Cursor(head, periodBytes(), periodNanos(), ownBytes));
                 cursor.isDrained &= !feed.grows();
                 isLeft |= !cursor.isDrained;
-                if (hasRoom && isDue(feed, cursor, ownBytes) && !isPaused(holder) && busy.add(holder)) {
+                if (isDue(feed, cursor, ownBytes) && !isPaused(holder) && busy.add(holder)) {
                     threads.execute(new Visit(feed.id(), holder, cursor));
                 }
             }
@@ -242,7 +245,8 @@ final class Copier {
             List<Gather> started = new ArrayList<>();
             for (int first = partitions.nextSetBit(0), end; first >= 0; first = partitions.nextSetBit(end)) {
                 end = partitions.nextClearBit(first);
-                Gather gather = sources.gather(first, end);
+                // No task waits meanwhile.
+                Gather gather = sources.gather(first, end, new LongAdder());
                 started.add(gather);
                 gathers = List.copyOf(started);
                 sources.add(gather, holding, new BitSet());

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 
 /**
@@ -80,6 +81,7 @@ final class Gather {
 
     private final Store store;
     private final Limits limits;
+    private final LongAdder waitNanos;
     private final int firstPartition;
     private final int endPlace;
 
@@ -108,11 +110,13 @@ final class Gather {
     private int givenPlace = -1;
     private int latestPartition;
 
-    Gather(Store store, Limits limits, int first, int end) {
+    /** @param waitNanos counts how long its reader is blocked */
+    Gather(Store store, Limits limits, int first, int end, LongAdder waitNanos) {
         checkArgument(
                 first >= 0 && first <= end && end <= Places.MOST_PARTITIONS, "no partitions from %s to %s", first, end);
         this.store = store;
         this.limits = limits;
+        this.waitNanos = waitNanos;
         firstPartition = first;
         latestPartition = first;
         place = Places.first(first) - 1;
@@ -426,7 +430,7 @@ final class Gather {
         blocked = true;
         Monitors.await(this);
         blocked = false;
-        store.meters.pullWaitNanos.add(System.nanoTime() - start);
+        waitNanos.add(System.nanoTime() - start);
     }
 
     synchronized List<Wait> waits() {

@@ -11,6 +11,7 @@ import java.util.BitSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 
 /** Puts a machine's questions to the holders, of which it is one. Cancelling an answer withdraws its question. Thread-safe. */
@@ -49,8 +50,8 @@ final class Sources {
         return links.computeIfAbsent(holder, network.orElseThrow());
     }
 
-    Gather gather(int first, int end) {
-        return new Gather(store, limits, first, end);
+    Gather gather(int first, int end, LongAdder waitNanos) {
+        return new Gather(store, limits, first, end, waitNanos);
     }
 
     /** @param skipped the outputs that are not wanted, by their indexes in the share */

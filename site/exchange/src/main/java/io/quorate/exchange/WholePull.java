@@ -72,7 +72,7 @@ final class WholePull implements Pull {
     }
 
     void startLocally(Holding holding, Shares.Known share) {
-        gather = sources.gather(first, end);
+        gather = sources.gather(first, end, store.meters.pullWaitNanos);
         gather.addLocal(holding, new BitSet(), () -> CompletableFuture.completedFuture(Optional.of(share)));
         gather.start();
     }
@@ -111,11 +111,13 @@ final class WholePull implements Pull {
     }
 
     private synchronized void awaitListings() throws IOException {
+        long start = System.nanoTime();
         blocked = true;
         while (!closed && !listings.values().stream().allMatch(CompletableFuture::isDone)) {
             Monitors.await(this);
         }
         blocked = false;
+        store.meters.pullWaitNanos.add(System.nanoTime() - start);
         throwIfClosed();
         startGather();
     }
@@ -126,7 +128,7 @@ final class WholePull implements Pull {
                 .forEach(copy -> byHolder.computeIfAbsent(copy.holder, any -> new ArrayList<>())
                         .add(Map.entry(loan, copy))));
         matches = new ArrayList<>();
-        Gather rest = sources.gather(first, end);
+        Gather rest = sources.gather(first, end, store.meters.pullWaitNanos);
         for (Holding holding : holdings) {
             BitSet covered = new BitSet();
             Optional<Listing> listing =

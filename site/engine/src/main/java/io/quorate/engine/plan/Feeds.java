@@ -7,6 +7,7 @@ import io.quorate.exchange.Holder;
 import io.quorate.exchange.OutputId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
@@ -40,6 +41,9 @@ public final class Feeds {
     private static final long LEAST_BYTES_FOR_A_MACHINE = 4 << 20;
 
     private static final int SAMPLED_OUTPUTS = 64;
+
+    /** Every machine is sent each new list of holders, so a larger site changes it less often. A reader leaves a slow holder alone by itself. */
+    private static final int MACHINES_FOR_A_TICK = 50;
 
     /** Homes stay while no more than one core in so many has come or gone, since the copies of earlier preparations lie there. */
     private static final int CORES_FOR_A_CHANGE = 8;
@@ -76,6 +80,7 @@ public final class Feeds {
     private When when = When.ON_SEVERAL_HOSTS;
     private List<MachineInfo> seats = List.of();
     private List<Holder> holders = List.of();
+    private long ageOfHolders;
     private Set<Long> keptOwners = Set.of();
     private int keptGeneration = -1;
     private int generation;
@@ -133,11 +138,22 @@ public final class Feeds {
             feed.grows = growing.contains(id);
             feed.copied.keySet().removeIf(machine -> !executors.isAlive(machine));
         });
-        List<Holder> now = feeds.isEmpty()
-                ? List.of()
-                : executors.acceptableToAll().stream().map(MachineInfo::holder).toList();
-        generation += now.equals(holders) ? 0 : 1;
-        holders = now;
+        reviewHolders();
+    }
+
+    private void reviewHolders() {
+        if (feeds.isEmpty() || holders.isEmpty() || ++ageOfHolders * MACHINES_FOR_A_TICK >= holders.size()) {
+            List<Holder> now = feeds.isEmpty()
+                    ? List.of()
+                    : executors.acceptableToAll().stream()
+                            .map(MachineInfo::holder)
+                            .toList();
+            if (!now.equals(holders)) {
+                holders = now;
+                ageOfHolders = 0;
+                generation++;
+            }
+        }
     }
 
     private boolean isUseful(JobStages job, RoundState round) {
@@ -221,6 +237,8 @@ public final class Feeds {
 
     /** A machine that is left out of the holders, because it is slow or in quarantine, copies nothing new either. */
     public CopyPlan planOf(String executor) {
+        // A night's preparations share their homes, and a message carries each object once.
+        Map<Homes, BitSet> partitions = new HashMap<>();
         return executors
                 .find(executor)
                 .map(machine -> new CopyPlan(
@@ -228,7 +246,8 @@ public final class Feeds {
                         feeds.entrySet().stream()
                                 .map(feed -> new CopyPlan.Feed(
                                         feed.getKey(),
-                                        feed.getValue().homes.partitionsOf(machine),
+                                        partitions.computeIfAbsent(
+                                                feed.getValue().homes, homes -> homes.partitionsOf(machine)),
                                         feed.getValue().grows))
                                 .toList()))
                 .orElse(CopyPlan.NONE);
