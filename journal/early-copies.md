@@ -23,7 +23,7 @@ Only the chosen one was built, except where a figure is given.
 
 ## What a cell costs
 
-`SiteBenchmark`: 20 exchanges in one JVM on the loopback, 400 outputs each, 420 partitions, cells of 450 bytes, JDK 25, four cores of a busy host (a load of 30 to 40 on 32). The figures are CPU time of both ends, in the third round of five runs.
+`SiteBenchmark`: 20 exchanges in one JVM on the loopback, 400 outputs each, 420 partitions, cells of 450 bytes, JDK 25, four cores of a busy host (a load of 30 to 40 on 32). The figures are CPU time of both ends, in the third round of four runs.
 
 | Nanoseconds a cell | |
 |---|---|
@@ -44,9 +44,9 @@ On the workers the tunnel costs about 7 µs a cell, so only fewer bytes would ma
 ## Memory
 
 A worker has 0.8 GB each of outputs, set-aside records and copies. An output that seven eighths of its readers have is retired, and so is the first to go to the disk; its reduces no longer ask for it.
-In a lab of eight workers with 128 MiB for 75 MB of outputs and as much of copies, each spilled 32 to 48 MiB, and the reduces took 95% of their bytes from copies. The rest was mostly three reduces that idle cores had taken.
+In a lab of eight workers with 128 MiB for 75 MB of outputs and as much of copies, each spilled 32 to 48 MiB, and the reduces took 95% of their bytes from copies. Most of the rest went to two machines that ran more reduces than their share.
 
-The rule that follows the host's spare memory was left as it is. It reserves a sixteenth of the machine and the heap that the JVM may still claim, which explains the early spills with a heap of 1 GiB. A smaller heap gives that back.
+The rule that follows the host's spare memory was left as it is. It reserves a sixteenth of the machine and the heap that the JVM may still claim, which probably explains the early spills with a heap of 1 GiB. A smaller heap gives that back.
 
 Prepared outputs used to be written as soon as the preparation ended. On a worker that was 20 s at the disk's cap, beside the first reduces. It now waits until the site is idle.
 Files of copied outputs are not merged again, since hardly anybody reads them.
