@@ -31,6 +31,11 @@ public record LagAllowance(long leastMillis, long extraMillis) {
         return new LagAllowance(timing.allowanceMillis() - savedMillis, timing.allowanceMillis() - savedMillis * 3 / 4);
     }
 
+    /** For such a standby at high priority: by default 1 s, which covers the votes and syncs after a site's last task. */
+    public static long leastMillisInHaste(Timing timing) {
+        return timing.allowanceMillis() - Math.min(2 * timing.silenceMillis(), timing.allowanceMillis()) * 7 / 8;
+    }
+
     public long millisAfter(long runMillis) {
         return Math.max(leastMillis, (long) (runMillis * SHARE));
     }

@@ -1,5 +1,6 @@
 package io.quorate.protocol.running;
 
+import io.quorate.protocol.model.Priority;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Invariant;
@@ -155,7 +156,7 @@ public final class RunningJob {
         }
         replay(log.readEntries(journal), record);
         List<Standby> standbys = stripes.stream().map(Stripe::standby).toList();
-        takeovers = new Takeovers(site, clock, standbys, otherJobsAt);
+        takeovers = new Takeovers(site, clock, standbys, Priority.of(open.getPriority()), otherJobsAt);
         standstill = new Standstill(context.federation(), clock, standbys, tallies.all());
     }
 

@@ -6,7 +6,7 @@ import io.quorate.protocol.wire.RoundTimes;
 import io.quorate.protocol.wire.StripeTimes;
 import java.util.Locale;
 
-/** When one stripe reached each of its steps at this site, for {@code quorate explain}. It decides nothing. */
+/** When one stripe reached each of its steps at this site, for {@code quorate explain}, and to estimate a takeover's time. */
 public final class Milestones {
     private final BoundStripe job;
     private final JobClock clock;
@@ -26,6 +26,14 @@ public final class Milestones {
             round.setFirstTaskMillis(clock.millis());
         }
         round.setLastTaskMillis(clock.millis());
+    }
+
+    long lastMapMillis() {
+        return times.getRoundsOrBuilder(0).getLastTaskMillis();
+    }
+
+    long lastTaskMillis() {
+        return times.getRoundsOrBuilder(job.layout().lastRound()).getLastTaskMillis();
     }
 
     public void agreed(int round) {

@@ -9,7 +9,7 @@ import java.util.Optional;
 
 /** Times the sites' runs of one job. Each site has a clock of its own, which the {@link Watchdog} advances. */
 final class RunTimer {
-    private static final long NEVER = Long.MAX_VALUE >> 16;
+    static final long NEVER = Long.MAX_VALUE >> 16;
 
     private static final class Times {
         double workedMillis;
@@ -60,6 +60,24 @@ final class RunTimer {
             longest = Math.max(longest, millis.orElse(0L));
         }
         return longest;
+    }
+
+    /** The same, but at least the time in which f+1 sites have run their shares. */
+    long attestedMillis(int witnesses) {
+        Map<String, Long> shares = new HashMap<>();
+        for (Standby stripe : stripes) {
+            runMillis.row(stripe.job().stripe()).forEach((site, millis) -> {
+                if (stripe.job().active().contains(site)) {
+                    shares.merge(site, millis, Math::max);
+                }
+            });
+        }
+        return shares.values().stream()
+                .sorted()
+                .skip(witnesses - 1L)
+                .findFirst()
+                .map(millis -> Math.max(millis, jobMillis()))
+                .orElse(NEVER);
     }
 
     /** The same, but at least the time in which so many of these sites have run the stripe. */

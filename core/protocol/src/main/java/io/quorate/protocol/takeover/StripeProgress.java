@@ -64,6 +64,11 @@ public final class StripeProgress {
         return hasEnded;
     }
 
+    /** Grows only with what no one site can fake: an agreed task, or the stripe's end. */
+    long verifiedSteps() {
+        return tally.mapsAgreed() + tally.reducesAgreed() + (hasEnded ? 1 : 0);
+    }
+
     /** The number of tasks that the site has voted on. */
     int votesOf(String site) {
         return counts.getOrDefault(site, 0);

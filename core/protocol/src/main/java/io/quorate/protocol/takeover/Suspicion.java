@@ -25,7 +25,7 @@ record Suspicion(Sign sign, List<String> suspects) {
                 suspects.isEmpty()
                         ? "a disputed reduce was run again in vain, or most reduces of a round are disputed"
                         : sites + " is in the disputes of several stripes";
-            case LAG -> suspects.isEmpty() ? "a site finished its run an allowance ago" : sites + " is too far behind";
+            case LAG -> suspects.isEmpty() ? "other sites have long finished their runs" : sites + " is too far behind";
             case DEADLINE -> "there is only just time left to meet the deadline if another site fails";
         };
     }

@@ -1,5 +1,6 @@
 package io.quorate.protocol.takeover;
 
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.job.FailureDetector;
 import io.quorate.protocol.job.JobClock;
@@ -23,7 +24,7 @@ import java.util.stream.Stream;
  * <pre>
  * ABSENCE   a site is silent, has stepped aside or cannot compute; or it goes quiet at the end of a large job
  * DISPUTE   a site is in the disputes of several stripes; or the sites ahead cannot settle a reduce among themselves
- * LAG       a site is behind and finishes no tasks; or this stripe is overdue, an allowance after every stripe was run
+ * LAG       a site is behind and finishes no tasks; or a late digest counts as missing; or this stripe is overdue, an allowance after every stripe was run
  * DEADLINE  a later start could miss the job's deadline
  * </pre>
  *
@@ -43,6 +44,7 @@ public final class Takeovers {
     private final JobClock clock;
     private final List<Standby> stripes;
     private final Watchdog watchdog;
+    private final LateDigests lateDigests;
     private final boolean isLarge;
     private final Map<String, Long> overdueMillis = new HashMap<>();
 
@@ -50,7 +52,7 @@ public final class Takeovers {
     private long longestDelayMillis;
 
     /** @param jobsAt the number of other running jobs that may occupy a site */
-    public Takeovers(VotingContext site, JobClock clock, List<Standby> stripes, ToIntFunction<String> jobsAt) {
+    public Takeovers(VotingContext site, JobClock clock, List<Standby> stripes, Priority priority, ToIntFunction<String> jobsAt) {
         context = site.context();
         detector = site.detector();
         this.clock = clock;
@@ -58,10 +60,12 @@ public final class Takeovers {
         isLarge = site.host().inputBytes(stripes.get(0).job().id()) >= LEAST_BYTES_FOR_HASTE;
         // A site that shares the job has the other stripes' records from its own scan, so it risks little by waiting
         // less.
-        LagAllowance allowance = isLarge && stripes.stream().anyMatch(Standby::isActive)
-                ? LagAllowance.shortened(context.timing())
-                : LagAllowance.of(context.timing());
-        watchdog = new Watchdog(clock, allowance, stripes, jobsAt);
+        boolean isCheap = isLarge && stripes.stream().anyMatch(Standby::isActive);
+        LagAllowance allowance = isCheap ? LagAllowance.shortened(context.timing()) : LagAllowance.of(context.timing());
+        watchdog = new Watchdog(clock, allowance, stripes, jobsAt, context.federation().witnesses());
+        boolean isHigh = priority == Priority.HIGH;
+        long leastMillis = isCheap && isHigh ? LagAllowance.leastMillisInHaste(context.timing()) : allowance.leastMillis();
+        lateDigests = new LateDigests(context.self(), clock, stripes, watchdog, jobsAt, isHigh, leastMillis);
     }
 
     /** Whether the wait for two usual heartbeats would be a noticeable part of the job, and of a takeover. */
@@ -77,6 +81,7 @@ public final class Takeovers {
 
     public void advance() {
         watchdog.advance();
+        lateDigests.advance();
         List<Standby> waiting = stripes.stream().filter(Standby::isStandingBy).toList();
         if (waiting.isEmpty()) {
             return;
@@ -173,7 +178,7 @@ public final class Takeovers {
     }
 
     private Optional<Suspicion> overdue(Standby stripe) {
-        return watchdog.isOverdue(stripe)
+        return lateDigests.isMissing(stripe) || watchdog.isOverdue(stripe, lateDigests.orderOf(stripe))
                 ? Optional.of(new Suspicion(Sign.LAG, stripe.sitesThatHoldItUp()))
                 : Optional.empty();
     }

@@ -1,5 +1,7 @@
 package io.quorate.protocol.takeover;
 
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 import io.quorate.protocol.job.BoundStripe;
 import io.quorate.protocol.job.JobClock;
 import io.quorate.protocol.job.LagAllowance;
@@ -39,11 +41,13 @@ final class Watchdog {
     private final SortedMap<String, Watch> watches = new TreeMap<>();
     private final RunTimer slowed;
     private final RunTimer plain;
+    private final int witnesses;
 
     private long advancedAtMillis;
     private long longestGapMillis;
 
-    Watchdog(JobClock clock, LagAllowance allowance, List<Standby> stripes, ToIntFunction<String> jobsAt) {
+    Watchdog(JobClock clock, LagAllowance allowance, List<Standby> stripes, ToIntFunction<String> jobsAt, int witnesses) {
+        this.witnesses = witnesses;
         this.clock = clock;
         this.allowance = allowance;
         this.stripes = stripes;
@@ -131,15 +135,28 @@ final class Watchdog {
         return Math.max(clock.allowanceMillisAt(0), clock.negligibleMillis());
     }
 
+    boolean isRunAttested() {
+        return plain.attestedMillis(witnesses) < RunTimer.NEVER;
+    }
+
+    /** @param limit from the run time that f+1 sites attest, to the time that these sites are given */
+    boolean haveOutlastedAttestedRun(List<String> sites, LongUnaryOperator limit) {
+        return Stream.of(slowed, plain).allMatch(timer -> {
+            long limitMillis = limit.applyAsLong(timer.attestedMillis(witnesses));
+            return sites.stream().allMatch(site -> timer.hasPassed(site, limitMillis));
+        });
+    }
+
     /**
      * The k-th standby believes the k-th shortest run that is claimed, so that one liar cannot call in every standby.
      * It has f+k sites before it, so k correct ones will claim a run.
-     * A liar can make standbys suspect different sites, so turns follow the order that names nobody.
+     *
+     * @param order one that no liar can make the standbys see differently for long
      */
-    boolean isOverdue(Standby stripe) {
+    boolean isOverdue(Standby stripe, List<String> order) {
         BoundStripe job = stripe.job();
         ReplicaStatuses replicas = stripe.replicas();
-        List<String> ahead = stripe.ahead(job.order());
+        List<String> ahead = stripe.ahead(order);
         List<String> before = job.order().stream()
                 .filter(site -> job.active().contains(site)
                         || (replicas.absence(site).isEmpty()
