@@ -418,6 +418,11 @@ public final class JobManager {
         return find(jobId).map(RunningJob::chart).or(() -> history.lastChart(jobId));
     }
 
+    /** Whether a job waits for the register with an outcome that the site should have signed, and has not. */
+    public boolean hasOutcomeWithout(String site) {
+        return open.values().stream().anyMatch(job -> job.hasOutcomeWithout(site));
+    }
+
     private Optional<RunningJob> find(String jobId) {
         return Optional.ofNullable(open.get(jobId));
     }

@@ -1,6 +1,5 @@
 package io.quorate.protocol.running;
 
-import io.quorate.protocol.model.Priority;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Invariant;
@@ -13,6 +12,7 @@ import io.quorate.protocol.job.VotingContext;
 import io.quorate.protocol.model.CounterChecksums;
 import io.quorate.protocol.model.JobInputs;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.model.Unpadded;
 import io.quorate.protocol.recovery.EngineCommands;
@@ -430,6 +430,10 @@ public final class RunningJob {
                 .flatMap(stripe -> stripe.failure().stream())
                 .findFirst()
                 .map(Proposal.newBuilder()::setFailed);
+    }
+
+    public boolean hasOutcomeWithout(String name) {
+        return hasOutcome && stripes.stream().anyMatch(stripe -> stripe.isCertifiedWithout(name));
     }
 
     private boolean hasWhatTasksRead() {

@@ -543,6 +543,13 @@ final class Stripe {
         return statements.certificate().isPresent();
     }
 
+    boolean isCertifiedWithout(String name) {
+        return isCertified()
+                && job.active().contains(name)
+                && certificate().getStatementsList().stream()
+                        .noneMatch(statement -> statement.getSigner().equals(name));
+    }
+
     Committed certificate() {
         return statements.certificate().orElseThrow();
     }

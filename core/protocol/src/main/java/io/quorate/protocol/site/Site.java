@@ -466,7 +466,7 @@ public final class Site implements SiteCore {
 
         @Override
         public boolean isQuiet(String site) {
-            return detector.isQuiet(site);
+            return detector.isQuiet(site) || jobs.hasOutcomeWithout(site);
         }
 
         @Override

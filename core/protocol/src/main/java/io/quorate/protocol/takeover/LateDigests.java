@@ -70,7 +70,8 @@ final class LateDigests {
         progress.forEach((site, seen) -> {
             long steps = 0;
             for (Standby stripe : stripes) {
-                steps += stripe.job().active().contains(site) ? stripe.progress().verifiedSteps() : 0;
+                steps +=
+                        stripe.job().active().contains(site) ? stripe.progress().verifiedSteps() : 0;
             }
             if (steps > seen.steps && site.equals(self) && attestedAtMillis.isEmpty()) {
                 longestGapMillis = Math.max(longestGapMillis, clock.millis() - seen.atMillis);
@@ -81,7 +82,7 @@ final class LateDigests {
                 seen.atMillis = clock.millis();
             }
         });
-        if (attestedAtMillis.isEmpty() && watchdog.isRunAttested()) {
+        if (attestedAtMillis.isEmpty() && stripes.stream().allMatch(Standby::hasBeenRun) && watchdog.isRunAttested()) {
             attestedAtMillis = OptionalLong.of(clock.millis());
         }
     }
@@ -97,15 +98,18 @@ final class LateDigests {
 
     private long openStripesOf(String site) {
         return stripes.stream()
-                .filter(each -> !each.progress().hasEnded() && each.job().active().contains(site))
+                .filter(each ->
+                        !each.progress().hasEnded() && each.job().active().contains(site))
                 .count();
     }
 
-    /** Only for the first standby. The others wait until the stripe is overdue. */
+    /** Only for the first standby, and only if no other has begun. The others wait until the stripe is overdue. */
     boolean isMissing(Standby stripe) {
         return attestedAtMillis.isPresent()
                 && stripe.standbysAhead(orderOf(stripe)).isEmpty()
-                && !stripe.isHelpUnderWay()
+                && stripe.job()
+                        .active()
+                        .containsAll(stripe.replicas().present(stripe.replicas().running()))
                 && (isBehind(stripe) || standsStill(stripe));
     }
 

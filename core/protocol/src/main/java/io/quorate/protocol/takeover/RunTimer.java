@@ -62,22 +62,26 @@ final class RunTimer {
         return longest;
     }
 
-    /** The same, but at least the time in which f+1 sites have run their shares. */
+    /**
+     * The time by which f+1 sites have run their shares, and every stripe has one that has. Stripes that have ended count too, since a
+     * heavy one delays its sites' other stripes.
+     */
     long attestedMillis(int witnesses) {
         Map<String, Long> shares = new HashMap<>();
+        long longest = 0;
         for (Standby stripe : stripes) {
-            runMillis.row(stripe.job().stripe()).forEach((site, millis) -> {
-                if (stripe.job().active().contains(site)) {
-                    shares.merge(site, millis, Math::max);
-                }
-            });
+            List<String> active = stripe.job().active();
+            longest = Math.max(longest, runMillisOf(stripe, active, 1).orElse(NEVER));
+            active.forEach(site ->
+                    runMillisOf(stripe, List.of(site), 1).ifPresent(millis -> shares.merge(site, millis, Math::max)));
         }
-        return shares.values().stream()
-                .sorted()
-                .skip(witnesses - 1L)
-                .findFirst()
-                .map(millis -> Math.max(millis, jobMillis()))
-                .orElse(NEVER);
+        return Math.max(
+                longest,
+                shares.values().stream()
+                        .sorted()
+                        .skip(witnesses - 1L)
+                        .findFirst()
+                        .orElse(NEVER));
     }
 
     /** The same, but at least the time in which so many of these sites have run the stripe. */

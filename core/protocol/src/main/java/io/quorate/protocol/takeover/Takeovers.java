@@ -1,11 +1,11 @@
 package io.quorate.protocol.takeover;
 
-import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.job.FailureDetector;
 import io.quorate.protocol.job.JobClock;
 import io.quorate.protocol.job.LagAllowance;
 import io.quorate.protocol.job.VotingContext;
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.takeover.Suspicion.Sign;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -52,7 +52,12 @@ public final class Takeovers {
     private long longestDelayMillis;
 
     /** @param jobsAt the number of other running jobs that may occupy a site */
-    public Takeovers(VotingContext site, JobClock clock, List<Standby> stripes, Priority priority, ToIntFunction<String> jobsAt) {
+    public Takeovers(
+            VotingContext site,
+            JobClock clock,
+            List<Standby> stripes,
+            Priority priority,
+            ToIntFunction<String> jobsAt) {
         context = site.context();
         detector = site.detector();
         this.clock = clock;
@@ -62,9 +67,11 @@ public final class Takeovers {
         // less.
         boolean isCheap = isLarge && stripes.stream().anyMatch(Standby::isActive);
         LagAllowance allowance = isCheap ? LagAllowance.shortened(context.timing()) : LagAllowance.of(context.timing());
-        watchdog = new Watchdog(clock, allowance, stripes, jobsAt, context.federation().witnesses());
+        watchdog = new Watchdog(
+                clock, allowance, stripes, jobsAt, context.federation().witnesses());
         boolean isHigh = priority == Priority.HIGH;
-        long leastMillis = isCheap && isHigh ? LagAllowance.leastMillisInHaste(context.timing()) : allowance.leastMillis();
+        long leastMillis =
+                isCheap && isHigh ? LagAllowance.leastMillisInHaste(context.timing()) : allowance.leastMillis();
         lateDigests = new LateDigests(context.self(), clock, stripes, watchdog, jobsAt, isHigh, leastMillis);
     }
 

@@ -1,7 +1,5 @@
 package io.quorate.protocol.takeover;
 
-import java.util.function.LongUnaryOperator;
-import java.util.stream.Stream;
 import io.quorate.protocol.job.BoundStripe;
 import io.quorate.protocol.job.JobClock;
 import io.quorate.protocol.job.LagAllowance;
@@ -10,7 +8,9 @@ import io.quorate.protocol.wire.JobProgress;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 
 /**
  * Finds the sites that lag in one job, although they are heard.
@@ -46,7 +46,12 @@ final class Watchdog {
     private long advancedAtMillis;
     private long longestGapMillis;
 
-    Watchdog(JobClock clock, LagAllowance allowance, List<Standby> stripes, ToIntFunction<String> jobsAt, int witnesses) {
+    Watchdog(
+            JobClock clock,
+            LagAllowance allowance,
+            List<Standby> stripes,
+            ToIntFunction<String> jobsAt,
+            int witnesses) {
         this.witnesses = witnesses;
         this.clock = clock;
         this.allowance = allowance;
