@@ -1,7 +1,7 @@
 # One scan, whatever fails
 
 Date: 2027-01-08
-Status: Stands. It has run on one host only.
+Status: Stands, but for [a slow holder](a-takeover-on-many-machines.md).
 Problem: A takeover read the whole input again, for records that the site's own scan had just dropped.
 Options: Note each line's offset; sort the other stripes too; put their records in Spark's shuffle; put them in files on the machine that scanned.
 Result: Files on that machine. A site that takes a stripe over reads 1.05 to 1.28 times the input, and 1.03 to 1.10 times without a fault.
