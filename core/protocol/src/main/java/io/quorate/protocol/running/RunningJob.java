@@ -12,6 +12,7 @@ import io.quorate.protocol.job.VotingContext;
 import io.quorate.protocol.model.CounterChecksums;
 import io.quorate.protocol.model.JobInputs;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.model.Unpadded;
 import io.quorate.protocol.recovery.EngineCommands;
@@ -155,7 +156,7 @@ public final class RunningJob {
         }
         replay(log.readEntries(journal), record);
         List<Standby> standbys = stripes.stream().map(Stripe::standby).toList();
-        takeovers = new Takeovers(site, clock, standbys, otherJobsAt);
+        takeovers = new Takeovers(site, clock, standbys, Priority.of(open.getPriority()), otherJobsAt);
         standstill = new Standstill(context.federation(), clock, standbys, tallies.all());
     }
 
@@ -429,6 +430,10 @@ public final class RunningJob {
                 .flatMap(stripe -> stripe.failure().stream())
                 .findFirst()
                 .map(Proposal.newBuilder()::setFailed);
+    }
+
+    public boolean hasOutcomeWithout(String name) {
+        return hasOutcome && stripes.stream().anyMatch(stripe -> stripe.isCertifiedWithout(name));
     }
 
     private boolean hasWhatTasksRead() {
