@@ -38,6 +38,7 @@ import io.quorate.store.StoredFile;
 import io.quorate.store.UnhashedFile;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
@@ -112,11 +114,13 @@ final class Preparer {
         inTurn(request.getRequest(), request.getRoot(), request.getPriority(), (id, work) -> {
             Prepared.Builder answer = Prepared.newBuilder().setRequest(request.getRequest());
             long[] rememberedBytes = {0};
+            List<CompletableFuture<Prepared.Builder>> finishing = new ArrayList<>();
             UnaryOperator<HashingResult.Listed> mapping = listed -> {
                 rememberedBytes[0] = listed.known().values().stream()
                         .mapToLong(ManifestFile::getLengthBytes)
                         .sum();
-                HashingResult.Listed mapped = listed.files().isEmpty() ? listed : map(id, request, listed, answer);
+                HashingResult.Listed mapped =
+                        listed.files().isEmpty() ? listed : map(id, request, listed, answer, finishing::add);
                 requireWanted(request);
                 return mapped;
             };
@@ -127,6 +131,10 @@ final class Preparer {
                     .build();
             engine.act(() -> engine.survey(survey, work, mapping, surveyed::complete));
             Surveyed.Builder files = surveyed.join().toBuilder();
+            finishing.forEach(maps -> answer.mergeFrom(
+                    maps.exceptionally(failure -> Prepared.newBuilder().setWhyMissing(failure.toString()))
+                            .join()
+                            .build()));
             if (request.getChecksums() && files.getError().isEmpty()) {
                 files.setError(rememberChecksums(files.build(), work));
             }
@@ -153,8 +161,13 @@ final class Preparer {
         }
     }
 
+    /** @param finishing is given the keeping of the outputs, which goes on while the survey stores its manifest */
     private HashingResult.Listed map(
-            String id, PrepareFiles request, HashingResult.Listed listed, Prepared.Builder answer) {
+            String id,
+            PrepareFiles request,
+            HashingResult.Listed listed,
+            Prepared.Builder answer,
+            Consumer<CompletableFuture<Prepared.Builder>> finishing) {
         Map<String, ManifestFile> known = new HashMap<>(listed.known());
         try {
             Specification program = request.getSpecification();
@@ -170,8 +183,8 @@ final class Preparer {
                     file -> known.getOrDefault(file.path(), unhashed(file.path(), file.lengthBytes()))));
             Digested digested = new Digested(request.getRoot(), listed, known);
             try {
-                answer.mergeFrom(run(id, request, files, 1, Optional.of(digested), PreparationJob::finish)
-                        .build());
+                PreparationJob ended = run(id, request, files, 1, Optional.of(digested));
+                finishing.accept(CompletableFuture.supplyAsync(() -> close(ended, PreparationJob::finish), threads));
             } finally {
                 // Otherwise the survey remembers them. It fails if one of the other files has been renamed meanwhile.
                 if (known.size() < listed.files().size() || whyUnwanted(request).isPresent()) {
@@ -254,7 +267,8 @@ final class Preparer {
                         .addStripes(0)
                         .build();
                 if (request.getSpecification().getStripes() > 1) {
-                    answer = run(id, sample, Manifests.of(files), files.size(), Optional.empty(), PreparationJob::cut);
+                    answer = close(
+                            run(id, sample, Manifests.of(files), files.size(), Optional.empty()), PreparationJob::cut);
                 }
             } catch (IOException | RuntimeException e) {
                 answer.setError(describe(e));
@@ -293,13 +307,9 @@ final class Preparer {
         checkArgument(why.isEmpty(), why.orElse(""));
     }
 
-    private <T> T run(
-            String id,
-            PrepareFiles request,
-            Manifest files,
-            int splitsPerMap,
-            Optional<Digested> digested,
-            Function<PreparationJob, T> finish)
+    /** Returns when nothing runs any more. The caller must {@link #close} it. */
+    private PreparationJob run(
+            String id, PrepareFiles request, Manifest files, int splitsPerMap, Optional<Digested> digested)
             throws IOException {
         requireWanted(request);
         Specification.Builder job = request.getSpecification().toBuilder();
@@ -369,7 +379,11 @@ final class Preparer {
                 announceProgress();
             }
         }
-        // In one step, so that no output is taken for obsolete between the job's end and its being kept.
+        return preparation;
+    }
+
+    /** In one step, so that no output is taken for obsolete between the job's end and its being kept. */
+    private <T> T close(PreparationJob preparation, Function<PreparationJob, T> finish) {
         return decide(planner -> {
             T answer = finish.apply(preparation);
             engine.close(preparation);

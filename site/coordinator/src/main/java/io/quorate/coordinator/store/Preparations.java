@@ -2,6 +2,8 @@ package io.quorate.coordinator.store;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
@@ -23,6 +25,7 @@ import io.quorate.transport.wire.FileSample;
 import io.quorate.transport.wire.SurveyReply;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -46,6 +49,12 @@ final class Preparations {
     private final DatasetHashing surveys;
     private final Executor syncing;
     private final Semaphore places = new Semaphore(MAX_COMMANDS);
+    /** The roots that a sample has just found to have files, and not too many. A client asks for one before it prepares. */
+    private final Cache<String, Boolean> justListed = CacheBuilder.newBuilder()
+            .maximumSize(MAX_COMMANDS)
+            .expireAfterWrite(Duration.ofSeconds(10))
+            .build();
+
     /** The engine outlives a coordinator, and may still answer the last one's requests. */
     private final AtomicLong requests = new AtomicLong(new SecureRandom().nextLong());
 
@@ -59,8 +68,9 @@ final class Preparations {
     /** A hash of their paths chooses the files, so sites that differ in a few files still choose nearly the same. */
     FileSample sample(String path) throws IOException {
         String root = DatasetHashing.checkRoot(path);
-        return worker.manifests().withRoom(maxBytes -> {
+        return surveys.withRoomFor(root, maxBytes -> {
             List<StoredFile> files = surveys.filesUnder(root, maxBytes);
+            justListed.put(root, true);
             FileSample.Builder sample = FileSample.newBuilder()
                     .setTotalBytes(
                             files.stream().mapToLong(StoredFile::lengthBytes).sum());
@@ -96,7 +106,10 @@ final class Preparations {
                         && Set.copyOf(request.getStripesList()).size() == request.getStripesCount(),
                 "the note is too long, or a stripe is named twice");
         String root = DatasetHashing.checkRoot(request.getRoot());
-        surveys.withRoomFor(root, maxBytes -> surveys.filesUnder(root, maxBytes).size());
+        if (justListed.asMap().remove(root) == null) {
+            surveys.withRoomFor(
+                    root, maxBytes -> surveys.filesUnder(root, maxBytes).size());
+        }
         surveys.askDataNodes(root);
         return run(
                         root,
