@@ -74,6 +74,17 @@ final class Machine {
         return place;
     }
 
+    /** Takes only the spare places on cores that are shared already, and leaves the memory of a class that waits. */
+    Optional<Place> takeAheadOf(Needs waiting, Needs needs) {
+        int promised = taken.stream().mapToInt(place -> place.needs.gibibytes()).sum();
+        boolean fits = promised + waiting.gibibytes() + needs.gibibytes() <= gibibytes
+                && coresToReserve(needs)
+                        .filter(chosen ->
+                                chosen.stream().noneMatch(core -> users(core).isEmpty()))
+                        .isPresent();
+        return fits && !needs.isFiller() ? take(needs) : Optional.empty();
+    }
+
     void giveBack(Place place) {
         taken.remove(place);
     }

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -185,15 +186,16 @@ public final class Main {
         List<Run> waiting = new ArrayList<>(runs);
         List<Result> results = new ArrayList<>();
         while (results.size() < runs.size()) {
-            // Nothing passes a longer class of its own kind, or that might never find enough cores free at once.
-            Set<Boolean> heldUp = new HashSet<>();
+            // Nothing takes a free core from a longer class of its own kind, or that might never find enough at once.
+            Map<Boolean, Needs> heldUp = new HashMap<>();
             for (Iterator<Run> next = waiting.iterator(); next.hasNext(); ) {
                 Run run = next.next();
                 boolean isFiller = run.needs().isFiller();
-                Optional<Machine.Place> place =
-                        heldUp.contains(isFiller) ? Optional.empty() : machine.take(run.needs());
+                Optional<Machine.Place> place = heldUp.containsKey(isFiller)
+                        ? machine.takeAheadOf(heldUp.get(isFiller), run.needs())
+                        : machine.take(run.needs());
                 if (place.isEmpty()) {
-                    heldUp.add(isFiller);
+                    heldUp.putIfAbsent(isFiller, run.needs());
                     continue;
                 }
                 next.remove();

@@ -6,7 +6,7 @@ import java.util.regex.Pattern;
 
 /** A row of needs.txt, which explains the columns. */
 record Needs(Pattern classes, int cores, int sharers, int gibibytes, int seconds, int parts, Set<String> options) {
-    private static final Set<String> OPTIONS = Set.of("filler", "vectors", "shipped");
+    private static final Set<String> OPTIONS = Set.of("filler", "vectors", "shipped", "hot");
 
     static List<Needs> parse(List<String> lines) {
         return lines.stream()

@@ -39,6 +39,15 @@ class MachineTest {
     }
 
     @Test
+    void aClassPassesOneThatWaitsOnlyIfItTakesNothingThatThatCouldUse() {
+        Machine machine = new Machine(Machine.parseCores("0-3"), 6);
+        assertThat(machine.takeAheadOf(LAB, LIGHT)).isEmpty();
+        assertThat(machine.take(LIGHT).orElseThrow().cores()).containsExactly(0, 1);
+        assertThat(machine.takeAheadOf(row("*IT 3 1 5 100 1"), LIGHT)).isEmpty();
+        assertThat(machine.takeAheadOf(LAB, LIGHT).orElseThrow().cores()).containsExactly(0, 1);
+    }
+
+    @Test
     void memoryIsPromisedOnce() {
         Machine machine = new Machine(Machine.parseCores("0-31"), 8);
         assertThat(machine.take(LAB)).isPresent();
