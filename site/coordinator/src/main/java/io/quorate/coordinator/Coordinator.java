@@ -10,6 +10,7 @@ import io.quorate.coordinator.console.AttemptLog;
 import io.quorate.coordinator.console.Chronicle;
 import io.quorate.coordinator.console.Console;
 import io.quorate.coordinator.console.DeliveryWatch;
+import io.quorate.coordinator.console.JobPhases;
 import io.quorate.coordinator.console.WatchedRoots;
 import io.quorate.coordinator.core.CoreLoop;
 import io.quorate.coordinator.core.CoreShell;
@@ -20,6 +21,7 @@ import io.quorate.coordinator.delivery.BankDesk;
 import io.quorate.coordinator.delivery.Receiver;
 import io.quorate.coordinator.engine.EngineSupervisor;
 import io.quorate.coordinator.peers.Peers;
+import io.quorate.coordinator.phases.PhaseLog;
 import io.quorate.coordinator.store.FileIdentity;
 import io.quorate.coordinator.store.SiteFiles;
 import io.quorate.coordinator.store.StoreWatch;
@@ -53,6 +55,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.ServiceLoader;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -71,6 +74,7 @@ final class Coordinator implements CoreShell {
             .map(ServiceLoader.Provider::get)
             .toList();
     private final ExecutorService chronicler = Executors.newSingleThreadExecutor(Threads.isolated("chronicle"));
+    private final PhaseLog phases = new PhaseLog(InstantSource.system());
     private final SiteConfiguration site;
     private final Members members;
     private final Journal journal;
@@ -116,7 +120,9 @@ final class Coordinator implements CoreShell {
                 site.engine(),
                 event -> {
                     attempts.note(event);
-                    return fileHost.relay(event);
+                    return phases.received(event)
+                            .map(fileHost::relay)
+                            .orElseGet(() -> CompletableFuture.completedFuture(null));
                 },
                 metrics);
         Store files = site.openStore();
@@ -147,6 +153,7 @@ final class Coordinator implements CoreShell {
                         loop,
                         fileHost::kept,
                         chronicle::dateOf,
+                        jobPhases(),
                         (client, machine) -> chronicle.recordRelease(client, machine, context.outbox()))))
                 .addService(Servers.forClients(new SiteFiles(store, signer, fileHost, site.reserveBytes())))
                 .addService(Servers.forClients(new BankDesk(
@@ -261,8 +268,12 @@ final class Coordinator implements CoreShell {
                         watch);
     }
 
+    private JobPhases jobPhases() {
+        return new JobPhases(phases, chronicle, site.federation().federation(), site.name());
+    }
+
     private boolean command(EngineCommand command) {
-        return engine.send(command);
+        return phases.send(command, engine::send);
     }
 
     private SiteCore recoverCore(Context context, Recovered recovered) throws IOException {

@@ -9,8 +9,10 @@ import io.quorate.engine.plan.JobStages;
 import io.quorate.engine.plan.Planner;
 import io.quorate.engine.plan.PlannerEffects;
 import io.quorate.engine.plan.PreparationJob;
+import io.quorate.engine.spark.DriversStore;
 import io.quorate.engine.spark.DynamicAllocation;
 import io.quorate.engine.spark.SparkDriver;
+import io.quorate.engine.task.DatasetHasher;
 import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.wire.ChecksumFiles;
@@ -24,6 +26,7 @@ import io.quorate.protocol.wire.Surveyed;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +39,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,6 +56,8 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
     private final ExpectedPriority expected;
     private final SplitLocator locator;
     private final Preparer preparer;
+    private final boolean warmsUp;
+    private final DriversStore driversStore = new OwnStore();
     private final Map<Long, Assignment> markedRuns = new HashMap<>();
 
     /** Null while Spark starts, when executors may call already. */
@@ -62,6 +66,8 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
     private Optional<Connection> coordinator = Optional.empty();
     private Set<String> loggedAsSilent = Set.of();
     private List<String> loggedAsSlow = List.of();
+    private int coresAtLastTick;
+    private int rehearsedCores;
 
     Engine(EngineProperties settings, WorkDirectory work) throws IOException {
         this.settings = settings;
@@ -70,6 +76,7 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
                 settings.machinesPerSpeculation(),
                 settings.keeping(),
                 new SecureRandom().nextLong());
+        planner.feeds().copy(settings.copiesEarly());
         this.keptList = new KeptListFile(
                 work.keptList(), KeptListFile.contextOf(settings.machineSettings()), ForkJoinPool.commonPool());
         keptList.read().ifPresent(planner.kept()::restore);
@@ -78,6 +85,8 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
         this.expected = new ExpectedPriority(work.highMarker());
         this.locator = new SplitLocator(settings.machineSettings());
         this.preparer = new Preparer(this, locator);
+        this.warmsUp = settings.warmUpJobs() > 0
+                && new DynamicAllocation(settings).demand().isEmpty();
         if (storeHasHosts() && settings.warmUpJobs() > 0) {
             locator.openStoreSoon();
         }
@@ -105,7 +114,7 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
         }
 
         planner.tick();
-        planner.openJobs().forEach(job -> lookUp(job, job.batching().takeDue()));
+
         if (!keptList.isWriting()) {
             planner.kept().takeList().ifPresent(keptList::write);
         }
@@ -119,6 +128,18 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
         if (planner.doubtsScheduler()) {
             spark.probeScheduler();
         }
+        rehearseIfIdle();
+    }
+
+    /** Once no further machine has joined for a tick. */
+    private void rehearseIfIdle() {
+        if (warmsUp && planner.cores() == coresAtLastTick && planner.cores() > rehearsedCores) {
+            rehearsedCores = planner.cores();
+            if (!planner.hasWork()) {
+                spark.rehearse(rehearsedCores);
+            }
+        }
+        coresAtLastTick = planner.cores();
     }
 
     @Override
@@ -131,6 +152,7 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
             planner.setHashing(spark != null && spark.isHashing());
             T result = decision.apply(planner);
             PlannerEffects effects = planner.step();
+            planner.openJobs().forEach(job -> lookUp(job, job.batching().takeDue()));
             if (planner.kept().takeVoid()) {
                 keptList.remove();
             }
@@ -186,17 +208,19 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
 
     private void locate(JobStages job, List<Integer> tasks, boolean again) {
         Stripes stripes = job.job().stripes();
-        Map<Boolean, List<Integer>> byKept = tasks.stream()
-                .filter(task -> stripes.contains(task)
-                        && stripes.taskInStripe(task) < stripes.layout().maps())
-                .collect(Collectors.partitioningBy(
-                        task -> !again && job.reuse().isKept(task),
-                        Collectors.mapping(stripes::taskInStripe, Collectors.toList())));
-        job.batching().postponeLocating(byKept.get(true));
-        lookUp(
-                job,
-                job.batching()
-                        .startLocating(byKept.get(false).stream().distinct().toList()));
+        BitSet asked = new BitSet();
+        for (int task : tasks) {
+            if (stripes.contains(task)
+                    && stripes.taskInStripe(task) < stripes.layout().maps()) {
+                asked.set(stripes.taskInStripe(task));
+            }
+        }
+        List<Integer> maps = asked.stream().boxed().toList();
+        if (!again && job.reuse().mayNeedNoInput()) {
+            job.batching().postponeLocating(maps);
+        } else {
+            lookUp(job, job.batching().startLocating(maps));
+        }
     }
 
     private void lookUp(JobStages job, List<Integer> maps) {
@@ -205,6 +229,11 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
             CompletableFuture.delayedExecutor(LOCATING_SECONDS, TimeUnit.SECONDS)
                     .execute(() -> act(() -> job.batching().stopAwaiting(maps)));
         }
+    }
+
+    @Override
+    public synchronized void report(EngineEvent event) {
+        send(event);
     }
 
     @Override
@@ -333,15 +362,27 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
 
     void checksum(ChecksumFiles request, Work work, Consumer<Checksummed> answer) {
         planner.workArrived();
-        spark.checksum(request, this::hostsOf, work::isPaused, answer);
+        spark.checksum(request, driversStore, work::isPaused, answer);
     }
 
     List<HashingResult> perform(String root, List<HashingStep> steps) {
-        return spark.perform(root, steps);
+        return spark.perform(root, steps, driversStore);
     }
 
-    private Map<Integer, List<String>> hostsOf(List<HashingStep> steps) {
-        return storeHasHosts() ? locator.hostsOf(steps) : Map.of();
+    private final class OwnStore implements DriversStore {
+        @Override
+        public Map<Integer, List<String>> hostsOf(List<HashingStep> steps) {
+            return storeHasHosts() ? locator.hostsOf(steps) : Map.of();
+        }
+
+        @Override
+        public HashingResult perform(HashingStep.Bookkeeping step) {
+            try {
+                return new DatasetHasher(locator.store(), spark.machineHeapBytes()).perform(step);
+            } catch (IOException e) {
+                return new HashingResult.Failed(e.toString());
+            }
+        }
     }
 
     private void survey(SurveyFiles request) {
@@ -359,6 +400,6 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
             UnaryOperator<HashingResult.Listed> afterListing,
             Consumer<Surveyed> answer) {
         planner.workArrived();
-        spark.survey(request, this::hostsOf, work::isPaused, afterListing, answer);
+        spark.survey(request, driversStore, work::isPaused, afterListing, answer);
     }
 }
