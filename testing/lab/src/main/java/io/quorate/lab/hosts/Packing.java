@@ -90,7 +90,9 @@ public record Packing(Checkout checkout, Bundle bundle, BundlePlan plan) {
         }
         Path place = runtime.resolve(checkout.root().relativize(library));
         Files.createDirectories(place.getParent());
-        if (Files.mismatch(library, shared) < 0) {
+        // The adapter looks for Hadoop's jars in a folder beside itself.
+        if (Files.mismatch(library, shared) < 0
+                && !library.getFileName().toString().startsWith("quorate-hadoop-")) {
             Files.createSymbolicLink(place, place.getParent().relativize(shared));
         } else {
             Files.copy(library, place);
