@@ -11,7 +11,8 @@ import java.util.stream.Collectors;
  */
 final class YarnCluster {
     private static final String CLASSPATH = "/srv/hadoop/conf:/srv/quorate/testing/yarn-cluster/target/lib/*";
-    private static final String OPTIONS = "-Xmx256m -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:-UsePerfData";
+    private static final String OPTIONS =
+            "-Xmx256m -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:CICompilerCount=1 -XX:-UsePerfData";
     private static final String DAEMON_OPTIONS = OPTIONS + " -Xmx512m --add-opens=java.base/java.lang=ALL-UNNAMED";
     private static final String CLIENT = "java " + OPTIONS + " -cp '" + CLASSPATH + "' org.apache.hadoop.";
     private static final int CONTAINER_MIB = 512;

@@ -4,7 +4,7 @@ set -euo pipefail
 bundle=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")
 case ${1:-} in
   generate | adopt | answer) options=(-XX:+UseParallelGC) ;;
-  *) options=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1) ;;
+  *) options=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:CICompilerCount=1) ;;
 esac
 export LC_ALL=C.UTF-8
 exec "${JAVA_HOME:+$JAVA_HOME/bin/}java" "${options[@]}" -XX:-UsePerfData -Dquorate.bundle="$bundle" \
