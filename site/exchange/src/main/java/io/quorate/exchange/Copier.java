@@ -20,6 +20,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,11 +58,17 @@ final class Copier {
     private static final class Cursor {
         long after;
         long askedAtBytes;
-        long askedNanos = System.nanoTime();
-        boolean hasMore = true;
+        long askedNanos;
+        boolean hasMore;
 
         /** Whether it had no more when its feed had stopped growing. */
         boolean isDrained;
+
+        /** @param head the part of a period after which it is first due */
+        Cursor(double head, long periodBytes, long periodNanos, long ownBytes) {
+            askedAtBytes = ownBytes - (long) ((1 - head) * (double) periodBytes);
+            askedNanos = System.nanoTime() - (long) ((1 - head) * (double) periodNanos);
+        }
     }
 
     private record Pause(long untilNanos, int doublings) {}
@@ -118,16 +125,22 @@ final class Copier {
 
     /** Returns whether anything is left to copy. */
     private boolean visitDueHolders() {
-        boolean hasRoom = !plan.feeds().isEmpty() && store.hasSpareRoom();
+        if (!plan.feeds().isEmpty() && !store.hasSpareRoom()) {
+            return true;
+        }
         boolean isLeft = false;
         for (CopyPlan.Feed feed : plan.feeds()) {
             long ownBytes = store.offers.bytes(feed.id());
             Map<Holder, Cursor> ofFeed = cursors.computeIfAbsent(feed.id(), any -> new HashMap<>());
             for (Holder holder : feed.partitions().isEmpty() ? List.<Holder>of() : plan.holders()) {
-                Cursor cursor = ofFeed.computeIfAbsent(holder, any -> new Cursor());
+                // The visits are spread over the period. A burst would keep the maps from their core until the disk ran
+                // idle.
+                double head = (double) ofFeed.size() / plan.holders().size() % 1;
+                Cursor cursor =
+                        ofFeed.computeIfAbsent(holder, any -> new Cursor(head, periodBytes(), periodNanos(), ownBytes));
                 cursor.isDrained &= !feed.grows();
                 isLeft |= !cursor.isDrained;
-                if (hasRoom && isDue(feed, cursor, ownBytes) && !isPaused(holder) && busy.add(holder)) {
+                if (isDue(feed, cursor, ownBytes) && !isPaused(holder) && busy.add(holder)) {
                     threads.execute(new Visit(feed.id(), holder, cursor));
                 }
             }
@@ -136,13 +149,19 @@ final class Copier {
     }
 
     private boolean isDue(CopyPlan.Feed feed, Cursor cursor, long ownBytes) {
-        int holders = plan.holders().size();
         return !cursor.isDrained
                 && (!feed.grows()
                         || cursor.hasMore
-                        || ownBytes - cursor.askedAtBytes >= holders * WORTH_ASKING_BYTES
-                        || System.nanoTime() - cursor.askedNanos
-                                >= Math.max(holders, FEWEST_HOLDERS_WAITED_FOR) * WAIT_NANOS_FOR_EACH_HOLDER);
+                        || ownBytes - cursor.askedAtBytes >= periodBytes()
+                        || System.nanoTime() - cursor.askedNanos >= periodNanos());
+    }
+
+    private long periodBytes() {
+        return plan.holders().size() * WORTH_ASKING_BYTES;
+    }
+
+    private long periodNanos() {
+        return Math.max(plan.holders().size(), FEWEST_HOLDERS_WAITED_FOR) * WAIT_NANOS_FOR_EACH_HOLDER;
     }
 
     private boolean isPaused(Holder holder) {
@@ -226,7 +245,8 @@ final class Copier {
             List<Gather> started = new ArrayList<>();
             for (int first = partitions.nextSetBit(0), end; first >= 0; first = partitions.nextSetBit(end)) {
                 end = partitions.nextClearBit(first);
-                Gather gather = sources.gather(first, end);
+                // No task waits meanwhile.
+                Gather gather = sources.gather(first, end, new LongAdder());
                 started.add(gather);
                 gathers = List.copyOf(started);
                 sources.add(gather, holding, new BitSet());

@@ -125,6 +125,13 @@ public final class TaskRunner {
 
     /** See {@link JitWarmUp#run}. */
     public boolean warmUp(int number, boolean isLast, MachineInfo machine, BooleanSupplier mustGiveWay) {
+        if (isLast) {
+            try {
+                store.rehearseReading(mustGiveWay);
+            } catch (IOException | RuntimeException e) {
+                LOG.debug("The store is not warmed up", e);
+            }
+        }
         return warmUp.run(number, isLast, machine, mustGiveWay);
     }
 
