@@ -51,6 +51,16 @@ The rule that follows the host's spare memory was left as it is. It reserves a s
 Prepared outputs used to be written as soon as the preparation ended. On a worker that was 20 s at the disk's cap, beside the first reduces. It now waits until the site is idle.
 Files of copied outputs are not merged again, since hardly anybody reads them.
 
+## On four sites of 16 workers
+
+One run of the first version, with each worker's load as at the full size, beside other changes. A site's own reduces took 10 s where four sites of 8 had taken 37, and 79 to 99% of a sound worker's bytes came from copies.
+During the scan a worker sent 5.3 MiB/s and its disk still read 59.5 of 60. The host's memory cut the budget from 2,400 MiB to about 1,750, so the 750 MB of copied outputs went to the disk, and no set-aside record did.
+
+Two things were wrong, and were mended without a run of their own:
+
+- The takeover spilled 250 MB while the memory was full of copies that had been read. Those now go first.
+- One worker ran at 40% of the others' speed. A home then kept its last two reduces whatever its speed, which by arithmetic costs a second at the full size. The thief now compares speeds.
+
 ## Counting segments
 
 Nothing counted a partition's segments, so a mistake in an index, a file or a copy that lost a whole cell would have been made by all sites alike, and agreed.

@@ -14,6 +14,9 @@ import java.util.function.Predicate;
 
 /** A machine's early copies, and when they give their memory up. They never go to a disk. The {@link Store}'s lock guards it. */
 final class EarlyCopies {
+    /** Reduces follow each other much sooner. */
+    private static final long IDLE_NANOS = 1_000_000_000;
+
     /** The copies of one feed. */
     static final class Shelf {
         private final long feed;
@@ -22,15 +25,18 @@ final class EarlyCopies {
         private final BitSet read = new BitSet();
         private int outputs;
         private int loans;
+        private long returnedNanos;
         private boolean discarded;
 
         private Shelf(long feed) {
             this.feed = feed;
         }
 
-        /** Only a repeated job or a retry would read it again. A few of its reduces may have run elsewhere. */
+        /** Only a repeated job or a retry would read it again. Some of its reduces may have run elsewhere. */
         private boolean isSpent() {
-            return 4 * read.cardinality() > 3 * partitions.cardinality();
+            return 4 * read.cardinality() > 3 * partitions.cardinality()
+                    || (4 * read.cardinality() > partitions.cardinality()
+                            && System.nanoTime() - returnedNanos > IDLE_NANOS);
         }
     }
 
@@ -154,6 +160,7 @@ final class EarlyCopies {
 
     void takeBack(Loan loan) {
         loan.shelf().loans--;
+        loan.shelf().returnedNanos = System.nanoTime();
         if (loan.shelf().discarded) {
             discard(loan.shelf());
         }

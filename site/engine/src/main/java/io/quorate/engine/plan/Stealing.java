@@ -1,5 +1,6 @@
 package io.quorate.engine.plan;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import io.quorate.engine.model.MachineInfo;
@@ -11,8 +12,8 @@ import java.util.Optional;
 
 /** Decides when an idle core takes one of a job's reduces away from its home. There it would read early copies, and elsewhere it must pull. */
 final class Stealing {
-    /** A reduce that pulls all of its input ends about as late as one that waits for so many others at its home. */
-    private static final int WAVES_WORTH_A_PULL = 2;
+    /** A reduce that pulls all of its input takes about as long as so many that have copies. */
+    private static final double COST_OF_A_PULL = 3;
 
     /** Two seconds. A home that starts nothing for so long is stuck, or has tasks so long that a pull adds little. */
     private static final int PATIENCE_TICKS = 4;
@@ -21,13 +22,17 @@ final class Stealing {
     private final Locality clock;
     private final Map<MachineInfo, Long> lastStarts = new HashMap<>();
 
+    /** Those with a home that each machine has started. They show how fast it is. */
+    private final Multiset<MachineInfo> reduces = HashMultiset.create();
+
     Stealing(Placement placement, Locality clock) {
         this.placement = placement;
         this.clock = clock;
     }
 
-    void started(MachineInfo machine) {
-        lastStarts.put(machine, clock.ticks());
+    void started(BatchAttempt run) {
+        lastStarts.put(run.machine, clock.ticks());
+        reduces.add(run.machine, run.batch.home.isPresent() ? 1 : 0);
     }
 
     /**
@@ -35,21 +40,26 @@ final class Stealing {
      *
      * @param all the queues whose reduces could start now
      */
-    Optional<MachineInfo> victim(BatchQueue queue, List<BatchQueue> all) {
+    Optional<MachineInfo> victim(MachineInfo thief, BatchQueue queue, List<BatchQueue> all) {
         if (queue.homes().isEmpty()) {
             return Optional.empty();
         }
         Multiset<MachineInfo> backlogs = LinkedHashMultiset.create();
         all.forEach(each -> each.homes().forEachEntry(backlogs::add));
         return queue.homes().elementSet().stream()
-                .filter(home -> mayLose(queue.lastAt(home), home, backlogs.count(home)))
+                .filter(home -> mayLose(queue.lastAt(home), thief, home, backlogs.count(home)))
                 .max(Comparator.comparingDouble(home -> (double) backlogs.count(home) / home.cores()));
     }
 
-    private boolean mayLose(QueuedBatch batch, MachineInfo home, int backlog) {
-        return backlog
-                        > Math.round(
-                                WAVES_WORTH_A_PULL * batch.home.orElseThrow().share() * home.cores())
+    private double wavesOf(MachineInfo machine) {
+        return 1 + (double) reduces.count(machine) / machine.cores();
+    }
+
+    /** At its home the last reduce would end after the backlog, and after half of the running ones. */
+    private boolean mayLose(QueuedBatch batch, MachineInfo thief, MachineInfo home, int backlog) {
+        double atHome = ((double) backlog / home.cores() + 0.5) / wavesOf(home);
+        double atThief = COST_OF_A_PULL * batch.home.orElseThrow().share() / wavesOf(thief);
+        return atHome > atThief
                 || clock.ticks() - Math.max(batch.queuedAtTick, lastStarts.getOrDefault(home, 0L)) >= PATIENCE_TICKS
                 || !placement.accepts(batch.request, home);
     }

@@ -223,7 +223,8 @@ final class TaskQueue {
         return takeFirst(candidates, queue -> queue.take(machine, locality))
                 .or(() -> takeFirst(candidates, queue -> queue.takeOpen(machine)))
                 .or(() -> takeFirst(
-                        Lists.reverse(candidates), queue -> queue.steal(() -> stealing.victim(queue, candidates))))
+                        Lists.reverse(candidates),
+                        queue -> queue.steal(() -> stealing.victim(machine, queue, candidates))))
                 .map(batch -> start(batch, machine, ids));
     }
 
@@ -249,7 +250,7 @@ final class TaskQueue {
             run.inputFingerprint = inputFingerprint(run.round, run.tasks.element());
         }
         locality.started(run);
-        stealing.started(machine);
+        stealing.started(run);
         run.round.begin(run.tasks.element());
         runsByRound.add(run.round);
         return run;

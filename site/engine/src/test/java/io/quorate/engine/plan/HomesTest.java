@@ -101,21 +101,33 @@ class HomesTest {
     }
 
     @Test
-    void idleCoresTakeABusyHomesLongQueueAtOnceAndItsLastTwoOnlyAfterAWait() {
+    void idleCoresTakeAllOfASlowHomesReducesOnceTheyHaveNoneOfTheirOwn() {
         scanAndCopy();
         site.occupy(site.machines.get(0));
         askForReduces();
         site.finishAll();
-        assertThat(reducesAtHome())
-                .hasSize(2 * PARTITIONS - 2)
-                .startsWith(true, true, true)
-                .endsWith(false, false, false, false);
+
+        assertThat(reducesAtHome()).hasSize(2 * PARTITIONS);
+        assertThat(reducesAtHome().subList(0, 18)).containsOnly(true);
+        assertThat(reducesAtHome().subList(18, 24)).containsOnly(false);
+    }
+
+    @Test
+    void aHomeThatIsAsFastAsTheOthersKeepsItsLastReduceUnlessItIsStuck() {
+        scanAndCopy();
+        askForReduces();
+        while (reducesAtHome().size() < 20) {
+            site.finishNext();
+        }
+        PaperSite.Run stuck = site.running.remove();
+        site.finishAll();
+        assertThat(reducesAtHome()).hasSize(23).containsOnly(true);
 
         for (int tick = 0; tick < 4; tick++) {
             site.tick();
         }
         site.finishAll();
-        assertThat(reducesAtHome()).hasSize(2 * PARTITIONS);
+        assertThat(site.reported).containsKey(site.job.job().jobTask(stuck.task() + 1, 2));
     }
 
     @Test
