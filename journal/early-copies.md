@@ -53,7 +53,7 @@ Files of copied outputs are not merged again, since hardly anybody reads them.
 
 ## On four sites of 16 workers
 
-One run of the first version, with each worker's load as at the full size, beside other changes. A site's own reduces took 10 s where four sites of 8 had taken 37, and 79 to 99% of a sound worker's bytes came from copies.
+One run of the first version, with each worker's load as at the full size, beside other changes. A site's own reduces took 10 s where four sites of 8 had taken 37, and at the six workers that I looked at, 82 to 99% of the bytes came from copies.
 During the scan a worker sent 5.3 MiB/s and its disk still read 59.5 of 60. The host's memory cut the budget from 2,400 MiB to about 1,750, so the 750 MB of copied outputs went to the disk, and no set-aside record did.
 
 Two things were wrong, and were mended without a run of their own:
