@@ -258,6 +258,26 @@ class EarlyCopyTest {
     }
 
     @Test
+    void copiesThatHaveBeenReadGoBeforeAnythingIsSpilled() throws Exception {
+        Exchange holder = site.start("holder");
+        Exchange reader = site.start("reader");
+        List<Written> outputs = offer(holder, FEED, 0, 3, 250_000);
+        copy(reader, holder.holder(), 3);
+        for (int partition = 0; partition < 4; partition++) {
+            assertThat(pull(reader, site.holding(holder.holder(), outputs), outputs, partition)
+                            .remoteBytes())
+                    .isZero();
+        }
+
+        for (int task = 10; task < 16; task++) {
+            Written.even(task, 4, 250_000).to(reader, Kind.KEPT);
+        }
+
+        assertThat(reader.copied().get(FEED)).isZero();
+        assertThat(reader.usage().spilledBytes()).isZero();
+    }
+
+    @Test
     void aSilentHolderHoldsNoOtherUpAndAPullNamesIt() throws Exception {
         Exchange silent = site.start("silent");
         Exchange sound = site.start("sound");
