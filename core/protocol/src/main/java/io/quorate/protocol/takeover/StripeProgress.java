@@ -66,7 +66,7 @@ public final class StripeProgress {
 
     /** Grows only with what no one site can fake: an agreed task, or the stripe's end. */
     long verifiedSteps() {
-        return tally.mapsAgreed() + tally.reducesAgreed() + (hasEnded ? 1 : 0);
+        return (long) tally.mapsAgreed() + tally.reducesAgreed() + (hasEnded ? 1 : 0);
     }
 
     /** The number of tasks that the site has voted on. */
