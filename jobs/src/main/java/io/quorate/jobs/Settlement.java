@@ -185,10 +185,12 @@ public final class Settlement implements Job {
 
         /**
          * Sorting is quickest when keys differ early, and UUIDs that hold a time do not. Given the other words this can be
-         * undone, so distinct payments stay distinct.
+         * undone, so distinct payments stay distinct. It spells {@link #stir} out, since a busy compiler leaves such calls in.
          */
         private static long scramble(long uetrHigh, long uetrLow, long setHigh, long setLow) {
-            return stir(uetrHigh ^ (stir(uetrLow) + stir(stir(setHigh) + setLow)));
+            long set = (setHigh ^ setHigh >>> 32) * ODD_MULTIPLIER + setLow;
+            long all = uetrHigh ^ ((uetrLow ^ uetrLow >>> 32) + (set ^ set >>> 32)) * ODD_MULTIPLIER;
+            return (all ^ all >>> 32) * ODD_MULTIPLIER;
         }
 
         /** Returns the uetr's first word. */

@@ -46,13 +46,10 @@ final class CanonicalDigests {
         }
     }
 
-    static Digest ofSegments(SortedMap<Integer, Digest> segments, SortedMap<String, Long> counters) {
+    static Digest ofSegments(SegmentDigests segments, SortedMap<String, Long> counters) {
         CanonicalDigests hash = new CanonicalDigests(1);
         hash.addInt(segments.size());
-        segments.forEach((partition, digest) -> {
-            hash.addInt(partition);
-            hash.sha256.update(digest.toArray());
-        });
+        segments.addTo(hash.sha256);
         return hash.finishWith(counters);
     }
 

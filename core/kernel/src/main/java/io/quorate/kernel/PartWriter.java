@@ -101,7 +101,7 @@ final class PartWriter extends TaskContext {
                 CanonicalDigests.ofPart(lengthBytes, sha256, counters),
                 lengthBytes,
                 counters,
-                Collections.emptySortedMap(),
+                SegmentDigests.NONE,
                 Optional.of(sha256));
     }
 

@@ -31,7 +31,7 @@ final class SegmentWriter {
     private final Cursor added = new Cursor();
     private final BytesBuilder combined = new BytesBuilder();
     private final MessageDigest segmentHash = CanonicalDigests.sha256();
-    private final SortedMap<Integer, Digest> segments = new TreeMap<>();
+    private final SegmentDigests segments = new SegmentDigests();
     private Cursor record;
     private int pieceIndex;
 
@@ -126,7 +126,7 @@ final class SegmentWriter {
         segmentHash.update(builder.records(), 0, builder.length());
         outputBytes += builder.length();
         if (last) {
-            segments.put(partition, Digest.of(segmentHash.digest(), 0));
+            segments.add(partition, segmentHash);
         }
         Frame piece = builder.build(origin.task(), partition, pieceIndex, checksum, last);
         pieceIndex = last ? 0 : pieceIndex + 1;
@@ -142,7 +142,7 @@ final class SegmentWriter {
                 CanonicalDigests.ofSegments(segments, origin.counters()),
                 outputBytes,
                 origin.counters(),
-                Collections.unmodifiableSortedMap(segments),
+                segments,
                 Optional.empty());
     }
 }

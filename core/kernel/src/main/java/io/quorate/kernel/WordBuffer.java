@@ -19,8 +19,8 @@ final class WordBuffer {
     /** An address has 31 bits, which is enough for twice as much. */
     static final long MOST_BYTES = 8L << 30;
 
-    /** The blocks that are being filled stay in a second-level cache, even those of three stripes. */
-    private static final int OPEN_BLOCKS_BYTES = 256 * 1024;
+    /** The blocks that are being filled stay in a second-level cache. Larger ones are read back more quickly. */
+    private static final int OPEN_BLOCKS_BYTES = 640 * 1024;
 
     /** Half of a second-level cache. */
     private static final int FETCHED_WORDS = 512 * 1024 / Long.BYTES;

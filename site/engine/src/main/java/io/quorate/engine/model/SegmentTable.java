@@ -1,7 +1,10 @@
 package io.quorate.engine.model;
 
 import io.quorate.kernel.Digest;
+import io.quorate.kernel.SegmentDigests;
+import io.quorate.kernel.TaskOutcome;
 import java.io.Serializable;
+import java.util.List;
 import java.util.SortedMap;
 
 /** The first eight bytes of the digest of each segment that an attempt wrote. They tell which reduces it affects. */
@@ -12,8 +15,27 @@ public final class SegmentTable implements Serializable {
     private final long[] digests;
 
     public SegmentTable(SortedMap<Integer, Digest> segments) {
-        partitions = segments.keySet().stream().mapToInt(Integer::intValue).toArray();
-        digests = segments.values().stream().mapToLong(Digest::first).toArray();
+        this(segments.keySet().stream().mapToInt(Integer::intValue).toArray(), segments.values().stream().mapToLong(Digest::first).toArray());
+    }
+
+    private SegmentTable(int[] partitions, long[] digests) {
+        this.partitions = partitions;
+        this.digests = digests;
+    }
+
+    /** For the outcomes of one attempt's stripes. */
+    public static SegmentTable of(List<TaskOutcome> outcomes) {
+        int size = outcomes.stream().mapToInt(outcome -> outcome.segmentDigests().size()).sum();
+        SegmentTable table = new SegmentTable(new int[size], new long[size]);
+        int at = 0;
+        for (TaskOutcome outcome : outcomes) {
+            SegmentDigests segments = outcome.segmentDigests();
+            for (int index = 0; index < segments.size(); index++, at++) {
+                table.partitions[at] = segments.partitionAt(index);
+                table.digests[at] = segments.digestAt(index).first();
+            }
+        }
+        return table;
     }
 
     /** The start of each segment's digest, or zero where there is no segment. */

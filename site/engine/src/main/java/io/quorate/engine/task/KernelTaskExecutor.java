@@ -345,10 +345,8 @@ final class KernelTaskExecutor implements TaskExecutor {
                         progress.spilledBytes(),
                         spec.memoryBytes());
             }
-            SortedMap<Integer, Digest> segments = new TreeMap<>();
-            outcomes.forEach(outcome -> segments.putAll(outcome.segments()));
             return new AttemptOutcome.Computed(
-                    attempts.stream().map(Attempt.Builder::build).toList(), new SegmentTable(segments), basis);
+                    attempts.stream().map(Attempt.Builder::build).toList(), SegmentTable.of(outcomes), basis);
         }
 
         private Attempt.Builder attemptOf(TaskOutcome outcome) {
