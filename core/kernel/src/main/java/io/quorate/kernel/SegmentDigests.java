@@ -35,7 +35,8 @@ public final class SegmentDigests {
     /** Ends the hash, which can then take the next segment. */
     void add(int partition, MessageDigest hash) {
         if (!entries.hasRemaining()) {
-            entries = ByteBuffer.allocate(2 * entries.capacity() + 16 * ENTRY_BYTES).put(entries.flip());
+            entries = ByteBuffer.allocate(2 * entries.capacity() + 16 * ENTRY_BYTES)
+                    .put(entries.flip());
         }
         entries.putInt(partition);
         try {

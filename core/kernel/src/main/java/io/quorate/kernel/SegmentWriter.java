@@ -5,10 +5,8 @@ import io.quorate.api.Combiner;
 import io.quorate.api.PairForm;
 import java.io.IOException;
 import java.security.MessageDigest;
-import java.util.Collections;
 import java.util.Optional;
 import java.util.SortedMap;
-import java.util.TreeMap;
 
 /**
  * Turns all of a task's records for one stripe, in canonical order, into pieces and digests. The combiner runs here and

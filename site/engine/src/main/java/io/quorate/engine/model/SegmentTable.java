@@ -15,7 +15,9 @@ public final class SegmentTable implements Serializable {
     private final long[] digests;
 
     public SegmentTable(SortedMap<Integer, Digest> segments) {
-        this(segments.keySet().stream().mapToInt(Integer::intValue).toArray(), segments.values().stream().mapToLong(Digest::first).toArray());
+        this(
+                segments.keySet().stream().mapToInt(Integer::intValue).toArray(),
+                segments.values().stream().mapToLong(Digest::first).toArray());
     }
 
     private SegmentTable(int[] partitions, long[] digests) {
@@ -25,7 +27,9 @@ public final class SegmentTable implements Serializable {
 
     /** For the outcomes of one attempt's stripes. */
     public static SegmentTable of(List<TaskOutcome> outcomes) {
-        int size = outcomes.stream().mapToInt(outcome -> outcome.segmentDigests().size()).sum();
+        int size = outcomes.stream()
+                .mapToInt(outcome -> outcome.segmentDigests().size())
+                .sum();
         SegmentTable table = new SegmentTable(new int[size], new long[size]);
         int at = 0;
         for (TaskOutcome outcome : outcomes) {
