@@ -18,6 +18,7 @@ import io.quorate.kernel.TaskOutput;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -152,10 +153,17 @@ final class LocalRun {
         return outcomes(round).stream().mapToLong(TaskOutcome::outputBytes).sum();
     }
 
-    /** Of its pieces before they were packed. A trailer has 17 bytes, and the records' length after the first four. */
+    /** The last byte tells a brief trailer. */
+    private static int recordsLengthOf(Frame piece) {
+        ByteBuffer bytes = ByteBuffer.wrap(piece.bytes()).order(ByteOrder.LITTLE_ENDIAN);
+        int end = piece.length();
+        return bytes.get(end - 1) == 0x78 ? bytes.getInt(end - 8) & 0xFF_FFFF : bytes.getInt(end - 17 + 4);
+    }
+
+    /** Of its pieces before they were packed. Each counts with a whole trailer, of 17 bytes. */
     long inputBytes(int round, int partition) {
         return inputs.get(round - 1).get(partition).stream()
-                .mapToLong(piece -> ByteBuffer.wrap(piece.bytes()).getInt(piece.length() - 17 + 4) + 17)
+                .mapToLong(piece -> recordsLengthOf(piece) + 17)
                 .sum();
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.quorate.coordinator.phases.PhaseLog;
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.site.SiteCore;
 import io.quorate.transport.TomlSettings;
@@ -152,6 +153,7 @@ class ConsoleTest {
                 read(text),
                 new ConsoleReports(
                         observer, chronicle, Fixtures.FEDERATION, Optional.empty(), List::of, InstantSource.system()),
+                new JobPhases(new PhaseLog(InstantSource.system()), chronicle, Fixtures.FEDERATION, "a"),
                 metrics,
                 Runnable::run));
     }

@@ -5,6 +5,10 @@ import io.quorate.kernel.SegmentDigests;
 import io.quorate.kernel.TaskOutcome;
 import java.io.Serializable;
 import java.util.List;
+import java.io.IOException;
+import java.io.Serializable;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.SortedMap;
 
 /** The first eight bytes of the digest of each segment that an attempt wrote. They tell which reduces it affects. */
@@ -40,6 +44,18 @@ public final class SegmentTable implements Serializable {
             }
         }
         return table;
+    }
+
+    /**
+     * A reduce is checked against what the exchange took, so that must be what the task's digest covers.
+     *
+     * @param stored the partitions of which the exchange has taken a piece
+     */
+    public void requireAllIn(BitSet stored) throws IOException {
+        if (!Arrays.equals(partitions, stored.stream().toArray())) {
+            throw new IOException("the task made " + partitions.length + " segments, which are not the "
+                    + stored.cardinality() + " that were stored");
+        }
     }
 
     /** The start of each segment's digest, or zero where there is no segment. */
