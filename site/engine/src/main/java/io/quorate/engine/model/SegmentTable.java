@@ -3,12 +3,11 @@ package io.quorate.engine.model;
 import io.quorate.kernel.Digest;
 import io.quorate.kernel.SegmentDigests;
 import io.quorate.kernel.TaskOutcome;
-import java.io.Serializable;
-import java.util.List;
 import java.io.IOException;
 import java.io.Serializable;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.SortedMap;
 
 /** The first eight bytes of the digest of each segment that an attempt wrote. They tell which reduces it affects. */
