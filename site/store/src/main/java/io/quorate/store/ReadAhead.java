@@ -39,12 +39,15 @@ public final class ReadAhead implements Closeable {
     /** The first 8 GiB of what is expected. The plan itself then takes 3 MB. */
     private static final int MOST_PLANNED_BLOCKS = 32_768;
 
+    private static final int MOST_SPARE_BLOCKS = 64;
+
     /** The buffer is freed when nobody has used it for so long. */
     private static final long IDLE_MILLIS = 30_000;
 
     private record Place(int job, String path, boolean isUnhashed, long position, int length) {}
 
     /** @param checksums one for each chunk of an unhashed file, and otherwise none */
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     private record Content(byte[] bytes, Stamp stamp, int[] checksums) {}
 
     /** Nobody changes its content until the task has passed it. That is empty if the block was not read ahead. */
@@ -148,7 +151,10 @@ public final class ReadAhead implements Closeable {
             Block block = plan.get(index);
             if (contains(block, path, position)) {
                 while (first < index - 1) {
-                    plan.set(first++, null).content.ifPresent(passed -> spare.push(passed.bytes()));
+                    plan.set(first++, null)
+                            .content
+                            .filter(any -> spare.size() < MOST_SPARE_BLOCKS)
+                            .ifPresent(passed -> spare.push(passed.bytes()));
                 }
                 wakeThread();
                 while (!block.done && hasThread && (block.claimed || isSlow)) {
