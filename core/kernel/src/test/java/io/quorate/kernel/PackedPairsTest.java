@@ -27,7 +27,9 @@ import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A declared form changes no digest and no result, whether or not the pairs have it, and hides no damage. */
 class PackedPairsTest {
@@ -89,10 +91,39 @@ class PackedPairsTest {
         assertThat(bytesOf(map(payments(1_000, Integer.MAX_VALUE)))).isLessThan(42 * 1_000);
     }
 
-    /** With 400 banks, the piece has a form, codes, dictionaries, escaped values and plain columns. */
+    /** One after another, so that a dictionary that kept the values of earlier segments would show. */
     @Test
-    void everyFlippedBitOfAPackedPieceIsFound() throws Exception {
-        LoadedJob job = payments(600, 400);
+    void segmentsOfFifteenPaymentsTakeUnder30BytesForEach() throws Exception {
+        assertThat(bytesOf(map(payments(15 * 200, 8, 200)))).isLessThan(30 * 15 * 200);
+    }
+
+    /** With 200 banks the values that a packer remembers overflow every few segments. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 8, 63, 65, 200})
+    void everySmallSegmentCanBeReadAlone(int banks) throws Exception {
+        assertThat(map(payments(15 * 200, banks, 200))).hasSize(200).allMatch(LoadedJob::isIntact);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {15, 2_000})
+    void aPackedPiecePassesOnlyForItsOwnTaskAndPartition(int count) throws Exception {
+        Frame piece = map(payments(count, 8)).get(0);
+        assertThat(LoadedJob.isIntact(new Frame(1, 0, piece.bytes(), 0, piece.length())))
+                .isFalse();
+        assertThat(LoadedJob.isIntact(new Frame(0, 1, piece.bytes(), 0, piece.length())))
+                .isFalse();
+        assertThat(LoadedJob.isIntact(piece.renumbered(90_000))).isTrue();
+        assertThat(LoadedJob.isIntact(piece)).isFalse();
+    }
+
+    /**
+     * With 400 banks, the piece has a form, codes, dictionaries, escaped values and plain columns. With fewer it has codes of a
+     * few bits, or of none. Only the piece of 1,700 payments is not its segment's last, and has a whole trailer.
+     */
+    @ParameterizedTest
+    @CsvSource({"600, 400", "15, 8", "13, 1", "100, 40", "1700, 3"})
+    void everyFlippedBitOfAPackedPieceIsFound(int count, int banks) throws Exception {
+        LoadedJob job = payments(count, banks);
         Frame piece = map(job).get(0);
         assertThat(Trailer.of(piece).coding()).isEqualTo(Trailer.Coding.PACKED);
         byte[] bytes = piece.bytes();
@@ -284,6 +315,10 @@ class PackedPairsTest {
     }
 
     private static LoadedJob payments(int count, int banks) {
+        return payments(count, banks, 1);
+    }
+
+    private static LoadedJob payments(int count, int banks, int partitions) {
         Random random = new Random(count);
         long[] words = new long[5 * count];
         for (int at = 0; at < words.length; at += 5) {
@@ -294,7 +329,7 @@ class PackedPairsTest {
             words[at + 4] = (long) random.nextInt(5) << 60 | random.nextInt(1_000_000_000);
         }
         Plan plan = Plan.map(Tasks.atStart(context -> context.emitAll(PAYMENT.width(), words, count)));
-        return Tasks.job(plan.reduce(Tasks.copying().packedAs(PAYMENT)), 1);
+        return Tasks.job(plan.reduce(Tasks.copying().packedAs(PAYMENT)), partitions);
     }
 
     private static List<Frame> map(LoadedJob job) throws IOException, JobFailure {
