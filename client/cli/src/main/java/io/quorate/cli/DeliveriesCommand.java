@@ -1,5 +1,7 @@
 package io.quorate.cli;
 
+import java.util.Optional;
+import io.quorate.client.QuorateException;
 import com.google.gson.JsonObject;
 import io.quorate.client.DeliveryClient;
 import io.quorate.client.NightDeliveries;
@@ -18,22 +20,40 @@ import picocli.CommandLine.ParentCommand;
         name = "deliveries",
         description = "Shows what each bank has delivered for a night, and which site lacks which file."
                 + " A bank sees only its own.",
-        footer = {"%nExamples:", "  quorate deliveries 2027-01-05"})
+        footer = {"%nExamples:", "  quorate deliveries 2027-01-05", "  quorate deliveries 2026-10-05 --remove"})
 final class DeliveriesCommand implements Runnable {
     @ParentCommand
     Main main;
 
-    @Parameters(paramLabel = "NIGHT")
-    String night;
+    @Parameters(arity = "0..1", paramLabel = "NIGHT", description = "Without it, the nights are listed.")
+    Optional<String> named = Optional.empty();
+
+    @Option(
+            names = "--remove",
+            description = "Deletes the night's files for good, once its datasets are removed. That frees the banks' quotas.")
+    boolean removes;
 
     @Override
     public void run() {
+        if (removes && named.isEmpty()) {
+            throw QuorateException.refused("name the night to remove");
+        }
+        Terminal terminal = main.terminal();
         try (DeliveryClient client = main.connectForDeliveries()) {
-            show(client.deliveries(night), main.terminal());
+            if (named.isEmpty()) {
+                List<String> nights = client.nights();
+                terminal.result(Json.object("nights", nights), nights);
+            } else if (removes) {
+                client.removeNight(named.get());
+                terminal.result(
+                        Json.object("night", named.get(), "removed", true), List.of("night " + named.get() + " is removed"));
+            } else {
+                show(named.get(), client.deliveries(named.get()), terminal);
+            }
         }
     }
 
-    private void show(NightDeliveries report, Terminal terminal) {
+    private static void show(String night, NightDeliveries report, Terminal terminal) {
         Table table = new Table().row("BANK", "STATE", "FILES", "SIZE", "LINES", "REJECTED", "TOTALS");
         List<JsonObject> banks = new ArrayList<>();
         List<String> notes = new ArrayList<>();

@@ -1,5 +1,6 @@
 package io.quorate.cli;
 
+import io.quorate.client.DeliveryClient;
 import com.google.gson.JsonObject;
 import io.quorate.api.RejectLimit;
 import io.quorate.client.Client;
@@ -68,6 +69,7 @@ final class PrepareCommand extends Subcommand {
         job.applyTo(request);
         sites.applyTo(request);
         expectedBytes.ifPresent(request::expectedBytes);
+        night.ifPresent(name -> fillHoles(name, terminal));
         PreparedInput prepared = client.prepare(root, request, timeout);
         prepared.warnings().forEach(terminal::warn);
         InvalidFiles invalid = prepared.invalidFiles();
@@ -91,6 +93,12 @@ final class PrepareCommand extends Subcommand {
                 prepared.warnings());
         HashCommand.report(terminal, root, prepared.hashing(), result, true);
         return DONE;
+    }
+
+    private void fillHoles(String name, Terminal terminal) {
+        try (DeliveryClient nights = Main.of(command).connectForDeliveries()) {
+            nights.fillHoles(name, timeout).forEach((site, why) -> terminal.warn("site " + site + " lacks files: " + why));
+        }
     }
 
     private static JsonObject document(Specification layout) {

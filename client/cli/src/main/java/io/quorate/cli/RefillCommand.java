@@ -1,5 +1,10 @@
 package io.quorate.cli;
 
+import io.quorate.client.DeliveryClient;
+import com.google.common.collect.Maps;
+import java.util.SortedSet;
+import java.util.function.Supplier;
+import java.util.TreeSet;
 import io.quorate.client.Client;
 import io.quorate.client.Dataset;
 import io.quorate.client.QuorateException;
@@ -20,7 +25,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "refill",
         description =
-                "Has a site read all its datasets, gives it what is missing or damaged from the other sites, and names those that it still lacks.",
+                "Has a site read all its datasets and sealed files, gives it what is missing or damaged from the other sites, and names those that it still lacks.",
         footer = {"%nExamples:", "  quorate dataset refill north"})
 final class RefillCommand extends Subcommand {
     @Parameters(paramLabel = "SITE")
@@ -30,7 +35,7 @@ final class RefillCommand extends Subcommand {
             names = "--timeout",
             paramLabel = "TIME",
             converter = Converters.Time.class,
-            description = "For each dataset. Default: none.")
+            description = "For each dataset and night. Default: none.")
     Duration timeout = Client.FOREVER;
 
     @Mixin
@@ -46,10 +51,11 @@ final class RefillCommand extends Subcommand {
         client.hashAt(priority.level);
         List<Dataset> datasets = client.neededDatasets();
         SitesReport before = reportOfSite(client);
+        SortedMap<String, Refilled> nights = refillNights(datasets, terminal);
         // A site learns of damage only when it reads its files, so its word spares no dataset the reading.
         for (Dataset dataset : datasets) {
             terminal.note("checking and refilling dataset " + dataset.name());
-            Refilled result = refill(client, dataset.name());
+            Refilled result = attempt(() -> client.refill(dataset.name(), site, timeout));
             if (result.wasRemoved()) {
                 removed.add(dataset.name());
                 continue;
@@ -65,12 +71,34 @@ final class RefillCommand extends Subcommand {
         lines.add("site " + site + " was refilled with " + Units.count(refilled.size(), "dataset") + ", and had "
                 + intact.size() + " intact");
         lacking.forEach((name, why) -> lines.add("it still lacks dataset " + name + ": " + why));
+        List<String> refilledNights = List.copyOf(Maps.filterValues(nights, night -> night.wereFilesSent() && night.lack().isEmpty()).keySet());
+        SortedMap<String, String> lackingNights = new TreeMap<>();
+        nights.forEach((night, result) -> result.lack().ifPresent(why -> lackingNights.put(night, why)));
+        refilledNights.forEach(night -> lines.add("it was refilled with sealed files of night " + night));
+        lackingNights.forEach((night, why) -> lines.add("it still lacks sealed files of night " + night + ": " + why));
         removed.forEach(name -> lines.add("dataset " + name + " was removed meanwhile"));
         terminal.result(
                 Json.object(
-                        "site", site, "refilled", refilled, "intact", intact, "lacking", lacking, "removed", removed),
+                        "site", site, "refilled", refilled, "intact", intact, "lacking", lacking, "removed", removed, "refilledNights", refilledNights, "lackingNights", lackingNights),
                 lines);
-        return lacking.isEmpty() ? DONE : QuorateException.Kind.NO_ANSWER.exitCode();
+        return lacking.isEmpty() && lackingNights.isEmpty() ? DONE : QuorateException.Kind.NO_ANSWER.exitCode();
+    }
+
+    /** They come first, since the datasets of sealed nights have no files of their own. */
+    private SortedMap<String, Refilled> refillNights(List<Dataset> datasets, Terminal terminal) {
+        SortedMap<String, Refilled> results = new TreeMap<>();
+        if (!Client.readFederation(Main.of(command).home()).mayHaveBanks()) {
+            return results;
+        }
+        try (DeliveryClient client = Main.of(command).connectForDeliveries()) {
+            SortedSet<String> nights = new TreeSet<>(client.nights());
+            datasets.forEach(dataset -> dataset.night().ifPresent(nights::add));
+            for (String night : nights) {
+                terminal.note("checking and refilling night " + night);
+                results.put(night, attempt(() -> client.refill(night, site, timeout)));
+            }
+        }
+        return results;
     }
 
     private void requireMember(Client client) {
@@ -89,10 +117,10 @@ final class RefillCommand extends Subcommand {
         return report;
     }
 
-    /** One dataset that no site has must not stop the others. */
-    private Refilled refill(Client client, String name) {
+    /** One dataset or night that no site has must not stop the others. */
+    private static Refilled attempt(Supplier<Refilled> refill) {
         try {
-            return client.refill(name, site, timeout);
+            return refill.get();
         } catch (QuorateException failure) {
             return new Refilled(false, Optional.of(failure.getMessage()));
         }

@@ -1,5 +1,6 @@
 package io.quorate.client;
 
+import io.quorate.transport.SealCount;
 import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
 import io.quorate.protocol.model.BankSeal;
@@ -35,7 +36,7 @@ record Closing(
     Close close(Set<String> withdrawn, Deadline deadline) {
         Optional<Close> earlier = bound(deadline);
         SealCensus census = SealCensus.take(sites, federation, night, List.of(), deadline);
-        List<SealCensus.Entry> latest = census.latestBeforeClose(bank);
+        List<SealCount.Holders> latest = census.latestBeforeClose(bank);
         Set<String> unknown = new TreeSet<>(withdrawn);
         latest.forEach(file -> unknown.remove(file.seal().content().getName()));
         if (!unknown.isEmpty()) {
@@ -45,7 +46,7 @@ record Closing(
         if (earlier.isPresent()) {
             register.awaitSaved(earlier.get().name(), decided(deadline));
             boolean hasOne = latest.stream()
-                    .map(SealCensus.Entry::seal)
+                    .map(SealCount.Holders::seal)
                     .anyMatch(seal -> withdrawn.contains(seal.content().getName())
                             && earlier.get().seals().contains(seal.digest()));
             if (hasOne) {
@@ -53,7 +54,7 @@ record Closing(
             }
             return earlier.get();
         }
-        List<SealCensus.Entry> kept = latest.stream()
+        List<SealCount.Holders> kept = latest.stream()
                 .filter(file -> !withdrawn.contains(file.seal().content().getName()))
                 .toList();
         requireAcknowledged(kept, census);
@@ -72,7 +73,7 @@ record Closing(
     }
 
     /** A delivery that was broken off must neither slip into the night, nor out of it unnoticed. */
-    private void requireAcknowledged(List<SealCensus.Entry> files, SealCensus census) {
+    private void requireAcknowledged(List<SealCount.Holders> files, SealCensus census) {
         int needed =
                 Math.max(sites.federation().witnesses(), sites.federation().correctMajority() - census.silentSites());
         List<String> unfinished = new ArrayList<>();

@@ -1,5 +1,6 @@
 package io.quorate.client;
 
+import java.util.SortedMap;
 import com.google.common.net.HostAndPort;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.Deadline;
@@ -53,6 +54,7 @@ public final class DeliveryClient implements AutoCloseable {
     private final RegisterClient register;
     private final Datasets datasets;
     private final SealedNights nights;
+    private final NightUpkeep upkeep;
 
     DeliveryClient(FederationFile federation, Identity identity, Patience patience) {
         this.federation = federation;
@@ -63,6 +65,7 @@ public final class DeliveryClient implements AutoCloseable {
         this.register = new RegisterClient(sites);
         this.datasets = new Datasets(sites, register, signer);
         this.nights = new SealedNights(sites, register, datasets, federation, this::lanesTo);
+        this.upkeep = new NightUpkeep(nights);
     }
 
     /** Uses the federation's file and the client's identity in this folder. */
@@ -129,6 +132,9 @@ public final class DeliveryClient implements AutoCloseable {
         requireNight(night);
         Deadline deadline = Patience.after(Client.FOREVER);
         Optional<String> own = federation.bankOf(identity.name());
+        if (own.isEmpty() && nights.isRemoved(night, deadline)) {
+            throw QuorateException.refused("night " + night + " was removed");
+        }
         Map<String, Close> closes = own.isEmpty()
                 ? nights.closesOf(night, deadline)
                 : closingOf(night)
@@ -168,6 +174,37 @@ public final class DeliveryClient implements AutoCloseable {
             throw QuorateException.refused("dataset " + base + " is no sealed night; correct it with --put");
         }
         return nights.derive(Client.datasetName(name), binding, corrections, without, deadline);
+    }
+
+    /** Those that the sites hold files of, in order, without the removed ones. It takes the role {@code read}. */
+    public List<String> nights() {
+        return upkeep.nights();
+    }
+
+    /**
+     * Carries the night's files to the sites that lack them, up to 16 GiB for each. It waits for no site that is down.
+     *
+     * @return why each site that was asked still lacks some
+     */
+    @CanIgnoreReturnValue
+    public SortedMap<String, String> fillHoles(String night, Duration timeout) {
+        requireNight(night);
+        return upkeep.fillHoles(night, Patience.after(timeout));
+    }
+
+    /** Has the site read all its files of the night, and carries those that are missing or damaged to it, of any size. */
+    public Refilled refill(String night, String site, Duration timeout) {
+        requireNight(night);
+        return upkeep.refill(night, site, Patience.after(timeout));
+    }
+
+    /**
+     * Has the sites delete the night's files, which frees the banks' quotas. It takes the role {@code operate}, and is refused
+     * while the night has a dataset. The night then takes no delivery ever again.
+     */
+    public void removeNight(String night) {
+        requireNight(night);
+        upkeep.remove(night, signer);
     }
 
     /** As {@link Client#hashAt}. */

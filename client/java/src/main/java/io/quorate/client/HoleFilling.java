@@ -1,5 +1,6 @@
 package io.quorate.client;
 
+import io.quorate.transport.SealCount;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.protobuf.ByteString;
@@ -29,30 +30,33 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * Gives a site the sealed files of a dataset that it lacks. Their frames come from another site through this client, so no input
+ * Gives a site the sealed files that it lacks. Their frames come from another site through this client, so no input
  * crosses between sites, and none touches this machine's disk. The site checks them against the seal. Thread-safe.
  */
 final class HoleFilling implements AutoCloseable {
-    /** For each site, uncompressed. It takes a link of 1 Gbit/s about a minute. More is for the banks to deliver again. */
+    /** For each site, uncompressed. It takes a link of 1 Gbit/s about a minute. More takes a refill. */
     static final long MAX_BYTES = 16L << 30;
 
     private final Sites sites;
     private final Function<SiteConnection, ReceiverLanes> newLanes;
     private final SealCensus census;
-    private final ListMultimap<ManifestFile, SealCensus.Entry> seals;
-    private final List<SealCensus.Entry> files;
+    private final long mostBytes;
+    private final ListMultimap<ManifestFile, SealCount.Holders> seals;
+    private final List<SealCount.Holders> files;
     private final Map<String, ReceiverLanes> lanes = new ConcurrentHashMap<>();
     private final Map<String, Set<BankSeal>> filled = new ConcurrentHashMap<>();
     private final AtomicLong sentBytes = new AtomicLong();
 
-    HoleFilling(Sites sites, Function<SiteConnection, ReceiverLanes> newLanes, SealCensus census, Manifest manifest) {
+    /** @param mostBytes for each site */
+    HoleFilling(Sites sites, Function<SiteConnection, ReceiverLanes> newLanes, SealCensus census, List<ManifestFile> wanted, long mostBytes) {
+        this.mostBytes = mostBytes;
         this.sites = sites;
         this.newLanes = newLanes;
         this.census = census;
         // Two clients of one bank may have sealed the same file at once. A site has one of those seals, and any will
         // do.
         this.seals = Multimaps.index(census.entries(), file -> SealedNights.lineOf(file.seal()));
-        this.files = manifest.getFilesList().stream()
+        this.files = wanted.stream()
                 .flatMap(line ->
                         seals.get(line).stream()
                                 .max(Comparator.comparingInt(
@@ -76,14 +80,20 @@ final class HoleFilling implements AutoCloseable {
                 throw failure;
             }
         }
-        fill(site, files, onProgress);
+        fillDamaged(site, onProgress);
         return survey.get();
     }
 
-    private void fillKnown(SiteConnection site, Runnable onProgress) {
+    /** The site reads every part, and is sent those that are missing or bad. */
+    void fillDamaged(SiteConnection site, Runnable onProgress) {
+        fill(site, files, onProgress);
+    }
+
+    /** Only the files that the site does not list as whole. */
+    void fillKnown(SiteConnection site, Runnable onProgress) {
         Set<ByteString> whole = census.wholeAt(site);
         Set<BankSeal> done = filled.computeIfAbsent(site.name(), first -> ConcurrentHashMap.newKeySet());
-        List<SealCensus.Entry> holes = files.stream()
+        List<SealCount.Holders> holes = files.stream()
                 .filter(file -> !done.contains(file.seal())
                         && seals.get(SealedNights.lineOf(file.seal())).stream()
                                 .noneMatch(any -> whole.contains(any.seal().digest())))
@@ -91,7 +101,7 @@ final class HoleFilling implements AutoCloseable {
         long bytes = holes.stream()
                 .mapToLong(file -> file.seal().content().getLengthBytes())
                 .sum();
-        if (bytes > MAX_BYTES) {
+        if (bytes > mostBytes) {
             throw tooMuch(holes);
         }
         fill(site, holes, onProgress);
@@ -102,19 +112,30 @@ final class HoleFilling implements AutoCloseable {
         lanes.values().forEach(ReceiverLanes::close);
     }
 
-    private void fill(SiteConnection site, List<SealCensus.Entry> holes, Runnable onProgress) {
-        AtomicLong allowedBytes = new AtomicLong(MAX_BYTES);
+    private void fill(SiteConnection site, List<SealCount.Holders> holes, Runnable onProgress) {
+        AtomicLong allowedBytes = new AtomicLong(mostBytes);
         ExecutorService fileThreads = Sealing.pool(Trip.LANES);
         ExecutorService partThreads = Sealing.pool(Trip.LANES);
         try {
             List<Future<?>> trips = new ArrayList<>();
-            for (SealCensus.Entry hole : holes) {
+            for (SealCount.Holders hole : holes) {
                 trips.add(fileThreads.submit(Context.current().wrap(() -> {
                     carry(hole, site, partThreads, allowedBytes, onProgress);
                     filled.get(site.name()).add(hole.seal());
                 })));
             }
-            trips.forEach(Sites::join);
+            // One file that no site has must not keep the others from the site.
+            Optional<RuntimeException> first = Optional.empty();
+            for (Future<?> trip : trips) {
+                try {
+                    Sites.join(trip);
+                } catch (StatusRuntimeException failure) {
+                    first = first.or(() -> Optional.of(failure));
+                }
+            }
+            if (first.isPresent()) {
+                throw first.get();
+            }
         } finally {
             fileThreads.shutdownNow();
             partThreads.shutdownNow();
@@ -123,7 +144,7 @@ final class HoleFilling implements AutoCloseable {
 
     /** A holder that lies or fails costs one try. The site itself comes last, in case it finds that it needs nothing. */
     private void carry(
-            SealCensus.Entry hole,
+            SealCount.Holders hole,
             SiteConnection site,
             ExecutorService partThreads,
             AtomicLong allowedBytes,
@@ -150,10 +171,10 @@ final class HoleFilling implements AutoCloseable {
         return lanes.computeIfAbsent(site.name(), first -> newLanes.apply(site));
     }
 
-    private static StatusRuntimeException tooMuch(List<SealCensus.Entry> holes) {
+    private static StatusRuntimeException tooMuch(List<SealCount.Holders> holes) {
         return Status.NOT_FOUND
                 .withDescription("it lacks more than the " + Units.describeBytes(MAX_BYTES)
-                        + " that a client fills in; have the banks deliver again "
+                        + " that are filled in unasked; run `quorate dataset refill SITE`, or have the banks deliver again "
                         + Untrusted.paths(
                                 holes.stream().map(file -> file.seal().path()).toList()))
                 .asRuntimeException();
@@ -164,12 +185,12 @@ final class HoleFilling implements AutoCloseable {
         private record Batch(int first, List<ByteString> frames) {}
 
         private final SiteConnection holder;
-        private final SealCensus.Entry file;
+        private final SealCount.Holders file;
         private final AtomicLong allowedBytes;
         private final Map<Integer, Batch> byPart = new ConcurrentHashMap<>();
         private volatile Optional<Receivers> receivers = Optional.empty();
 
-        Relayed(SiteConnection holder, SealCensus.Entry file, AtomicLong allowedBytes) {
+        Relayed(SiteConnection holder, SealCount.Holders file, AtomicLong allowedBytes) {
             this.holder = holder;
             this.file = file;
             this.allowedBytes = allowedBytes;

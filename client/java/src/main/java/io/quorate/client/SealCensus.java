@@ -1,5 +1,7 @@
 package io.quorate.client;
 
+import io.quorate.transport.SealCount;
+import io.quorate.transport.SealLists;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Sets;
@@ -10,6 +12,8 @@ import io.quorate.protocol.model.BankSeal;
 import io.quorate.protocol.model.Close;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.transport.FederationFile;
+import io.quorate.transport.SealCount.Holders;
+import io.quorate.transport.SealCount.Listed;
 import io.quorate.transport.wire.SealsHeld;
 import io.quorate.transport.wire.SealsWanted;
 import java.util.ArrayList;
@@ -35,27 +39,20 @@ final class SealCensus {
     /** Beyond so many, it is cheaper to ask for all. */
     private static final int MAX_NAMES = 2_000;
 
-    /**
-     * @param listing the sites that have acknowledged it
-     * @param whole those of them that still have every part
-     */
-    record Entry(BankSeal seal, SortedSet<String> listing, SortedSet<String> whole) {}
-
-    private record Listed(BankSeal seal, boolean isWhole) {}
-
     private final Sites sites;
     private final FederationFile federation;
     private final String night;
-    private final Map<Signed, BankSeal> opened = new ConcurrentHashMap<>();
-    private final ListMultimap<String, Entry> byName =
+    private final SealLists lists;
+    private final ListMultimap<String, Holders> byName =
             MultimapBuilder.treeKeys().arrayListValues().build();
-    private final Map<ByteString, Entry> bySeal = new HashMap<>();
+    private SealCount count;
     private Replies<List<Listed>> replies;
 
     private SealCensus(Sites sites, FederationFile federation, String night) {
         this.sites = sites;
         this.federation = federation;
         this.night = night;
+        this.lists = new SealLists(sites.verifier(), () -> SiteFailure.unverifiable(Status.UNAVAILABLE));
     }
 
     /** @param names if there are any, others may be left out */
@@ -76,13 +73,13 @@ final class SealCensus {
     }
 
     /** Every seal that some site lists, though it may not be its bank's. */
-    Collection<Entry> entries() {
-        return bySeal.values();
+    Collection<Holders> entries() {
+        return count.all();
     }
 
     List<BankSeal> allOf(String bank) {
         return entries().stream()
-                .map(Entry::seal)
+                .map(Holders::seal)
                 .filter(seal -> seal.content().getBank().equals(bank))
                 .toList();
     }
@@ -94,27 +91,36 @@ final class SealCensus {
         return banks;
     }
 
+    /** As the sites count them: see {@link SealCount#toKeep}. */
+    List<Holders> toKeep(Map<String, Close> closes) {
+        return count.toKeep(bank -> Optional.ofNullable(closes.get(bank)));
+    }
+
+    Set<String> answering() {
+        return replies.answers().keySet();
+    }
+
     int silentSites() {
         return replies.missing().size();
     }
 
-    List<Entry> named(String bank, String name) {
+    List<Holders> named(String bank, String name) {
         return byName.get(bank + "/" + name);
     }
 
     /** The seals of this name with the highest serial. There are several only if the bank has delivered rivals at once. */
-    List<Entry> latest(String bank, String name) {
+    List<Holders> latest(String bank, String name) {
         return latestOf(named(bank, name));
     }
 
     /** One for each name, in order. */
-    List<Entry> latestBeforeClose(String bank) {
+    List<Holders> latestBeforeClose(String bank) {
         return latestOfEach(bank, false);
     }
 
     /** The seal at exactly this path, or else the name's latest, if that is a correction which a correct site has signed for. */
     Optional<BankSeal> correctionAt(String path) {
-        List<Entry> all = byName.get(BankSeal.withoutSerial(path));
+        List<Holders> all = byName.get(BankSeal.withoutSerial(path));
         return latestOf(all.stream()
                         .filter(entry -> path.equals(BankSeal.withoutSerial(path))
                                 || entry.seal().path().equals(path))
@@ -122,17 +128,16 @@ final class SealCensus {
                 .stream()
                 .findFirst()
                 .filter(entry -> entry.listing().size() >= sites.federation().witnesses())
-                .map(Entry::seal)
+                .map(Holders::seal)
                 .filter(seal -> seal.content().getIsCorrection());
     }
 
     /** Those of the close's files that were found, in order of path. A close that lists two of one path has lost one. */
-    List<Entry> filesOf(Close close) {
-        SortedMap<String, Entry> files = new TreeMap<>();
+    List<Holders> filesOf(Close close) {
+        SortedMap<String, Holders> files = new TreeMap<>();
         close.seals().stream()
-                .map(bySeal::get)
-                .filter(entry ->
-                        entry != null && entry.seal().content().getBank().equals(close.bank()))
+                .flatMap(digest -> count.find(digest).stream())
+                .filter(entry -> entry.seal().content().getBank().equals(close.bank()))
                 .forEach(entry -> files.put(entry.seal().path(), entry));
         return List.copyOf(files.values());
     }
@@ -152,7 +157,7 @@ final class SealCensus {
         SortedMap<String, NightDeliveries.OfBank> banks = new TreeMap<>();
         for (String bank : Sets.union(Sets.union(listedBanks, closes.keySet()), banks())) {
             Optional<Close> close = Optional.ofNullable(closes.get(bank));
-            List<Entry> files = close.map(this::filesOf).orElseGet(() -> latestBeforeClose(bank));
+            List<Holders> files = close.map(this::filesOf).orElseGet(() -> latestBeforeClose(bank));
             banks.put(
                     bank,
                     new NightDeliveries.OfBank(
@@ -165,13 +170,13 @@ final class SealCensus {
         return new NightDeliveries(banks, List.copyOf(replies.answers().keySet()), replies.missing());
     }
 
-    private static List<SealedFile> describe(List<Entry> files) {
+    private static List<SealedFile> describe(List<Holders> files) {
         return files.stream()
                 .map(file -> SealedFile.of(file.seal(), file.whole()))
                 .toList();
     }
 
-    private List<Entry> latestOfEach(String bank, boolean areCorrections) {
+    private List<Holders> latestOfEach(String bank, boolean areCorrections) {
         return byName.keySet().stream()
                 .filter(name -> name.startsWith(bank))
                 .flatMap(name -> latestOf(byName.get(name).stream()
@@ -183,60 +188,31 @@ final class SealCensus {
     }
 
     /** The one that the most sites hold comes first. */
-    private static List<Entry> latestOf(List<Entry> entries) {
+    private static List<Holders> latestOf(List<Holders> entries) {
         int serial = entries.stream()
                 .mapToInt(entry -> entry.seal().content().getSerial())
                 .max()
                 .orElse(0);
         return entries.stream()
                 .filter(entry -> entry.seal().content().getSerial() == serial)
-                .sorted(Comparator.comparing((Entry entry) -> -entry.listing().size())
+                .sorted(Comparator.comparing((Holders entry) -> -entry.listing().size())
                         .thenComparing(entry -> entry.seal().digest(), ByteString.unsignedLexicographicalComparator()))
                 .toList();
     }
 
     private List<Listed> list(SiteConnection site, SealsWanted wanted, Runnable onPage) {
-        List<Listed> all = new ArrayList<>();
-        String last = "";
-        for (boolean hasMore = true; hasMore; ) {
-            SealsHeld page =
-                    site.banks().listSeals(wanted.toBuilder().setAfterPath(last).build());
-            hasMore = page.getHasMore() && page.getFilesCount() > 0;
-            for (SealsHeld.Held held : page.getFilesList()) {
-                BankSeal seal = Optional.ofNullable(opened.computeIfAbsent(
-                                held.getSeal(),
-                                signed ->
-                                        BankSeal.open(sites.verifier(), signed).orElse(null)))
-                        .orElseThrow(() -> SiteFailure.unverifiable(Status.UNAVAILABLE));
-                if (!seal.content().getNight().equals(night) || seal.path().compareTo(last) <= 0) {
-                    throw SiteConnection.trouble("lists seals of another night, or out of order");
-                }
-                last = seal.path();
-                all.add(new Listed(seal, held.getIsWhole()));
-            }
-            onPage.run();
-        }
-        return all;
+        return lists.seals(page -> site.banks().listSeals(page), wanted, onPage);
     }
 
     private void count() {
-        replies.answers().forEach((site, listing) -> {
-            for (Listed listed : listing) {
-                Entry entry = bySeal.computeIfAbsent(
-                        listed.seal().digest(), first -> new Entry(listed.seal(), new TreeSet<>(), new TreeSet<>()));
-                entry.listing().add(site);
-                if (listed.isWhole()) {
-                    entry.whole().add(site);
-                }
-            }
-        });
-        bySeal.values().stream()
+        count = new SealCount(sites.federation(), replies.answers());
+        entries().stream()
                 .filter(this::isOfItsBank)
                 .forEach(entry -> byName.put(BankSeal.withoutSerial(entry.seal().path()), entry));
     }
 
     /** Its signer may have been revoked since. Then a correct site must vouch that it was the bank's. */
-    private boolean isOfItsBank(Entry entry) {
+    private boolean isOfItsBank(Holders entry) {
         return entry.listing().size() >= sites.federation().witnesses()
                 || federation
                         .bankOf(entry.seal().signed().getSigner())

@@ -1,5 +1,7 @@
 package io.quorate.client;
 
+import java.util.concurrent.Future;
+import io.quorate.transport.SealCount;
 import com.google.common.collect.Sets;
 import io.grpc.Deadline;
 import io.quorate.protocol.model.BankSeal;
@@ -48,6 +50,10 @@ record SealedNights(
         return closes;
     }
 
+    boolean isRemoved(String night, Deadline deadline) {
+        return register.lookupOnce(Names.NIGHT_REMOVAL + night, soon(deadline)).isPresent();
+    }
+
     /** Those that the federation's file lists. It may be older than a bank, so callers add those that have delivered. */
     NavigableSet<String> listedBanks() {
         NavigableSet<String> banks = new TreeSet<>();
@@ -56,7 +62,11 @@ record SealedNights(
     }
 
     Holding adopt(String name, String night, Collection<String> withoutBanks, Deadline deadline) {
+        Future<Boolean> isRemoved = sites.meanwhile(() -> isRemoved(night, deadline));
         Optional<BindDataset> bound = datasets.earlierBinding(name, deadline);
+        if (bound.isEmpty() && Sites.join(isRemoved)) {
+            throw QuorateException.refused("dataset " + name + " is refused: night " + night + " was removed");
+        }
         BindDataset.Builder request = BindDataset.newBuilder()
                 .setName(name)
                 .setNight(SealedNight.newBuilder().setName(night).addAllWithoutBanks(new TreeSet<>(withoutBanks)));
@@ -67,6 +77,7 @@ record SealedNights(
             return bind(request, manifest, census(night, deadline), bound, deadline);
         }
         SortedMap<String, Close> closes = closesOf(night, deadline);
+        // After the closes, so that it has all their files.
         SealCensus census = census(night, deadline);
         SortedSet<String> banks = listedBanks();
         banks.addAll(closes.keySet());
@@ -83,7 +94,7 @@ record SealedNights(
         }
         List<ManifestFile> files = new ArrayList<>();
         for (String bank : banks) {
-            List<SealCensus.Entry> found = census.filesOf(closes.get(bank));
+            List<SealCount.Holders> found = census.filesOf(closes.get(bank));
             if (found.size() < closes.get(bank).seals().size()) {
                 throw QuorateException.refused("the close of bank " + bank + " lists a file that no site holds."
                         + " Have the bank deliver its files again, or go on with --without-bank " + bank);
@@ -138,7 +149,7 @@ record SealedNights(
             Deadline deadline) {
         LocalDataset local = new LocalDataset(Path.of(""), manifest, Digests.sha256(manifest.toByteString()));
         SealedNight night = request.getNight();
-        try (HoleFilling holes = new HoleFilling(sites, lanes, census, manifest)) {
+        try (HoleFilling holes = new HoleFilling(sites, lanes, census, manifest.getFilesList(), HoleFilling.MAX_BYTES)) {
             Holding holding = datasets.bindSealed(request, local, bound, holes, deadline);
             // A rival may have bound the same files, and said something else of the banks.
             requireSameNight(datasets.bindingOf(request.getName(), deadline), night, request.getBase());
@@ -156,7 +167,7 @@ record SealedNights(
         }
     }
 
-    private SealCensus census(String night, Deadline deadline) {
+    SealCensus census(String night, Deadline deadline) {
         return SealCensus.take(sites, federation, night, List.of(), deadline);
     }
 

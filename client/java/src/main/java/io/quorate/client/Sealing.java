@@ -1,5 +1,6 @@
 package io.quorate.client;
 
+import io.quorate.transport.SealCount;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.protobuf.ByteString;
 import io.quorate.client.sealing.BankFile;
@@ -81,12 +82,12 @@ final class Sealing {
         if (!request.isCorrection && close.isPresent()) {
             return sealIn(close.get(), content, census);
         }
-        List<SealCensus.Entry> latest = census.latest(bank, name);
+        List<SealCount.Holders> latest = census.latest(bank, name);
         if (latest.isEmpty()) {
             return sign(content);
         }
         Optional<BankSeal> same = latest.stream()
-                .map(SealCensus.Entry::seal)
+                .map(SealCount.Holders::seal)
                 .filter(seal -> seal.content().getDigest().equals(content.getDigest())
                         && seal.content().getIsCorrection() == request.isCorrection)
                 .findFirst();
@@ -113,7 +114,7 @@ final class Sealing {
     /** After the close a file can only be repeated. If all sites have lost it, a name's first seal can be made again. */
     private BankSeal sealIn(Close close, FileSeal.Builder content, SealCensus census) {
         return Stream.concat(
-                        census.named(bank, content.getName()).stream().map(SealCensus.Entry::seal),
+                        census.named(bank, content.getName()).stream().map(SealCount.Holders::seal),
                         Stream.of(sign(content)))
                 .filter(seal -> close.seals().contains(seal.digest())
                         && seal.content().getName().equals(content.getName())

@@ -1,5 +1,10 @@
 package io.quorate.coordinator;
 
+import io.quorate.coordinator.delivery.NightCounts;
+import io.quorate.coordinator.delivery.NightNames;
+import io.quorate.coordinator.delivery.NightSweeper;
+import io.quorate.coordinator.delivery.SealWatch;
+import io.quorate.protocol.wire.StoreEvent;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.grpc.Server;
 import io.grpc.ServerBuilder;
@@ -81,6 +86,8 @@ final class Coordinator implements CoreShell {
     private final EngineSupervisor engine;
     private final StoreWorker store;
     private final StoreWatch storeWatch;
+    private final SealWatch sealWatch;
+    private final NightSweeper nightSweeper;
     private final Server server;
     private final ScheduledExecutorService watch =
             Executors.newSingleThreadScheduledExecutor(Threads.essential("watch"));
@@ -121,13 +128,13 @@ final class Coordinator implements CoreShell {
                 metrics);
         Store files = site.openStore();
         HeapBudget heap = site.queue().heap();
-        store = new StoreWorker(files, heap, event -> {
-            // Each event answers a command, so the core itself bounds how many can wait.
-            var unused = loop.post(new Event.FromStore(event));
-        });
-        storeWatch = new StoreWatch(files, site.store(), chronicle.latestName(), event -> {
-            var unused = loop.post(new Event.FromStore(event));
-        });
+        NightNames nights = new NightNames(fileHost::decision, fileHost::hasDatasetUnder);
+        NightCounts sealCounts = new NightCounts(files, nights, members::file, site.identity(), site::peers);
+        sealWatch = new SealWatch(sealCounts, context.level(), site.timing(), state -> post(StoreEvent.newBuilder().setSealedFiles(state).build()));
+        nightSweeper = new NightSweeper(files, nights, site.timing());
+        // Each event answers a command, so the core itself bounds how many can wait.
+        store = new StoreWorker(files, heap, this::fromStore);
+        storeWatch = new StoreWatch(files, site.store(), chronicle.latestName(), this::fromStore);
         AccessTrail accesses = new AccessTrail(
                 InstantSource.system(),
                 (client, key, value) -> loop.call("the trail of " + client, core -> {
@@ -150,7 +157,7 @@ final class Coordinator implements CoreShell {
                         (client, machine) -> chronicle.recordRelease(client, machine, context.outbox()))))
                 .addService(Servers.forClients(new SiteFiles(store, signer, fileHost, site.reserveBytes())))
                 .addService(Servers.forClients(new BankDesk(
-                        files, site.reserveBytes(), signer, members::file, site.deliveries(), fileHost::decision)));
+                        files, site.reserveBytes(), signer, members::file, site.deliveries(), nights, sealWatch::note)));
         if (site.deliveries().isOneMachine()) {
             services.addService(Servers.forClients(new Receiver(files, site.reserveBytes(), members::file)));
         }
@@ -173,6 +180,8 @@ final class Coordinator implements CoreShell {
         engine.start();
         peers.start();
         storeWatch.start();
+        sealWatch.start();
+        nightSweeper.start();
         haltOnLossOf(StateFolder.lockIn(site.state()));
         haltOnLossOf(StateFolder.journalIn(site.state()));
         Threads.repeat(watch, 3_000, 3_000, this::logRegister);
@@ -222,6 +231,16 @@ final class Coordinator implements CoreShell {
         effects.engine().forEach(this::command);
         effects.store().forEach(store::perform);
         effects.store().forEach(storeWatch::note);
+        effects.store().forEach(nightSweeper::note);
+    }
+
+    private void fromStore(StoreEvent event) {
+        sealWatch.note(event);
+        post(event);
+    }
+
+    private void post(StoreEvent event) {
+        var unused = loop.post(new Event.FromStore(event));
     }
 
     /** Between two of the core's events, so that each is judged under one file. */

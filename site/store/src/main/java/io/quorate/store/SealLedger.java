@@ -1,5 +1,8 @@
 package io.quorate.store;
 
+import java.io.FileNotFoundException;
+import java.nio.file.NoSuchFileException;
+import java.util.function.Predicate;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.BankSeal;
 import io.quorate.protocol.model.Nights;
@@ -62,8 +65,8 @@ public final class SealLedger {
                 !seal.content().getIsCorrection() && serial < seal.content().getSerial();
                 serial++) {
             Optional<BankSeal> former = held(night, seal.pathOfSerial(serial));
-            if (former.isPresent() && placeOfSameBytes(former.get()).equals(Optional.of(placeOf(former.get())))) {
-                volume.delete(SealPaths.sent(former.get()));
+            if (former.isPresent()) {
+                forgetSent(former.get());
             }
         }
         if (seal.hasPayments()) {
@@ -86,6 +89,28 @@ public final class SealLedger {
                 .flatMap(BankSeal::read)
                 .filter(seal ->
                         seal.content().getNight().equals(night) && seal.path().equals(path));
+    }
+
+    /** Whether the store has a file for the seal, which it does not read. */
+    public boolean isHeld(BankSeal seal) throws IOException {
+        try {
+            return volume.lengthBytes(SealPaths.held(seal.content().getNight(), seal.path())) > 0;
+        } catch (FileNotFoundException | NoSuchFileException gone) {
+            return false;
+        }
+    }
+
+    /** Deletes all of the night. The payments of a file that does not stay sent may then come again, as for the right night. */
+    public void deleteNight(String night, Predicate<BankSeal> staysSent) throws IOException {
+        for (String bank : banks(night)) {
+            for (String path : heldPaths(night, bank)) {
+                Optional<BankSeal> seal = held(night, path).filter(staysSent.negate());
+                if (seal.isPresent()) {
+                    forgetSent(seal.get());
+                }
+            }
+        }
+        volume.delete(SealPaths.night(night));
     }
 
     /** In order. */
@@ -118,6 +143,12 @@ public final class SealLedger {
     /** {@code NIGHT/BANK/NAME[~SERIAL]} */
     public static String placeOf(BankSeal seal) {
         return seal.content().getNight() + "/" + seal.path();
+    }
+
+    private void forgetSent(BankSeal seal) throws IOException {
+        if (placeOfSameBytes(seal).equals(Optional.of(placeOf(seal)))) {
+            volume.delete(SealPaths.sent(seal));
+        }
     }
 
     private boolean isReplaced(BankSeal seal) throws IOException {

@@ -99,7 +99,7 @@ final class SealPaths {
         }
     }
 
-    private static String night(String night) {
+    static String night(String night) {
         checkArgument(Nights.isValid(night), "a night's name is %s", Nights.RULE);
         return StorePaths.SEALS + "/" + night;
     }

@@ -64,6 +64,7 @@ record CallRule(ClientRole role, int requestBytes, int atOnce, int unseenBytes) 
             Map.entry("SignClose", new CallRule(BANK, OFFER_BYTES, WRITES, 2 * LIST_BYTES)),
             Map.entry("ReadFrames", new CallRule(SUBMIT, OFFER_BYTES, WRITES, 2 * LIST_BYTES)),
             Map.entry("ListSeals", new CallRule(BANK, PIECE_BYTES, WRITES, LIST_BYTES)),
+            Map.entry("ListNights", new CallRule(READ, NAME_BYTES, WRITES, LIST_BYTES)),
             Map.entry("HasPart", new CallRule(BANK, OFFER_BYTES, WRITES, 3 * WORK_BYTES)),
             Map.entry("ReceivePart", new CallRule(BANK, OFFER_BYTES, WRITES, Transport.WINDOW_BYTES)),
             Map.entry("JoinParts", new CallRule(BANK, OFFER_BYTES, WRITES, 3 * WORK_BYTES)),

@@ -232,6 +232,13 @@ public final class FederationFile {
         return federation.roleOf(client) == ClientRole.BANK ? BankFolders.bankOf(foldersOf(client)) : Optional.empty();
     }
 
+    /** Whether any client is a bank's, or is revoked and may have been. */
+    public boolean mayHaveBanks() {
+        return clients().stream()
+                .map(client -> federation().roleOf(client.name()))
+                .anyMatch(role -> role == ClientRole.BANK || role == ClientRole.REVOKED);
+    }
+
     public SiteEntry site(String name) {
         return sites.stream()
                 .filter(site -> site.name().equals(name))

@@ -1,5 +1,7 @@
 package io.quorate.transport;
 
+import io.quorate.transport.wire.BankServiceGrpc;
+import java.util.Set;
 import io.grpc.Context;
 import io.grpc.Contexts;
 import io.grpc.Metadata;
@@ -13,8 +15,13 @@ import io.quorate.protocol.model.Levels;
 import io.quorate.transport.wire.PeerServiceGrpc;
 import java.util.Optional;
 
-/** Names each call's {@link Caller}. Sites may use the peers' service only, and clients what their roles allow. */
+/** Names each call's {@link Caller}. Sites may use the peers' service and list seals, and clients what their roles allow. */
 final class Gatekeeper implements ServerInterceptor {
+    /** Sites count each other's sealed files as a client does. */
+    private static final Set<String> FOR_BOTH = Set.of(
+            BankServiceGrpc.getListNightsMethod().getFullMethodName(),
+            BankServiceGrpc.getListSealsMethod().getFullMethodName());
+
     private final Members members;
 
     Gatekeeper(Members members) {
@@ -27,7 +34,8 @@ final class Gatekeeper implements ServerInterceptor {
         boolean forSites =
                 PeerServiceGrpc.SERVICE_NAME.equals(call.getMethodDescriptor().getServiceName());
         Caller.Kind admitted = forSites ? Caller.Kind.SITE : Caller.Kind.CLIENT;
-        Optional<Caller> caller = members.identify(call.getAttributes()).filter(known -> known.kind() == admitted);
+        boolean forBoth = FOR_BOTH.contains(call.getMethodDescriptor().getFullMethodName());
+        Optional<Caller> caller = members.identify(call.getAttributes()).filter(known -> forBoth || known.kind() == admitted);
         // Read once, so that a role and its folders are of the same file.
         FederationFile file = members.file();
         Status verdict = caller.isEmpty()

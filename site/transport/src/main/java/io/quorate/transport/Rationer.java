@@ -1,5 +1,6 @@
 package io.quorate.transport;
 
+import io.quorate.transport.wire.PeerServiceGrpc;
 import io.grpc.Context;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Metadata;
@@ -48,7 +49,7 @@ final class Rationer extends ServerStreamTracer.Factory implements ServerInterce
     public <Q, R> ServerCall.Listener<Q> interceptCall(
             ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
         Caller caller = Caller.current();
-        if (caller.kind() == Caller.Kind.SITE) {
+        if (PeerServiceGrpc.SERVICE_NAME.equals(call.getMethodDescriptor().getServiceName())) {
             return next.startCall(call, headers);
         }
         MethodDescriptor<Q, R> method = call.getMethodDescriptor();

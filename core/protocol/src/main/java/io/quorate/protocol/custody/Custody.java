@@ -2,6 +2,7 @@ package io.quorate.protocol.custody;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.quorate.protocol.wire.SealedFilesState;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Recovered;
@@ -59,6 +60,7 @@ public final class Custody {
     private final OldCounters oldCounters;
     private final PieceServer server;
     private String jobOnOneDisk = "";
+    private SealedFilesState sealedFiles = SealedFilesState.getDefaultInstance();
     private final Tidier tidier;
     private final SortedMap<String, BoundJob> openJobs = new TreeMap<>();
     private final TimerQueue.Timer watchingBlobs;
@@ -195,6 +197,8 @@ public final class Custody {
             inputs.diskLost();
         } else if (event.hasRereadRoot()) {
             inputs.reread(event.getRereadRoot());
+        } else if (event.hasSealedFiles()) {
+            sealedFiles = event.getSealedFiles();
         } else if (event.hasJobOnOneDisk()) {
             jobOnOneDisk = event.getJobOnOneDisk();
         } else {
@@ -323,6 +327,12 @@ public final class Custody {
         outputs.describe(view);
         readiness.describe(view, inputs);
         server.describe(view);
+        if (view.getRestoring().isEmpty()) {
+            view.setRestoring(sealedFiles.getRestoring());
+        }
+        if (view.getNeedsInput().isEmpty()) {
+            view.setNeedsInput(sealedFiles.getNeedsInput());
+        }
         if (!jobOnOneDisk.isEmpty() && view.getRestoring().isEmpty()) {
             view.setRestoring("output of job " + jobOnOneDisk + " lies on one disk, until HDFS has copied it to another"
                     + " DataNode. Bring a second one up; a site that has only one needs dfs.replication = 1");
@@ -363,7 +373,7 @@ public final class Custody {
         String subject = Names.subjectOf(proposal.getName());
         switch (proposal.getValueCase()) {
             case DATASET -> inputs.bound(proposal, !started, ledgersLost);
-            case CLOSE -> {} // Its files are kept once a dataset has them.
+            case CLOSE, NIGHT_REMOVAL -> {} // The coordinator counts and deletes sealed files.
             case REMOVAL -> removeDataset(subject);
             case OUTPUT_REMOVAL -> outputs.remove(subject);
             case EXPIRED, KEPT, TIMELY, LATE -> {} // Files go only with the removal that follows.

@@ -24,6 +24,7 @@ public final class Authority {
         return switch (proposal.getValueCase()) {
             case DATASET -> Optional.of(proposal.getDataset().getRequest());
             case CLOSE -> Optional.of(proposal.getClose().getRequest());
+            case NIGHT_REMOVAL -> Optional.of(proposal.getNightRemoval());
             case REMOVAL -> Optional.of(proposal.getRemoval());
             case OUTPUT_REMOVAL -> Optional.of(proposal.getOutputRemoval());
             case EXPIRED -> Optional.of(proposal.getExpired());

@@ -71,6 +71,10 @@ public final class Evidence {
                 NightRules.checkClose(verifier, proposal);
                 yield VALID;
             }
+            case NIGHT_REMOVAL -> {
+                NightRules.checkRemoval(verifier, proposal);
+                yield VALID;
+            }
             case REMOVAL -> checkRemoval(proposal, decided);
             case OUTPUT_REMOVAL -> checkOutputRemoval(proposal, decided);
             case EXPIRED, KEPT -> checkExpiry(proposal, decided);

@@ -3,6 +3,7 @@ package io.quorate.protocol.evidence;
 import static io.quorate.protocol.evidence.Flaw.opened;
 import static io.quorate.protocol.evidence.Flaw.require;
 
+import io.quorate.protocol.model.Names;
 import com.google.common.collect.Comparators;
 import io.quorate.protocol.model.BankSeal;
 import io.quorate.protocol.model.Close;
@@ -51,6 +52,15 @@ final class NightRules {
                 "%s site(s) vouch for the close, and it takes %s",
                 statements.size(),
                 needed);
+    }
+
+    static void checkRemoval(SignatureVerifier verifier, Proposal proposal) throws Flaw {
+        String night = Evidence.openRequest(verifier, proposal.getNightRemoval(), Request.KindCase.REMOVE_NIGHT)
+                .getRemoveNight()
+                .getNight();
+        require(Nights.isValid(night), "a night's name is %s", Nights.RULE);
+        String name = Names.NIGHT_REMOVAL + night;
+        require(proposal.getName().equals(name), "the value belongs to the name %s", name);
     }
 
     static void check(BindDataset dataset) throws Flaw {

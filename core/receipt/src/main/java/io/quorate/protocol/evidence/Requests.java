@@ -58,6 +58,10 @@ public final class Requests {
                                 Names.OUTPUT_REMOVAL + request.getRemoveOutput().getJobId())
                         .setOutputRemoval(signed)
                         .build());
+            case REMOVE_NIGHT ->
+                Optional.of(value.setName(Names.NIGHT_REMOVAL + request.getRemoveNight().getNight())
+                        .setNightRemoval(signed)
+                        .build());
             case CANCEL_JOB ->
                 Optional.of(value.setName(Names.OUTCOME + request.getCancelJob().getId())
                         .setCancelled(signed)

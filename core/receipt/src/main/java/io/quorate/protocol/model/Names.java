@@ -12,6 +12,9 @@ public final class Names {
     /** Its subject is a night and a bank: see {@link Nights#closeOf}. */
     public static final String CLOSE = "close/";
 
+    /** Its subject is a night. */
+    public static final String NIGHT_REMOVAL = "night-removal/";
+
     public static final String JOB = "job/";
     public static final String OUTCOME = "outcome/";
     public static final String OUTPUT_REMOVAL = "output-removal/";
@@ -35,7 +38,7 @@ public final class Names {
         if (name.startsWith(LEVEL)) {
             return levelIn(name).isPresent();
         }
-        return Stream.of(DATASET, REMOVAL, JOB, OUTCOME, OUTPUT_REMOVAL, CLOSE, EXPIRY)
+        return Stream.of(DATASET, REMOVAL, JOB, OUTCOME, OUTPUT_REMOVAL, CLOSE, NIGHT_REMOVAL, EXPIRY)
                         .anyMatch(name::startsWith)
                 && isValid(subjectOf(name));
     }

@@ -8,7 +8,7 @@ import java.util.Optional;
  * release, a download and a refusal are recorded only by the site that was asked.
  *
  * @param action the kind of request, such as submit_job or remove_dataset
- * @param kind of the subject: job, dataset, machine, blob, name or call
+ * @param kind of the subject: job, dataset, night, machine, blob, name or call
  * @param folder the one folder of a result that was asked for
  */
 record AuditEntry(
@@ -24,7 +24,7 @@ record AuditEntry(
                     bound.at(),
                     order.client(),
                     action,
-                    order.request().hasCloseNight() ? "name" : action.contains("dataset") ? "dataset" : "job",
+                    order.request().hasRemoveNight() ? "night" : order.request().hasCloseNight() ? "name" : action.contains("dataset") ? "dataset" : "job",
                     bound.subject());
         });
     }

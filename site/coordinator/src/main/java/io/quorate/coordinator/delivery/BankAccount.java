@@ -159,11 +159,11 @@ final class BankAccount {
     private Optional<String> excess(String night, SealsTried added) {
         if (!filesByNight.containsKey(night) && filesByNight.size() >= MAX_NIGHTS) {
             return Optional.of("the store has " + MAX_NIGHTS + " nights of bank " + bank
-                    + "; ask the operators to delete old ones");
+                    + "; ask the operators to remove old ones");
         }
         if (added.getChargedBytes() > Math.max(0, quotaBytes - chargedBytes)) {
             return Optional.of("bank " + bank + " would pass its quota of " + Units.describeBytes(quotaBytes)
-                    + "; ask the operators to raise it, or to delete old nights");
+                    + "; ask the operators to raise it, or to remove old nights");
         }
         return added.getFiles() > MAX_FILES_A_NIGHT - filesByNight.getOrDefault(night, 0)
                 ? Optional.of("a bank may deliver " + MAX_FILES_A_NIGHT + " files a night; join some of them")

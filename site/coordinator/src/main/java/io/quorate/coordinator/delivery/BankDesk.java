@@ -1,5 +1,10 @@
 package io.quorate.coordinator.delivery;
 
+import java.util.function.Consumer;
+import com.google.common.collect.Iterables;
+import io.quorate.transport.wire.NightsHeld;
+import io.quorate.transport.wire.NightsWanted;
+import io.quorate.transport.SealCount;
 import com.google.common.net.HostAndPort;
 import io.grpc.stub.StreamObserver;
 import io.quorate.coordinator.store.Reserve;
@@ -46,22 +51,29 @@ public final class BankDesk extends BankServiceGrpc.BankServiceImplBase {
     /** Some hundred seals, which take three calls to the store each. */
     private static final int PAGE_BYTES = 256 << 10;
 
+    /** As many bytes at most. */
+    private static final int NIGHTS_A_PAGE = 2_500;
+
     private final Store store;
     private final Reserve reserve;
     private final Signer signer;
     private final Supplier<FederationFile> federation;
     private final DeliverySettings settings;
-    private final Function<String, CompletableFuture<Optional<Decision>>> register;
+    private final NightNames names;
+    private final Consumer<SealCount.Listed> watch;
     private final Map<String, BankAccount> accounts = new ConcurrentHashMap<>();
 
+    /** @param watch is told of each file that the site signs for, and of each that it finds no longer whole */
     public BankDesk(
             Store store,
             long reserveBytes,
             Signer signer,
             Supplier<FederationFile> federation,
             DeliverySettings settings,
-            Function<String, CompletableFuture<Optional<Decision>>> register) {
-        this.register = register;
+            NightNames names,
+            Consumer<SealCount.Listed> watch) {
+        this.names = names;
+        this.watch = watch;
         this.store = store;
         this.reserve = new Reserve(store, reserveBytes);
         this.signer = signer;
@@ -77,7 +89,7 @@ public final class BankDesk extends BankServiceGrpc.BankServiceImplBase {
             Map<String, Optional<Close>> closes = new HashMap<>();
             for (Signed signed : trial.getSealsList()) {
                 BankSeal seal = BankCalls.sealOfCaller(federation.get(), signed);
-                Optional<Close> close = closes.computeIfAbsent(nameOfClose(seal), this::boundClose);
+                Optional<Close> close = closes.computeIfAbsent(nameOfClose(seal), first -> closeBefore(seal));
                 tried = accountFor(seal, close).tryOut(seal, close, tried);
             }
             var unused = receivers();
@@ -89,7 +101,7 @@ public final class BankDesk extends BankServiceGrpc.BankServiceImplBase {
     public void admitSeal(Signed signed, StreamObserver<Receivers> reply) {
         BankCalls.answer(reply, () -> {
             BankSeal seal = BankCalls.sealOfCaller(federation.get(), signed);
-            Optional<Close> close = boundClose(nameOfClose(seal));
+            Optional<Close> close = closeBefore(seal);
             store.requireOwn();
             Receivers receivers = receivers();
             if (!store.sealedParts().isAdmitted(seal)) {
@@ -104,9 +116,10 @@ public final class BankDesk extends BankServiceGrpc.BankServiceImplBase {
     public void acknowledgeSeal(Signed signed, StreamObserver<Signed> reply) {
         BankCalls.answer(reply, () -> {
             BankSeal seal = BankCalls.sealOfCaller(federation.get(), signed);
-            Optional<Close> close = boundClose(nameOfClose(seal));
+            Optional<Close> close = closeBefore(seal);
             store.requireOwn();
             accountFor(seal, close).hold(seal, close);
+            watch.accept(new SealCount.Listed(seal, true));
             return signer.sign(Acknowledgements.statementFor(seal));
         });
     }
@@ -124,7 +137,7 @@ public final class BankDesk extends BankServiceGrpc.BankServiceImplBase {
             BankCalls.requireBank(file, signed.getSigner(), close.bank());
             store.requireOwn();
             // A site that is catching up fails here.
-            var unused = boundClose(close.name());
+            requireNotRemoved(close.night());
             accountOf(close.bank()).beginToClose(close);
             return signer.sign(close.statement());
         });
@@ -136,12 +149,27 @@ public final class BankDesk extends BankServiceGrpc.BankServiceImplBase {
             store.requireOwn();
             FederationFile file = federation.get();
             String client = Caller.current().name();
-            boolean seesAll = file.federation().roleOf(client).includes(ClientRole.READ);
+            boolean seesAll = Caller.current().kind() == Caller.Kind.SITE || file.federation().roleOf(client).includes(ClientRole.READ);
             return page(
                     wanted,
                     seesAll
                             ? store.seals().banks(wanted.getNight())
                             : file.bankOf(client).stream().toList());
+        });
+    }
+
+    @Override
+    public void listNights(NightsWanted wanted, StreamObserver<NightsHeld> reply) {
+        BankCalls.answer(reply, () -> {
+            store.requireOwn();
+            List<String> nights = store.seals().nights().stream()
+                    .filter(night -> night.compareTo(wanted.getAfter()) > 0)
+                    .sorted()
+                    .toList();
+            return NightsHeld.newBuilder()
+                    .addAllNights(Iterables.limit(nights, NIGHTS_A_PAGE))
+                    .setHasMore(nights.size() > NIGHTS_A_PAGE)
+                    .build();
         });
     }
 
@@ -164,9 +192,12 @@ public final class BankDesk extends BankServiceGrpc.BankServiceImplBase {
                 }
                 Optional<BankSeal> seal = store.seals().held(wanted.getNight(), path);
                 if (seal.isPresent()) {
-                    page.addFilesBuilder()
-                            .setSeal(seal.get().signed())
-                            .setIsWhole(store.sealedParts().isWhole(seal.get()));
+                    boolean isWhole = store.sealedParts().isWhole(seal.get());
+                    page.addFilesBuilder().setSeal(seal.get().signed()).setIsWhole(isWhole);
+                    // Two sites that lack a file must not keep each other counting.
+                    if (!isWhole && Caller.current().kind() == Caller.Kind.CLIENT) {
+                        watch.accept(new SealCount.Listed(seal.get(), false));
+                    }
                     bytes += seal.get().signed().getSerializedSize();
                 }
             }
@@ -199,18 +230,24 @@ public final class BankDesk extends BankServiceGrpc.BankServiceImplBase {
                         settings.quotaOf(bank),
                         store.seals(),
                         store.sealedParts(),
-                        night -> boundClose(Nights.closeOf(night, bank))));
+                        night -> names.closeOf(night, bank)));
     }
 
     private static String nameOfClose(BankSeal seal) {
         return Nights.closeOf(seal.content().getNight(), seal.content().getBank());
     }
 
-    private Optional<Close> boundClose(String name) {
-        return register.apply(name)
-                .join()
-                .flatMap(decision -> Unpadded.parse(decision.getProposal(), Proposal.getDefaultInstance()))
-                .flatMap(value -> Close.read(value.getClose().getRequest()));
+    /** The bank's close, if it is bound. Throws if the night takes nothing more. */
+    private Optional<Close> closeBefore(BankSeal seal) {
+        requireNotRemoved(seal.content().getNight());
+        return names.closeOf(seal.content().getNight(), seal.content().getBank());
+    }
+
+    /** A dataset that is still needed can be refilled, but no bank gets a signature for a file that is about to go. */
+    private void requireNotRemoved(String night) {
+        if (names.isRemoved(night) && !(Caller.currentRole().includes(ClientRole.SUBMIT) && names.hasDataset(night))) {
+            throw Statuses.invalid("night " + night + " was removed, and a night's name is used only once");
+        }
     }
 
     private Receivers receivers() throws IOException {

@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Set;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -79,6 +80,10 @@ class BankDeskTest {
     private final Map<String, ManagedChannel> channels = new HashMap<>();
     private final Map<String, Decision> register = new ConcurrentHashMap<>();
     private final Map<ByteString, byte[]> contents = new HashMap<>();
+    private final Set<String> datasetRoots = ConcurrentHashMap.newKeySet();
+    private final NightNames names = new NightNames(
+            name -> CompletableFuture.completedFuture(Optional.ofNullable(register.get(name))),
+            root -> CompletableFuture.completedFuture(datasetRoots.contains(root)));
     private FederationFile federation;
     private Members members;
     private Store store;
@@ -310,7 +315,8 @@ class BankDeskTest {
                         site.signer(federation.verifier()),
                         members::file,
                         settings,
-                        name -> CompletableFuture.completedFuture(Optional.ofNullable(register.get(name))))))
+                        names,
+ listed -> {})))
                 .addService(Servers.forClients(new Receiver(store, 0, members::file)))
                 .addService(Servers.forClients(new ClientServiceGrpc.ClientServiceImplBase() {
                     @Override

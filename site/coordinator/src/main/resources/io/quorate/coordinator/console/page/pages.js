@@ -13,6 +13,7 @@ const ACTIONS = {
   bind_dataset: 'added dataset',
   remove_dataset: 'removed dataset',
   remove_output: 'removed the output of',
+  remove_night: 'removed',
   release_machine: 'released machine',
 };
 

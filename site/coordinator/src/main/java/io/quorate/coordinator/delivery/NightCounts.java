@@ -1,0 +1,71 @@
+package io.quorate.coordinator.delivery;
+
+import java.util.ArrayList;
+import io.quorate.protocol.model.BankSeal;
+import io.quorate.transport.FederationFile;
+import java.io.IOException;
+import io.quorate.transport.Identity;
+import java.util.List;
+import java.util.Map;
+import com.google.common.collect.Maps;
+import java.util.Optional;
+import io.quorate.transport.SealCount;
+import java.util.Set;
+import io.quorate.transport.SiteEntry;
+import io.quorate.store.Store;
+import java.util.function.Supplier;
+import java.util.TreeMap;
+
+/** Counts the copies of sealed files, in this site's store and by its peers' word. Thread-safe. */
+public record NightCounts(
+        Store store, NightNames names, Supplier<FederationFile> federation, Identity self, Supplier<List<SiteEntry>> peers) {
+
+    PeerSeals dial() {
+        return new PeerSeals(federation.get(), self, peers.get());
+    }
+
+    /** In order of path. */
+    List<SealCount.Listed> ownOf(String night) throws IOException {
+        List<SealCount.Listed> own = new ArrayList<>();
+        for (String bank : store.seals().banks(night)) {
+            for (String path : store.seals().heldPaths(night, bank)) {
+                Optional<BankSeal> seal = store.seals().held(night, path);
+                if (seal.isPresent()) {
+                    own.add(new SealCount.Listed(seal.get(), store.sealedParts().isWhole(seal.get())));
+                }
+            }
+        }
+        return own;
+    }
+
+    /** The nights that may have an acknowledged file at the peers. Empty if too few answer. */
+    Optional<Set<String>> nightsAt(PeerSeals asked) {
+        Map<String, List<String>> answers = new TreeMap<>(asked.nights());
+        if (answers.size() < asked.enough()) {
+            return Optional.empty();
+        }
+        answers.put(self.name(), List.of());
+        return Optional.of(SealCount.nightsIn(federation.get().federation(), answers));
+    }
+
+    /** The files that must be kept, with their holders. */
+    List<SealCount.Holders> toKeep(String night, List<SealCount.Listed> own, Map<String, List<SealCount.Listed>> atPeers) {
+        Map<String, List<SealCount.Listed>> all = new TreeMap<>(atPeers);
+        all.put(self.name(), own);
+        return new SealCount(federation.get().federation(), all).toKeep(bank -> names.closeOf(night, bank));
+    }
+
+    /** Those that this site lacks, and that too few others hold for another f sites to be lost. Empty if too few peers answer. */
+    Optional<List<SealCount.Holders>> scarceIn(String night, List<SealCount.Listed> own, PeerSeals asked) {
+        Map<String, List<SealCount.Listed>> atPeers = asked.sealsOf(night, own);
+        int enough = federation.get().federation().correctMajority();
+        // A site gives a path to one seal for good, so one that has a file's rival never signed for that file.
+        Map<String, SealCount.Listed> byPath = Maps.uniqueIndex(own, listed -> listed.seal().path());
+        return atPeers.size() < asked.enough()
+                ? Optional.empty()
+                : Optional.of(toKeep(night, own, atPeers).stream()
+                        .filter(file -> file.whole().size() < enough && !file.whole().contains(self.name()))
+                        .filter(file -> file.listing().contains(self.name()) || !byPath.containsKey(file.seal().path()))
+                        .toList());
+    }
+}
