@@ -91,7 +91,7 @@ final class RefillCommand extends Subcommand {
             return results;
         }
         try (DeliveryClient client = Main.of(command).connectForDeliveries()) {
-            SortedSet<String> nights = new TreeSet<>(client.nights());
+            SortedSet<String> nights = new TreeSet<>(nightsOf(client, terminal));
             datasets.forEach(dataset -> dataset.night().ifPresent(nights::add));
             for (String night : nights) {
                 terminal.note("checking and refilling night " + night);
@@ -99,6 +99,19 @@ final class RefillCommand extends Subcommand {
             }
         }
         return results;
+    }
+
+    /** Sites of the release before level 10 of the wire refuse to list them. */
+    private static List<String> nightsOf(DeliveryClient client, Terminal terminal) {
+        try {
+            return client.nights();
+        } catch (QuorateException failure) {
+            if (failure.kind() != QuorateException.Kind.REFUSED) {
+                throw failure;
+            }
+            terminal.warn("only nights that have a dataset are refilled, since " + failure.getMessage());
+            return List.of();
+        }
     }
 
     private void requireMember(Client client) {

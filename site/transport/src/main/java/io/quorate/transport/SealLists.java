@@ -24,11 +24,11 @@ public final class SealLists {
     private static final int MAX_NIGHTS = 250_000;
 
     private final SignatureVerifier verifier;
-    private final Supplier<StatusRuntimeException> unverifiable;
+    private final Supplier<RuntimeException> unverifiable;
     private final Map<Signed, BankSeal> opened = new ConcurrentHashMap<>();
 
     /** Each seal's signature is checked once, however many sites list it. */
-    public SealLists(SignatureVerifier verifier, Supplier<StatusRuntimeException> unverifiable) {
+    public SealLists(SignatureVerifier verifier, Supplier<RuntimeException> unverifiable) {
         this.verifier = verifier;
         this.unverifiable = unverifiable;
     }

@@ -3,6 +3,8 @@ package io.quorate.acceptance;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Optional;
+import io.quorate.client.Refilled;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.gson.JsonElement;
@@ -178,6 +180,7 @@ class SealedNightIT {
         assertRefused(lab.run("dataset derive slipped --from small --put %s", late.getParent()), 2, "no unsealed file");
         assertRefused(lab.run("dataset adopt slipped quorate-deliveries/small"), 2, "--delivered");
         lab.runAs(home(B), "deliver small %s --correction --replace", late).expect(0);
+        assertRefused(lab.run("deliveries small --remove"), 2, "dataset small");
         lab.run("dataset derive small-c1 --from small --correction %s", B + "/day.csv")
                 .expect(0);
         lab.commit("stated", "--input small-c1 --job statements");
@@ -229,6 +232,36 @@ class SealedNightIT {
         assertThat(Files.getAttribute(parts.get(0), "unix:ino")).isEqualTo(untouched);
         assertThat(bytesFromClients() - before).isLessThan(Files.size(parts.get(0)) * parts.size());
         lab.run("lab restart d").expect(0);
+    }
+
+    @Test
+    void anAcknowledgedFileOutlastsTheLossOfItsSitesInTurnAndGoesWithItsNight() throws IOException {
+        Path first = file("turns/day.csv", lines(A, 200_000, 5_000));
+        lab.run("lab cut d").expect(0);
+        assertThat(deliver(A, "turns", List.of(first)).get(0).missed()).containsOnlyKeys("d");
+        lab.run("lab heal").expect(0);
+        for (String site : List.of("a", "b", "c")) {
+            MoreFiles.deleteRecursively(stored(site, "turns"), RecursiveDeleteOption.ALLOW_INSECURE);
+            Lab.awaitUntil("site " + site + " misses the file", () -> lab.run("sites").out().contains("dataset refill " + site));
+            try (DeliveryClient house = DeliveryClient.open(lab.home())) {
+                assertThat(house.refill("turns", site, Client.FOREVER)).isEqualTo(new Refilled(true, Optional.empty()));
+            }
+        }
+        Lab.awaitUntil("no site misses it", () -> !lab.run("sites").out().contains("sealed file"));
+        lab.run("prepare --delivered turns --job settlement --stripes 1").expect(0);
+        assertThat(lab.run("deliveries turns").expect(0).out()).doesNotContain("lacks");
+
+        // The payments that a close has listed stay sent, whatever becomes of their file.
+        lab.runAs(home(A), "deliver turns --close").expect(0);
+        lab.runAs(home(A), "deliver turns %s --correction --replace", file("turns-2/day.csv", lines(A, 210_000, 1)))
+                .expect(0);
+        assertRefused(lab.runAs(home(A), "deliver after-turns %s", first), 2, "duplicate");
+        assertRefused(lab.run("deliveries turn --remove"), 2, "there is no night");
+        lab.run("deliveries turns --remove").expect(0);
+        Lab.awaitUntil("the files are deleted", () -> Stream.of("a", "b", "c").noneMatch(site -> Files.exists(stored(site, "turns"))));
+        assertRefused(lab.runAs(home(A), "deliver after-turns %s", first), 2, "duplicate");
+        assertRefused(lab.runAs(home(B), "deliver turns %s", file("turns-3/b.csv", lines(B, 0, 1))), 2, "was removed");
+        assertRefused(lab.run("dataset adopt turns --delivered turns"), 2, "was removed");
     }
 
     private static long bytesFromClients() {

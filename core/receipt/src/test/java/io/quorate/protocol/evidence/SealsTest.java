@@ -3,6 +3,7 @@ package io.quorate.protocol.evidence;
 import static io.quorate.protocol.evidence.Paperwork.digest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.protocol.wire.RemoveNight;
 import com.google.common.io.Resources;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.BankSeal;
@@ -150,6 +151,18 @@ class SealsTest {
                                 .setName("close/2027-01-05.BBBBGB2L")
                                 .build(),
                         swapped.build()))
+                .map(this::judge)
+                .hasOnlyElementsOfType(Validity.Invalid.class);
+    }
+
+    @Test
+    void aNightIsRemovedOnlyUnderItsOwnNameAndByAnOperator() {
+        Request.Builder request = Request.newBuilder().setRemoveNight(RemoveNight.newBuilder().setNight("n"));
+        Proposal withoutTheRole = Requests.effectOf(papers.sign("client", request.build())).orElseThrow();
+        Proposal removal = Requests.effectOf(papers.sign("client", request.setAsOperator(true).build())).orElseThrow();
+        assertThat(removal.getName()).isEqualTo("night-removal/n");
+        assertThat(judge(removal)).isInstanceOf(Validity.Valid.class);
+        assertThat(List.of(withoutTheRole, removal.toBuilder().setName("night-removal/m").build()))
                 .map(this::judge)
                 .hasOnlyElementsOfType(Validity.Invalid.class);
     }

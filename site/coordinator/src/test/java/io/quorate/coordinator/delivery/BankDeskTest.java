@@ -7,6 +7,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.quorate.transport.wire.NightsWanted;
+import io.quorate.protocol.core.Timing;
 import java.util.Set;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.google.common.io.MoreFiles;
@@ -303,6 +305,43 @@ class BankDeskTest {
                 () -> deliver("of-a", seal("of-a", file(A, "later", "slip.csv", "unsettled"))),
                 INVALID_ARGUMENT,
                 "next/");
+    }
+
+    @Test
+    void aRemovedNightGoesOnceNoDatasetNeedsItWhichFreesTheQuotaAndOnlyWhatWasNeverClosed() throws IOException {
+        BankSeal settled = deliver("of-a", seal("of-a", file(A, "night", "day.csv", "settled")));
+        Proposal value = Proposal.newBuilder()
+                .setClose(CloseBinding.newBuilder().setRequest(close("of-a", settled).signed()))
+                .build();
+        register.put("close/night." + A, Decision.newBuilder().setProposal(value.toByteString()).build());
+        for (int file = 0; file < 5; file++) {
+            deliver("of-a", seal("of-a", file(A, "slip", file + ".csv", "unsettled " + file)));
+        }
+        BankSeal next = seal("of-a", file(A, "next", "day.csv", "new"));
+        assertFails(() -> deliver("of-a", next), INVALID_ARGUMENT, "quota");
+
+        datasetRoots.add("quorate-deliveries/night");
+        register.put("night-removal/night", Decision.getDefaultInstance());
+        register.put("night-removal/slip", Decision.getDefaultInstance());
+        NightSweeper sweeper = new NightSweeper(store, names, Timing.DEFAULT);
+        sweeper.sweep(0);
+        assertThat(store.seals().nights()).containsExactly("night");
+        assertFails(() -> deliver("of-a", settled), INVALID_ARGUMENT, "was removed");
+        assertFails(() -> desk("of-a").signClose(close("of-a").signed()), INVALID_ARGUMENT, "was removed");
+        deliver("operator", settled);
+        datasetRoots.clear();
+        sweeper.sweep(1);
+        assertThat(store.seals().nights()).isEmpty();
+        assertFails(() -> deliver("operator", settled), INVALID_ARGUMENT, "was removed");
+
+        deliver("of-a", next);
+        deliver("of-a", seal("of-a", file(A, "next", "0.csv", "unsettled 0")));
+        assertFails(
+                () -> deliver("of-a", seal("of-a", file(A, "next", "again.csv", "settled"))),
+                INVALID_ARGUMENT,
+                "duplicate");
+        assertFails(() -> desk("of-a").listNights(NightsWanted.getDefaultInstance()), PERMISSION_DENIED, "read");
+        assertFails(() -> desk("site").admitSeal(next.signed()), PERMISSION_DENIED, "clients");
     }
 
     private void start() throws IOException {
