@@ -1,5 +1,8 @@
 package io.quorate.store;
 
+import java.util.concurrent.atomic.AtomicLong;
+import io.quorate.protocol.model.Hasher;
+import java.security.MessageDigest;
 import com.google.protobuf.ByteString;
 import java.io.Closeable;
 import java.io.FileNotFoundException;
@@ -49,7 +52,7 @@ final class ChunkIndex implements Closeable {
             return;
         }
         try (Draft draft = new Draft(volume, StorePaths.index(fileDigest))) {
-            writeEntries(draft, key, fileDigest, sums);
+            writeEntries(draft, key, fileDigest, 0, sums);
             draft.name(StorePaths.index(fileDigest));
         }
     }
@@ -65,17 +68,52 @@ final class ChunkIndex implements Closeable {
             // The new one goes to machines that answer.
         }
         try (Draft draft = new Draft(volume, StorePaths.index(fileDigest))) {
-            writeEntries(draft, key, fileDigest, sums);
+            writeEntries(draft, key, fileDigest, 0, sums);
             draft.nameWithoutSync(StorePaths.index(fileDigest));
         }
     }
 
-    private static void writeEntries(Draft draft, StoreKey key, ByteString fileDigest, ChunkSums sums)
+    /**
+     * Makes the index from {@link Volume#storedChunkDigests}, if they add up to the file's digest. It has no tags, and is not
+     * synced, since it is cheap to make again. It does nothing if they are damaged, or the store takes no write.
+     *
+     * @param wantedChunk if another reader has made an index with its entry meanwhile, that one stays
+     */
+    void writeFromStoredDigests(String path, long wantedChunk) throws IOException {
+        if (hasNow(wantedChunk)) {
+            return;
+        }
+        MessageDigest whole = Hasher.newSha256();
+        AtomicLong chunks = new AtomicLong();
+        try (Draft draft = new Draft(volume, StorePaths.index(fileDigest))) {
+            volume.storedChunkDigests(path, digests -> {
+                whole.update(digests.asReadOnlyByteBuffer());
+                ChunkSums sums = ChunkSums.ofDigests(digests);
+                writeEntries(draft, key, fileDigest, chunks.getAndAdd(sums.size()), sums);
+            });
+            if (ByteString.copyFrom(whole.digest()).equals(fileDigest) && !hasNow(wantedChunk)) {
+                draft.nameAsItIs(StorePaths.index(fileDigest));
+            }
+        } catch (IOException failure) {
+            // Without its index the whole file is hashed again, which a busy store must be spared.
+            if (OutOfReachException.explains(failure)) {
+                throw failure;
+            }
+        }
+        close();
+    }
+
+    private boolean hasNow(long chunk) throws IOException {
+        close();
+        return read(chunk, new byte[ChunkSums.BYTES]);
+    }
+
+    private static void writeEntries(Draft draft, StoreKey key, ByteString fileDigest, long firstChunk, ChunkSums sums)
             throws IOException {
         byte[] entry = new byte[ENTRY_BYTES];
         for (int chunk = 0; chunk < sums.size(); chunk++) {
             sums.copySum(chunk, entry);
-            ByteBuffer.wrap(entry).putLong(ChunkSums.BYTES, guard(key, fileDigest, chunk, entry, 0));
+            ByteBuffer.wrap(entry).putLong(ChunkSums.BYTES, guard(key, fileDigest, firstChunk + chunk, entry, 0));
             draft.write(entry, 0, entry.length);
         }
     }

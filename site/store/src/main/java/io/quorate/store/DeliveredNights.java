@@ -1,5 +1,7 @@
 package io.quorate.store;
 
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.wire.ManifestFile;
 import com.google.common.base.Splitter;
 import com.google.common.reflect.Reflection;
 import io.quorate.protocol.model.BankSeal;
@@ -62,6 +64,29 @@ final class DeliveredNights implements Volume {
     public Source openToHash(String path) throws IOException {
         BankSeal seal = sealAt(path);
         return new SealedSource(stored, seal, stampOf(seal), /* isProven= */ true);
+    }
+
+    /** It reads only the parts' tables, which are a two-thousandth of the file. */
+    @Override
+    public void storedChunkDigests(String path, DigestAction action) throws IOException {
+        BankSeal seal = sealAt(path);
+        for (int index = 0; index < seal.parts(); index++) {
+            try (FramedPart part = FramedPart.open(stored, seal, index)) {
+                action.accept(part.chunkDigests());
+            }
+        }
+    }
+
+    /** The digest that a receiver has found for a file of this listing, if the file is sealed and the store still has all of it. */
+    static Optional<ManifestFile> asReceived(String root, StoredFile listed) {
+        List<String> words = Splitter.on(' ').splitToList(Stamp.parse(listed.stamp()).version());
+        return Nights.isRoot(root) && words.size() == 2 && words.get(0).equals(Long.toString(listed.lengthBytes()))
+                ? Optional.of(ManifestFile.newBuilder()
+                        .setPath(listed.path())
+                        .setLengthBytes(listed.lengthBytes())
+                        .setDigest(ByteString.fromHex(words.get(1)))
+                        .build())
+                : Optional.empty();
     }
 
     @Override
@@ -170,7 +195,7 @@ final class DeliveredNights implements Volume {
 
     /** Whatever is hashed is checked against the seal, so one seal always means the same bytes. */
     private static Stamp stampOf(BankSeal seal) {
-        return new Stamp(Digests.hex(seal.digest()), "sealed");
+        return new Stamp(Digests.hex(seal.digest()), seal.content().getLengthBytes() + " " + Digests.hex(seal.content().getDigest()));
     }
 
     private static StoredFile describe(String name, BankSeal seal, Presence presence, long modifiedEpochMillis) {

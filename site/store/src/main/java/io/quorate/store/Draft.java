@@ -85,6 +85,12 @@ final class Draft implements AutoCloseable {
         if (!volume.canSyncClosedFiles()) {
             sink.sync();
         }
+        nameAsItIs(path);
+    }
+
+    /** The same for a file that nobody will ever sync. */
+    void nameAsItIs(String path) throws IOException {
+        flush();
         closeSink();
         volume.moveWithoutSync(path(), path);
         named = true;

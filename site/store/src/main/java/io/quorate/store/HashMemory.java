@@ -1,5 +1,6 @@
 package io.quorate.store;
 
+import io.quorate.protocol.model.Nights;
 import io.quorate.protocol.wire.HashedFile;
 import io.quorate.protocol.wire.HashedFiles;
 import io.quorate.protocol.wire.Manifest;
@@ -19,7 +20,7 @@ import java.util.stream.Collectors;
  * length and stamp. Results depend on that stamp: were a corrected file bound under its old digest, the correction
  * would count as damage, and be repaired from any site that still had the old bytes.
  *
- * <p>Each root has a {@link Memo} of HashedFiles.
+ * <p>Each root has a {@link Memo} of HashedFiles. A sealed file was hashed as it came, and needs no entry.
  */
 public final class HashMemory {
     // A second write within one tick of the file system's clock keeps the stamp. The coarsest tick is 2 s.
@@ -73,7 +74,11 @@ public final class HashMemory {
     public Map<String, ManifestFile> lastSeen(String root, List<StoredFile> listing) throws IOException {
         Map<String, HashedFile> remembered = rememberedUnder(root);
         Map<String, ManifestFile> unchanged = new HashMap<>();
+        Map<String, Long> suspects = Nights.isRoot(root) ? suspectChunks(root) : Map.of();
         for (StoredFile file : listing) {
+            DeliveredNights.asReceived(root, file)
+                    .filter(sealed -> !suspects.containsKey(file.path()))
+                    .ifPresent(sealed -> unchanged.put(file.path(), sealed));
             HashedFile then = remembered.get(file.path());
             if (then != null
                     && then.getStamp().equals(file.stamp())
@@ -158,7 +163,12 @@ public final class HashMemory {
 
     /** For a file that was found damaged. A disk can rot under an unchanged stamp, so the next survey must read it. */
     public void forget(String root, String path) throws IOException {
-        change(root, files -> without(files, path));
+        if (Nights.isRoot(root)) {
+            // Its seal would vouch for it again.
+            suspect(root, path, suspectChunks(root).getOrDefault(path, 0L));
+        } else {
+            change(root, files -> without(files, path));
+        }
     }
 
     /** Forgets the file, and notes where reading it failed. That is only a hint, since the reader may have had a wrong digest. */

@@ -2,6 +2,7 @@ package io.quorate.store;
 
 import static io.quorate.protocol.model.Manifests.CHUNK_BYTES;
 
+import io.quorate.protocol.model.Nights;
 import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
@@ -36,6 +37,7 @@ public final class InputFile implements Closeable {
     private long heldChunk = Long.MIN_VALUE;
     private final Optional<ChunkIndex> index;
     private Optional<ChunkSums> rebuilt = Optional.empty();
+    private boolean hasTriedStoredDigests;
     private final Optional<Volume.Source> source;
     private final Optional<ReadAhead> readAhead;
 
@@ -116,7 +118,7 @@ public final class InputFile implements Closeable {
         }
         ByteString.Output digests = ByteString.newOutput(count * Digests.BYTES);
         for (long chunk = firstChunk; chunk < firstChunk + count; chunk++) {
-            if (!index.get().read(chunk, sum)) {
+            if (!readIndex(chunk)) {
                 return Optional.empty();
             }
             digests.write(sum, 0, Digests.BYTES);
@@ -194,12 +196,32 @@ public final class InputFile implements Closeable {
     }
 
     private void loadSum(long chunk) throws IOException {
-        if (rebuilt.isEmpty() && index.orElseThrow().read(chunk, sum)) {
+        if (rebuilt.isEmpty() && readIndex(chunk)) {
             return;
         }
         recoverSums()
                 .orElseThrow(() -> new DamagedInputException(path, chunk, "is damaged, and so is its index"))
                 .copySum(Math.toIntExact(chunk), sum);
+    }
+
+    /** A sealed file has its chunks' digests with it, so its index is made without a read of its bytes. */
+    private boolean readIndex(long chunk) throws IOException {
+        ChunkIndex present = index.orElseThrow();
+        if (present.read(chunk, sum)) {
+            return true;
+        }
+        if (hasTriedStoredDigests || !Nights.isRoot(path)) {
+            return false;
+        }
+        hasTriedStoredDigests = true;
+        Lock lock = REBUILDING.get(file.getDigest());
+        lock.lock();
+        try {
+            present.writeFromStoredDigests(path, chunk);
+            return present.read(chunk, sum);
+        } finally {
+            lock.unlock();
+        }
     }
 
     /** Takes what is sound in the index, and hashes the other chunks. Failing that, believes the file alone. */

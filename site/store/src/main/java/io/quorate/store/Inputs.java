@@ -3,6 +3,7 @@ package io.quorate.store;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.quorate.protocol.model.Manifests.CHUNK_BYTES;
 
+import io.quorate.protocol.model.Nights;
 import com.google.common.collect.FluentIterable;
 import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -313,7 +314,8 @@ public final class Inputs {
      */
     public Map<String, ManifestFile> recallAndSync(String root, List<StoredFile> listing) throws IOException {
         Map<String, ManifestFile> known = new HashMap<>(new HashMemory(volume, key).recall(root, listing));
-        if (!volume.canSyncClosedFiles()) {
+        // A sealed file was synced as it came, and its first reader makes its index.
+        if (!volume.canSyncClosedFiles() || Nights.isRoot(root)) {
             return known;
         }
         List<String> indexes = new ArrayList<>();

@@ -160,6 +160,16 @@ interface Volume extends Closeable {
         return false;
     }
 
+    /**
+     * Passes on, stretch by stretch, the joined SHA-256s that were stored with the file's chunks. They are only a claim, and there
+     * are none but for a sealed file.
+     */
+    default void storedChunkDigests(String path, DigestAction action) throws IOException {}
+
+    interface DigestAction {
+        void accept(ByteString joinedDigests) throws IOException;
+    }
+
     /** Not thread-safe. */
     interface Source extends Closeable {
         /** Returns the number of bytes read, which is less than asked only at the end of the file. */

@@ -104,6 +104,34 @@ class SealedFileTest {
     }
 
     @Test
+    void aFileIsKnownAsItCameAndItsIndexIsMadeWithoutItsFrames() throws IOException {
+        deliver(store, SEAL, CONTENT);
+        Fixtures.flipBit(folder.resolve(SealPaths.part(SEAL, 0)), 1_000);
+        assertThat(store.inputs().recallAndSync(ROOT, store.inputs().listDelivered(ROOT)))
+                .isEqualTo(Map.of(PATH, lineOf(SEAL)));
+        try (InputFile file = store.inputs().open(ROOT, lineOf(SEAL))) {
+            assertThat(file.isIntact(file.chunks() - 1)).isTrue();
+            assertThat(file.isIntact(0)).isFalse();
+        }
+
+        store.hashMemory().forget(ROOT, PATH);
+        assertThat(store.inputs().recallAndSync(ROOT, store.inputs().listDelivered(ROOT))).isEmpty();
+    }
+
+    @Test
+    void aSealInTheStoreThatClaimsTheDigestOfOtherBytesGivesNoIndex() throws IOException {
+        byte[] other = randomBytes(CONTENT.length, 4);
+        BankSeal honest = sealOf(other, 1);
+        deliver(store, honest, other);
+        BankSeal forged = sealOf(honest.content().toBuilder().setDigest(SEAL.content().getDigest()));
+        Files.move(folder.resolve(SealPaths.folderOf(honest)), folder.resolve(SealPaths.folderOf(forged)));
+        store.seals().hold(forged);
+        try (InputFile file = store.inputs().open(ROOT, lineOf(SEAL))) {
+            assertThat(file.isIntact(0)).isFalse();
+        }
+    }
+
+    @Test
     void aReplacementIsListedAloneAndTheFormerFileStillOpens() throws IOException {
         deliver(store, SEAL, CONTENT);
         for (int serial : List.of(10, 9)) {
@@ -194,6 +222,7 @@ class SealedFileTest {
         assertThat(store.inputs().list(ROOT))
                 .extracting(StoredFile::lengthBytes)
                 .containsExactly(0L);
+        assertThat(store.hashMemory().recall(ROOT, store.inputs().list(ROOT))).isEmpty();
         assertThatThrownBy(() -> store.inputs().listDelivered(ROOT)).hasMessageContaining("lost some of");
     }
 

@@ -28,6 +28,11 @@ public final class Nights {
         return ROOTS + night;
     }
 
+    /** Whether this folder of a store is one of {@link #rootOf}'s, or lies in one. */
+    public static boolean isRoot(String root) {
+        return root.startsWith(ROOTS);
+    }
+
     /** The register's name. */
     public static String closeOf(String night, String bank) {
         return Names.CLOSE + night + "." + bank;

@@ -1,7 +1,7 @@
 package io.quorate.coordinator.delivery;
 
 import io.quorate.transport.wire.BankServiceGrpc;
-import java.nio.channels.Channels;
+import io.quorate.transport.Channels;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;

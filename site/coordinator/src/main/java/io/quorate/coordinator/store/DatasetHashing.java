@@ -2,6 +2,7 @@ package io.quorate.coordinator.store;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.quorate.protocol.model.Nights;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.quorate.protocol.evidence.RequestRules;
@@ -155,9 +156,9 @@ final class DatasetHashing {
                 : CompletableFuture.completedFuture(files);
     }
 
-    /** The site syncs an upload as it writes it, and a local file as it hashes it. */
+    /** The site syncs an upload or a sealed file as it writes it, and a local file as it hashes it. */
     private boolean mayBeUnsynced(String root) {
-        return worker.store().hasDataNodes() && !RequestRules.isUploadRoot(root);
+        return worker.store().hasDataNodes() && !RequestRules.isUploadRoot(root) && !Nights.isRoot(root);
     }
 
     /**
