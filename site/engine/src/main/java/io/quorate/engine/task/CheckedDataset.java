@@ -84,7 +84,7 @@ final class CheckedDataset implements Closeable {
                     length,
                     Optional.of(chunksRead).filter(any -> file == hashedFile));
         }
-        progress.returnToJob();
+        progress.returnToJob(length);
     }
 
     byte[] readChunk(int file, long positionBytes) throws IOException {
@@ -118,7 +118,7 @@ final class CheckedDataset implements Closeable {
             lastFile = file;
             if (isUnhashed(file)) {
                 unhashed = file == hashedFile
-                        ? store.inputs().openUnhashed(root, manifest.getFiles(file), store.readAheads())
+                        ? store.inputs().openUnhashed(root, manifest.getFiles(file), store.readAheads(), readAhead)
                         : store.inputs().openToSample(root, manifest.getFiles(file));
             } else {
                 open = store.inputs().open(root, manifest.getFiles(file), readAhead);
