@@ -1,6 +1,5 @@
 package io.quorate.client;
 
-import io.quorate.transport.SealCount;
 import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
 import io.quorate.protocol.model.BankSeal;
@@ -12,6 +11,7 @@ import io.quorate.protocol.wire.CloseStatement;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.transport.FederationFile;
+import io.quorate.transport.SealCount;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -1,6 +1,5 @@
 package io.quorate.client;
 
-import java.util.SortedMap;
 import com.google.common.net.HostAndPort;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.Deadline;
@@ -34,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 
@@ -142,7 +142,7 @@ public final class DeliveryClient implements AutoCloseable {
                         .map(close -> Map.of(close.bank(), close))
                         .orElse(Map.of());
         return SealCensus.take(sites, federation, night, List.of(), deadline)
-                .report(own.map(Set::of).orElseGet(nights::listedBanks), closes);
+                .report(own.map(Set::of).orElseGet(federation::banks), closes);
     }
 
     /**

@@ -1,6 +1,5 @@
 package io.quorate.client;
 
-import io.quorate.transport.SealCount;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.protobuf.ByteString;
@@ -8,8 +7,8 @@ import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.quorate.protocol.model.BankSeal;
-import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
+import io.quorate.transport.SealCount;
 import io.quorate.transport.Units;
 import io.quorate.transport.wire.Frames;
 import io.quorate.transport.wire.FramesWanted;
@@ -48,7 +47,12 @@ final class HoleFilling implements AutoCloseable {
     private final AtomicLong sentBytes = new AtomicLong();
 
     /** @param mostBytes for each site */
-    HoleFilling(Sites sites, Function<SiteConnection, ReceiverLanes> newLanes, SealCensus census, List<ManifestFile> wanted, long mostBytes) {
+    HoleFilling(
+            Sites sites,
+            Function<SiteConnection, ReceiverLanes> newLanes,
+            SealCensus census,
+            List<ManifestFile> wanted,
+            long mostBytes) {
         this.mostBytes = mostBytes;
         this.sites = sites;
         this.newLanes = newLanes;
@@ -92,7 +96,7 @@ final class HoleFilling implements AutoCloseable {
     /** Only the files that the site does not list as whole. */
     void fillKnown(SiteConnection site, Runnable onProgress) {
         Set<ByteString> whole = census.wholeAt(site);
-        Set<BankSeal> done = filled.computeIfAbsent(site.name(), first -> ConcurrentHashMap.newKeySet());
+        Set<BankSeal> done = filledAt(site);
         List<SealCount.Holders> holes = files.stream()
                 .filter(file -> !done.contains(file.seal())
                         && seals.get(SealedNights.lineOf(file.seal())).stream()
@@ -121,7 +125,7 @@ final class HoleFilling implements AutoCloseable {
             for (SealCount.Holders hole : holes) {
                 trips.add(fileThreads.submit(Context.current().wrap(() -> {
                     carry(hole, site, partThreads, allowedBytes, onProgress);
-                    filled.get(site.name()).add(hole.seal());
+                    filledAt(site).add(hole.seal());
                 })));
             }
             // One file that no site has must not keep the others from the site.
@@ -165,6 +169,10 @@ final class HoleFilling implements AutoCloseable {
             }
         }
         throw first.orElseThrow();
+    }
+
+    private Set<BankSeal> filledAt(SiteConnection site) {
+        return filled.computeIfAbsent(site.name(), first -> ConcurrentHashMap.newKeySet());
     }
 
     private ReceiverLanes lanesTo(SiteConnection site) {

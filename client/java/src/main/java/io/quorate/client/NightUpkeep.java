@@ -1,22 +1,22 @@
 package io.quorate.client;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiConsumer;
-import io.quorate.protocol.model.Close;
 import io.grpc.Deadline;
-import java.util.concurrent.Future;
-import java.util.List;
-import io.quorate.protocol.wire.ManifestFile;
-import java.util.Map;
+import io.quorate.protocol.model.Close;
 import io.quorate.protocol.model.Names;
-import java.util.Optional;
+import io.quorate.protocol.model.Signer;
+import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.RemoveNight;
 import io.quorate.protocol.wire.Request;
 import io.quorate.transport.SealCount;
 import io.quorate.transport.SealLists;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import io.quorate.protocol.model.Signer;
 import java.util.SortedMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 
 /** Lists, refills and removes the nights that banks have delivered, whether or not a dataset has their files. */
 final class NightUpkeep {
@@ -36,7 +36,8 @@ final class NightUpkeep {
                 "the list of nights",
                 (site, onPage) -> SealLists.nights(wanted -> site.banks().listNights(wanted), onPage),
                 deadline);
-        Set<String> removals = nights.register().list(Names.NIGHT_REMOVAL, soon()).keySet();
+        Set<String> removals =
+                nights.register().list(Names.NIGHT_REMOVAL, soon()).keySet();
         return SealCount.nightsIn(sites.federation(), replies.answers()).stream()
                 .filter(night -> !removals.contains(Names.NIGHT_REMOVAL + night))
                 .toList();
@@ -53,8 +54,8 @@ final class NightUpkeep {
     Refilled refill(String night, String site, Deadline deadline) {
         SortedMap<String, Close> closes = nights.closesOf(night, deadline);
         try (HoleFilling holes = fillingOf(nights.census(night, deadline), closes, Long.MAX_VALUE)) {
-            Optional<String> lack =
-                    Optional.ofNullable(fill(List.of(site), holes::fillDamaged, deadline).get(site));
+            Optional<String> lack = Optional.ofNullable(
+                    fill(List.of(site), holes::fillDamaged, deadline).get(site));
             return new Refilled(holes.sentBytes() > 0, lack);
         }
     }
@@ -66,12 +67,13 @@ final class NightUpkeep {
                     .map(Dataset::name)
                     .toList();
             if (!datasets.isEmpty()) {
-                throw QuorateException.refused("night " + night + " has the files of dataset " + String.join(", ", datasets)
-                        + "; remove that first, with `quorate dataset rm`");
+                throw QuorateException.refused("night " + night + " has the files of dataset "
+                        + String.join(", ", datasets) + "; remove that first, with `quorate dataset rm`");
             }
             // A slip of the finger must not use up the name of a night that is still to come.
             if (!nights().contains(night)) {
-                throw QuorateException.refused("there is no night " + night + "; `quorate deliveries` lists those that exist");
+                throw QuorateException.refused(
+                        "there is no night " + night + "; `quorate deliveries` lists those that exist");
             }
         }
         Request request = Request.newBuilder()
@@ -98,7 +100,10 @@ final class NightUpkeep {
         })) {
             for (long before = -1; steps.get() > before && !deadline.isExpired(); ) {
                 before = steps.get();
-                if (call.await(Replies::allHeard, Patience.after(sites.patience().decision()).minimum(deadline)).allHeard()) {
+                if (call.await(
+                                Replies::allHeard,
+                                Patience.after(sites.patience().decision()).minimum(deadline))
+                        .allHeard()) {
                     break;
                 }
             }

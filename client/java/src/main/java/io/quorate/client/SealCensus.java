@@ -1,7 +1,5 @@
 package io.quorate.client;
 
-import io.quorate.transport.SealCount;
-import io.quorate.transport.SealLists;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Sets;
@@ -10,16 +8,14 @@ import io.grpc.Deadline;
 import io.grpc.Status;
 import io.quorate.protocol.model.BankSeal;
 import io.quorate.protocol.model.Close;
-import io.quorate.protocol.wire.Signed;
 import io.quorate.transport.FederationFile;
+import io.quorate.transport.SealCount;
 import io.quorate.transport.SealCount.Holders;
 import io.quorate.transport.SealCount.Listed;
-import io.quorate.transport.wire.SealsHeld;
+import io.quorate.transport.SealLists;
 import io.quorate.transport.wire.SealsWanted;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,7 +24,6 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 
 /**

@@ -1,7 +1,5 @@
 package io.quorate.client;
 
-import java.util.concurrent.Future;
-import io.quorate.transport.SealCount;
 import com.google.common.collect.Sets;
 import io.grpc.Deadline;
 import io.quorate.protocol.model.BankSeal;
@@ -15,18 +13,19 @@ import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.SealedNight;
 import io.quorate.transport.FederationFile;
+import io.quorate.transport.SealCount;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 
 /**
@@ -54,13 +53,6 @@ record SealedNights(
         return register.lookupOnce(Names.NIGHT_REMOVAL + night, soon(deadline)).isPresent();
     }
 
-    /** Those that the federation's file lists. It may be older than a bank, so callers add those that have delivered. */
-    NavigableSet<String> listedBanks() {
-        NavigableSet<String> banks = new TreeSet<>();
-        federation.clients().forEach(client -> federation.bankOf(client.name()).ifPresent(banks::add));
-        return banks;
-    }
-
     Holding adopt(String name, String night, Collection<String> withoutBanks, Deadline deadline) {
         Future<Boolean> isRemoved = sites.meanwhile(() -> isRemoved(night, deadline));
         Optional<BindDataset> bound = datasets.earlierBinding(name, deadline);
@@ -79,7 +71,8 @@ record SealedNights(
         SortedMap<String, Close> closes = closesOf(night, deadline);
         // After the closes, so that it has all their files.
         SealCensus census = census(night, deadline);
-        SortedSet<String> banks = listedBanks();
+        // The federation's file may be older than a bank.
+        SortedSet<String> banks = federation.banks();
         banks.addAll(closes.keySet());
         banks.addAll(census.banks());
         Set<String> unknown = Sets.difference(new TreeSet<>(withoutBanks), banks);
@@ -149,7 +142,8 @@ record SealedNights(
             Deadline deadline) {
         LocalDataset local = new LocalDataset(Path.of(""), manifest, Digests.sha256(manifest.toByteString()));
         SealedNight night = request.getNight();
-        try (HoleFilling holes = new HoleFilling(sites, lanes, census, manifest.getFilesList(), HoleFilling.MAX_BYTES)) {
+        try (HoleFilling holes =
+                new HoleFilling(sites, lanes, census, manifest.getFilesList(), HoleFilling.MAX_BYTES)) {
             Holding holding = datasets.bindSealed(request, local, bound, holes, deadline);
             // A rival may have bound the same files, and said something else of the banks.
             requireSameNight(datasets.bindingOf(request.getName(), deadline), night, request.getBase());

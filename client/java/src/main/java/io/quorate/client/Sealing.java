@@ -1,6 +1,5 @@
 package io.quorate.client;
 
-import io.quorate.transport.SealCount;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.protobuf.ByteString;
 import io.quorate.client.sealing.BankFile;
@@ -11,6 +10,7 @@ import io.quorate.protocol.model.Close;
 import io.quorate.protocol.model.FileNames;
 import io.quorate.protocol.model.Signer;
 import io.quorate.protocol.wire.FileSeal;
+import io.quorate.transport.SealCount;
 import io.quorate.transport.Units;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,5 +1,6 @@
 package io.quorate.coordinator;
 
+import io.quorate.coordinator.delivery.NightSurveys;
 import io.quorate.coordinator.delivery.NightCounts;
 import io.quorate.coordinator.delivery.NightNames;
 import io.quorate.coordinator.delivery.NightSweeper;
@@ -148,7 +149,7 @@ final class Coordinator implements CoreShell {
                     return key;
                 }));
         WatchedRoots watched = new WatchedRoots(StateFolder.deliveriesIn(site.state()), InstantSource.system());
-        deliveries = new DeliveryWatch(watched, files, chronicle, InstantSource.system(), handlers);
+        deliveries = new DeliveryWatch(watched, files, new NightSurveys(sealCounts, context.level()), chronicle, InstantSource.system(), handlers);
         ServerBuilder<?> services = Servers.builder(
                         site.identity(), members, site.listen(), heap.callBytes(), accesses::record)
                 .executor(handlers)

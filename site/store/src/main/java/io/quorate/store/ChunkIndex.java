@@ -1,15 +1,15 @@
 package io.quorate.store;
 
-import java.util.concurrent.atomic.AtomicLong;
-import io.quorate.protocol.model.Hasher;
-import java.security.MessageDigest;
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.Hasher;
 import java.io.Closeable;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Reads and writes {@code indexes/<file digest>}, which holds one entry for each chunk:

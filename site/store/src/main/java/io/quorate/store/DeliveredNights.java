@@ -1,12 +1,12 @@
 package io.quorate.store;
 
-import com.google.protobuf.ByteString;
-import io.quorate.protocol.wire.ManifestFile;
 import com.google.common.base.Splitter;
 import com.google.common.reflect.Reflection;
+import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.BankSeal;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Nights;
+import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.store.SealedParts.Presence;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -79,7 +79,8 @@ final class DeliveredNights implements Volume {
 
     /** The digest that a receiver has found for a file of this listing, if the file is sealed and the store still has all of it. */
     static Optional<ManifestFile> asReceived(String root, StoredFile listed) {
-        List<String> words = Splitter.on(' ').splitToList(Stamp.parse(listed.stamp()).version());
+        List<String> words =
+                Splitter.on(' ').splitToList(Stamp.parse(listed.stamp()).version());
         return Nights.isRoot(root) && words.size() == 2 && words.get(0).equals(Long.toString(listed.lengthBytes()))
                 ? Optional.of(ManifestFile.newBuilder()
                         .setPath(listed.path())
@@ -195,7 +196,10 @@ final class DeliveredNights implements Volume {
 
     /** Whatever is hashed is checked against the seal, so one seal always means the same bytes. */
     private static Stamp stampOf(BankSeal seal) {
-        return new Stamp(Digests.hex(seal.digest()), seal.content().getLengthBytes() + " " + Digests.hex(seal.content().getDigest()));
+        return new Stamp(
+                Digests.hex(seal.digest()),
+                seal.content().getLengthBytes() + " "
+                        + Digests.hex(seal.content().getDigest()));
     }
 
     private static StoredFile describe(String name, BankSeal seal, Presence presence, long modifiedEpochMillis) {

@@ -2,11 +2,11 @@ package io.quorate.store;
 
 import static io.quorate.protocol.model.Manifests.CHUNK_BYTES;
 
-import io.quorate.protocol.model.Nights;
 import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.model.Nights;
 import io.quorate.protocol.wire.ManifestFile;
 import java.io.Closeable;
 import java.io.FileNotFoundException;

@@ -3,7 +3,6 @@ package io.quorate.store;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.quorate.protocol.model.Manifests.CHUNK_BYTES;
 
-import io.quorate.protocol.model.Nights;
 import com.google.common.collect.FluentIterable;
 import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -11,6 +10,7 @@ import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.model.Nights;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
 import java.io.FileNotFoundException;

@@ -115,7 +115,8 @@ class SealedFileTest {
         }
 
         store.hashMemory().forget(ROOT, PATH);
-        assertThat(store.inputs().recallAndSync(ROOT, store.inputs().listDelivered(ROOT))).isEmpty();
+        assertThat(store.inputs().recallAndSync(ROOT, store.inputs().listDelivered(ROOT)))
+                .isEmpty();
     }
 
     @Test
@@ -123,7 +124,8 @@ class SealedFileTest {
         byte[] other = randomBytes(CONTENT.length, 4);
         BankSeal honest = sealOf(other, 1);
         deliver(store, honest, other);
-        BankSeal forged = sealOf(honest.content().toBuilder().setDigest(SEAL.content().getDigest()));
+        BankSeal forged =
+                sealOf(honest.content().toBuilder().setDigest(SEAL.content().getDigest()));
         Files.move(folder.resolve(SealPaths.folderOf(honest)), folder.resolve(SealPaths.folderOf(forged)));
         store.seals().hold(forged);
         try (InputFile file = store.inputs().open(ROOT, lineOf(SEAL))) {

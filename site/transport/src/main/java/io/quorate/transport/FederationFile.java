@@ -33,8 +33,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -269,6 +271,13 @@ public final class FederationFile {
     /** The bank as which this client may deliver. */
     public Optional<String> bankOf(String client) {
         return federation.roleOf(client) == ClientRole.BANK ? BankFolders.bankOf(foldersOf(client)) : Optional.empty();
+    }
+
+    /** The codes of the banks that have a client. */
+    public NavigableSet<String> banks() {
+        NavigableSet<String> banks = new TreeSet<>();
+        clients().forEach(client -> bankOf(client.name()).ifPresent(banks::add));
+        return banks;
     }
 
     /** Whether any client is a bank's, or is revoked and may have been. */

@@ -1,7 +1,5 @@
 package io.quorate.transport;
 
-import io.quorate.transport.wire.BankServiceGrpc;
-import java.util.Set;
 import io.grpc.Context;
 import io.grpc.Contexts;
 import io.grpc.Metadata;
@@ -12,8 +10,10 @@ import io.grpc.ServerInterceptor;
 import io.grpc.Status;
 import io.quorate.protocol.model.ClientRole;
 import io.quorate.protocol.model.Levels;
+import io.quorate.transport.wire.BankServiceGrpc;
 import io.quorate.transport.wire.PeerServiceGrpc;
 import java.util.Optional;
+import java.util.Set;
 
 /** Names each call's {@link Caller}. Sites may use the peers' service and list seals, and clients what their roles allow. */
 final class Gatekeeper implements ServerInterceptor {
@@ -35,7 +35,8 @@ final class Gatekeeper implements ServerInterceptor {
                 PeerServiceGrpc.SERVICE_NAME.equals(call.getMethodDescriptor().getServiceName());
         Caller.Kind admitted = forSites ? Caller.Kind.SITE : Caller.Kind.CLIENT;
         boolean forBoth = FOR_BOTH.contains(call.getMethodDescriptor().getFullMethodName());
-        Optional<Caller> caller = members.identify(call.getAttributes()).filter(known -> forBoth || known.kind() == admitted);
+        Optional<Caller> caller =
+                members.identify(call.getAttributes()).filter(known -> forBoth || known.kind() == admitted);
         // Read once, so that a role and its folders are of the same file.
         FederationFile file = members.file();
         Status verdict = caller.isEmpty()

@@ -1,28 +1,28 @@
 package io.quorate.transport;
 
-import io.quorate.protocol.model.BankSeal;
-import java.util.function.BinaryOperator;
-import com.google.protobuf.ByteString;
-import io.quorate.protocol.model.Close;
-import java.util.Collection;
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import io.quorate.protocol.model.Federation;
-import java.util.function.Function;
-import java.util.HashMap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.model.BankSeal;
+import io.quorate.protocol.model.Close;
+import io.quorate.protocol.model.Federation;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import com.google.common.collect.Multiset;
 import java.util.Optional;
 import java.util.Set;
-import com.google.common.collect.Sets;
 import java.util.SortedMap;
 import java.util.SortedSet;
-import java.util.stream.Stream;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Which sites say that they hold which seals of one night. Sites and clients count alike, so a client carries what a site misses. */
 public final class SealCount {
@@ -95,7 +95,8 @@ public final class SealCount {
                 byPath.merge(
                         file.seal().path(),
                         file,
-                        BinaryOperator.maxBy(Comparator.comparingInt(rival -> rival.listing().size())));
+                        BinaryOperator.maxBy(
+                                Comparator.comparingInt(rival -> rival.listing().size())));
             }
         }
         return List.copyOf(byPath.values());
@@ -106,6 +107,8 @@ public final class SealCount {
         return Stream.iterate(
                 file.seal().content().getReplaces(),
                 digest -> !digest.isEmpty(),
-                digest -> find(digest).map(former -> former.seal().content().getReplaces()).orElse(ByteString.EMPTY));
+                digest -> find(digest)
+                        .map(former -> former.seal().content().getReplaces())
+                        .orElse(ByteString.EMPTY));
     }
 }

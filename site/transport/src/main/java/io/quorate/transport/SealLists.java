@@ -1,21 +1,21 @@
 package io.quorate.transport;
 
-import java.util.ArrayList;
-import io.quorate.protocol.model.BankSeal;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
-import java.util.List;
-import java.util.Map;
-import io.quorate.protocol.model.Nights;
-import io.quorate.transport.wire.NightsHeld;
-import io.quorate.transport.wire.NightsWanted;
-import java.util.Optional;
-import io.quorate.transport.wire.SealsHeld;
-import io.quorate.transport.wire.SealsWanted;
-import io.quorate.protocol.model.SignatureVerifier;
-import io.quorate.protocol.wire.Signed;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.quorate.protocol.model.BankSeal;
+import io.quorate.protocol.model.Nights;
+import io.quorate.protocol.model.SignatureVerifier;
+import io.quorate.protocol.wire.Signed;
+import io.quorate.transport.wire.NightsHeld;
+import io.quorate.transport.wire.NightsWanted;
+import io.quorate.transport.wire.SealsHeld;
+import io.quorate.transport.wire.SealsWanted;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Reads a site's lists of nights and seals page by page, for a client or a peer. Throws as gRPC does. Thread-safe. */
@@ -42,7 +42,8 @@ public final class SealLists {
         List<String> all = new ArrayList<>();
         String last = "";
         for (boolean hasMore = true; hasMore; ) {
-            NightsHeld page = site.apply(NightsWanted.newBuilder().setAfter(last).build());
+            NightsHeld page =
+                    site.apply(NightsWanted.newBuilder().setAfter(last).build());
             hasMore = page.getHasMore() && page.getNightsCount() > 0;
             for (String night : page.getNightsList()) {
                 if (!Nights.isValid(night) || night.compareTo(last) <= 0 || all.size() == MAX_NIGHTS) {
@@ -64,9 +65,11 @@ public final class SealLists {
             hasMore = page.getHasMore() && page.getFilesCount() > 0;
             for (SealsHeld.Held held : page.getFilesList()) {
                 BankSeal seal = Optional.ofNullable(opened.computeIfAbsent(
-                                held.getSeal(), signed -> BankSeal.open(verifier, signed).orElse(null)))
+                                held.getSeal(),
+                                signed -> BankSeal.open(verifier, signed).orElse(null)))
                         .orElseThrow(unverifiable);
-                if (!seal.content().getNight().equals(wanted.getNight()) || seal.path().compareTo(last) <= 0) {
+                if (!seal.content().getNight().equals(wanted.getNight())
+                        || seal.path().compareTo(last) <= 0) {
                     throw nonsense("lists seals of another night, or out of order");
                 }
                 last = seal.path();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.gson.JsonObject;
+import io.quorate.acceptance.harness.CronScript;
 import io.quorate.acceptance.harness.Browser;
 import io.quorate.acceptance.harness.Checkout;
 import io.quorate.acceptance.harness.JobJar;
@@ -246,22 +247,7 @@ class ConsoleIT {
     }
 
     private String settleNight(int exitCode, Object... arguments) throws IOException, InterruptedException {
-        ProcessBuilder script = new ProcessBuilder(
-                Stream.concat(Stream.of(Checkout.ROOT.resolve("examples/cron/settle-night")), Stream.of(arguments))
-                        .map(Object::toString)
-                        .toList());
-        script.environment()
-                .putAll(Map.of(
-                        "PATH",
-                        Checkout.ROOT + File.pathSeparator + System.getenv("PATH"),
-                        "QUORATE_HOME",
-                        lab.home().toString(),
-                        "QUORATE_NO_BUILD",
-                        "1"));
-        Path log = lab.file("settle-night.log");
-        Process process = Tools.start(script.redirectErrorStream(true).redirectOutput(log.toFile()));
-        assertThat(process.waitFor()).as(() -> Lab.read(log)).isEqualTo(exitCode);
-        return Lab.read(log);
+        return CronScript.run(lab, exitCode, arguments);
     }
 
     private String log() {

@@ -3,6 +3,8 @@ package io.quorate.acceptance;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.acceptance.harness.CronScript;
+import io.quorate.acceptance.harness.Browser;
 import java.util.Optional;
 import io.quorate.client.Refilled;
 import com.google.common.io.MoreFiles;
@@ -72,10 +74,10 @@ class SealedNightIT {
 
     @Test
     void fortyBanksDeliverThroughKillsAndALossAndTheNightIsTheGenerators() throws Exception {
-        Command killed = lab.start("--home %s deliver full %s --close", home(A), night.get(0));
-        Lab.awaitUntil("the first file is admitted", () -> Files.exists(stored("a", "full/parts/" + A)));
+        Command killed = lab.start("--home %s deliver 2027-01-04 %s --close", home(A), night.get(0));
+        Lab.awaitUntil("the first file is admitted", () -> Files.exists(stored("a", "2027-01-04/parts/" + A)));
         killed.process().destroyForcibly().waitFor();
-        lab.runAs(home(A), "deliver full %s --close", night.get(0)).expect(0);
+        lab.runAs(home(A), "deliver 2027-01-04 %s --close", night.get(0)).expect(0);
 
         lab.run("lab kill a:coordinator").expect(0);
         assertThat(deliverAll(night.subList(1, 5)))
@@ -85,7 +87,7 @@ class SealedNightIT {
         assertThat(deliverAll(night.subList(5, 9)))
                 .allMatch(file -> file.missed().keySet().equals(Set.of("b")));
         lab.run("lab heal").expect(0);
-        assertRefused(lab.run("dataset adopt full --delivered full"), 2, bankOf(night.get(39)));
+        assertRefused(lab.run("dataset adopt night-2027-01-04 --delivered 2027-01-04"), 2, bankOf(night.get(39)));
 
         Command outage = lab.start("lab kill d:coordinator");
         deliverAll(night.subList(9, 40));
@@ -93,19 +95,24 @@ class SealedNightIT {
         lab.run("lab restart d").expect(0);
         // Site c has signed for what it no longer has.
         String lost = A;
-        MoreFiles.deleteRecursively(stored("c", "full/parts/" + lost), RecursiveDeleteOption.ALLOW_INSECURE);
-        assertThat(bankIn(lab.run("deliveries full --json"), lost)
+        MoreFiles.deleteRecursively(stored("c", "2027-01-04/parts/" + lost), RecursiveDeleteOption.ALLOW_INSECURE);
+        assertThat(bankIn(lab.run("deliveries 2027-01-04 --json"), lost)
                         .getAsJsonObject("lacking")
                         .keySet())
                 .containsExactly("c");
 
-        lab.run("dataset adopt full --delivered full").expect(0);
-        assertThat(lab.run("deliveries full").expect(0).out())
+        lab.run("dataset adopt night-2027-01-04 --delivered 2027-01-04").expect(0);
+        assertThat(lab.run("deliveries 2027-01-04").expect(0).out())
                 .doesNotContain("open", "site a lacks", "site b lacks", "site c lacks");
         lab.run("lab lie c --how forge").expect(0);
-        lab.commit("full", "--input full --job settlement --prefer d,c --split-size 300K");
+        lab.commit("full", "--input night-2027-01-04 --job settlement --prefer d,c --split-size 300K");
         lab.run("lab heal").expect(0);
         assertThat(lab.result("full")).isEqualTo(Files.readString(lab.file("expected")));
+
+        CronScript.run(lab, 0, "prepare", "2027-01-04");
+        lab.runAs(home(A), "deliver 2027-01-04 %s --correction", file("late/empty.csv", "")).expect(0);
+        CronScript.run(lab, 0, "correct", lab.file("results"), "2027-01-04", 1, A + "/empty.csv");
+        assertThat(Lab.joinParts(lab.file("results/2027-01-04-c1"))).isEqualTo(Files.readString(lab.file("expected")));
     }
 
     @Test
@@ -264,6 +271,24 @@ class SealedNightIT {
         assertRefused(lab.run("dataset adopt turns --delivered turns"), 2, "was removed");
     }
 
+    @Test
+    void aConsoleShowsWhoHasClosedWhoIsLateAndWhichSiteLacksWhichFile() throws IOException {
+        try (Browser browser = new Browser();
+                DeliveryClient bank = DeliveryClient.open(home(B))) {
+            deliver(B, "shown", List.of(file("shown/day.csv", lines(B, 300_000, 1))));
+            bank.closeNight("shown", Set.of(), Client.FOREVER);
+            MoreFiles.deleteRecursively(stored("b", "shown/parts"), RecursiveDeleteOption.ALLOW_INSECURE);
+            lab.run("expect --delivered shown").expect(0);
+            JsonObject site = lab.describe().getAsJsonArray("sites").get(0).getAsJsonObject();
+            browser.open(site.get("console").getAsString() + "/#/deliveries");
+            browser.awaitText("main", "39 late, 1 in");
+            browser.awaitText("main", "Site b lacks " + B + "/day.csv");
+            assertThat(browser.complaints()).isEmpty();
+            browser.photograph("sealed-night");
+            lab.run("deliveries shown --remove").expect(0);
+        }
+    }
+
     private static long bytesFromClients() {
         return lab.describe().getAsJsonArray("clientLinks").asList().stream()
                 .map(JsonElement::getAsJsonObject)
@@ -279,9 +304,9 @@ class SealedNightIT {
             List<Future<Delivered>> pending = files.stream()
                     .map(file -> banks.submit(() -> {
                         Delivered delivered =
-                                deliver(bankOf(file), "full", List.of(file)).get(0);
+                                deliver(bankOf(file), "2027-01-04", List.of(file)).get(0);
                         try (DeliveryClient client = DeliveryClient.open(home(bankOf(file)))) {
-                            assertThat(client.closeNight("full", Set.of(), Client.FOREVER))
+                            assertThat(client.closeNight("2027-01-04", Set.of(), Client.FOREVER))
                                     .isEqualTo(1);
                         }
                         return delivered;

@@ -2,7 +2,6 @@ package io.quorate.protocol.custody;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.quorate.protocol.wire.SealedFilesState;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Recovered;
@@ -17,6 +16,7 @@ import io.quorate.protocol.wire.JobBinding;
 import io.quorate.protocol.wire.Ledger;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Scrub;
+import io.quorate.protocol.wire.SealedFilesState;
 import io.quorate.protocol.wire.StoreCommand;
 import io.quorate.protocol.wire.StoreEvent;
 import io.quorate.protocol.wire.Surveyed;

@@ -17,7 +17,14 @@ import java.util.Set;
 final class DecisionQueue {
     /** A removal comes last, so that the jobs that still need its files are known by then. */
     private static final List<String> KINDS = List.of(
-            Names.CLOSE, Names.NIGHT_REMOVAL, Names.DATASET, Names.JOB, Names.OUTCOME, Names.OUTPUT_REMOVAL, Names.EXPIRY, Names.REMOVAL);
+            Names.CLOSE,
+            Names.NIGHT_REMOVAL,
+            Names.DATASET,
+            Names.JOB,
+            Names.OUTCOME,
+            Names.OUTPUT_REMOVAL,
+            Names.EXPIRY,
+            Names.REMOVAL);
 
     private final Register register;
     private Set<String> waiting = new LinkedHashSet<>();

@@ -342,7 +342,8 @@ final class Oracle {
                 yield Names.CLOSE + close.getNight() + "." + close.getBank();
             }
             case NIGHT_REMOVAL ->
-                Names.NIGHT_REMOVAL + requestIn(value.getNightRemoval()).getRemoveNight().getNight();
+                Names.NIGHT_REMOVAL
+                        + requestIn(value.getNightRemoval()).getRemoveNight().getNight();
             case REMOVAL ->
                 Names.REMOVAL + requestIn(value.getRemoval()).getRemoveDataset().getName();
             case EXPIRED -> Expiries.nameOf(requestIn(value.getExpired()).getRemoveDataset());

@@ -3,11 +3,11 @@ package io.quorate.protocol.evidence;
 import static io.quorate.protocol.evidence.Flaw.opened;
 import static io.quorate.protocol.evidence.Flaw.require;
 
-import io.quorate.protocol.model.Names;
 import com.google.common.collect.Comparators;
 import io.quorate.protocol.model.BankSeal;
 import io.quorate.protocol.model.Close;
 import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Nights;
 import io.quorate.protocol.model.SignatureVerifier;
 import io.quorate.protocol.wire.BindDataset;

@@ -59,7 +59,8 @@ public final class Requests {
                         .setOutputRemoval(signed)
                         .build());
             case REMOVE_NIGHT ->
-                Optional.of(value.setName(Names.NIGHT_REMOVAL + request.getRemoveNight().getNight())
+                Optional.of(value.setName(
+                                Names.NIGHT_REMOVAL + request.getRemoveNight().getNight())
                         .setNightRemoval(signed)
                         .build());
             case CANCEL_JOB ->

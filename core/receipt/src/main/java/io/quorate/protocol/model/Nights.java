@@ -28,6 +28,11 @@ public final class Nights {
         return ROOTS + night;
     }
 
+    /** The reverse of {@link #rootOf}. */
+    public static String ofRoot(String root) {
+        return root.substring(ROOTS.length());
+    }
+
     /** Whether this folder of a store is one of {@link #rootOf}'s, or lies in one. */
     public static boolean isRoot(String root) {
         return root.startsWith(ROOTS);

@@ -3,7 +3,6 @@ package io.quorate.protocol.evidence;
 import static io.quorate.protocol.evidence.Paperwork.digest;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.quorate.protocol.wire.RemoveNight;
 import com.google.common.io.Resources;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.BankSeal;
@@ -15,6 +14,7 @@ import io.quorate.protocol.wire.CloseNight;
 import io.quorate.protocol.wire.CurrencyTotal;
 import io.quorate.protocol.wire.FileSeal;
 import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.RemoveNight;
 import io.quorate.protocol.wire.Request;
 import io.quorate.protocol.wire.Signed;
 import java.io.IOException;
@@ -157,12 +157,18 @@ class SealsTest {
 
     @Test
     void aNightIsRemovedOnlyUnderItsOwnNameAndByAnOperator() {
-        Request.Builder request = Request.newBuilder().setRemoveNight(RemoveNight.newBuilder().setNight("n"));
-        Proposal withoutTheRole = Requests.effectOf(papers.sign("client", request.build())).orElseThrow();
-        Proposal removal = Requests.effectOf(papers.sign("client", request.setAsOperator(true).build())).orElseThrow();
+        Request.Builder request =
+                Request.newBuilder().setRemoveNight(RemoveNight.newBuilder().setNight("n"));
+        Proposal withoutTheRole =
+                Requests.effectOf(papers.sign("client", request.build())).orElseThrow();
+        Proposal removal = Requests.effectOf(
+                        papers.sign("client", request.setAsOperator(true).build()))
+                .orElseThrow();
         assertThat(removal.getName()).isEqualTo("night-removal/n");
         assertThat(judge(removal)).isInstanceOf(Validity.Valid.class);
-        assertThat(List.of(withoutTheRole, removal.toBuilder().setName("night-removal/m").build()))
+        assertThat(List.of(
+                        withoutTheRole,
+                        removal.toBuilder().setName("night-removal/m").build()))
                 .map(this::judge)
                 .hasOnlyElementsOfType(Validity.Invalid.class);
     }

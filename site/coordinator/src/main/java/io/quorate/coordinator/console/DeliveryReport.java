@@ -1,5 +1,6 @@
 package io.quorate.coordinator.console;
 
+import java.util.Map;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -32,9 +33,14 @@ record DeliveryReport(
     }
 
     /**
-     * @param expected a glob, or empty for the files that match none
+     * @param expected a glob, or empty for the files that match none. In a sealed night, a bank's code
      * @param state that of its most pressing file
      * @param examples some of its files that are refused or came after the close
+     * @param lacking by site, some of a bank's sealed files that the site does not have
      */
-    record Delivery(String expected, State state, int files, long bytes, List<String> examples) {}
+    record Delivery(String expected, State state, int files, long bytes, List<String> examples, Map<String, List<String>> lacking) {
+        Delivery(String expected, State state, int files, long bytes, List<String> examples) {
+            this(expected, state, files, bytes, examples, Map.of());
+        }
+    }
 }

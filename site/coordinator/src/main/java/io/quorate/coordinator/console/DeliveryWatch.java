@@ -1,5 +1,12 @@
 package io.quorate.coordinator.console;
 
+import java.util.Collection;
+import java.util.concurrent.CompletionException;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import io.quorate.coordinator.delivery.NightSurveys;
+import io.quorate.protocol.model.Nights;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.quorate.protocol.model.Names;
@@ -29,7 +36,11 @@ public final class DeliveryWatch {
     /** A night's datasets and jobs are sought among so many of the newest. */
     private static final int RECENT_NAMES = 1_000;
 
+    /** Of sealed nights, so many are shown without being announced: the last one, and the one that is coming in. */
+    private static final int UNANNOUNCED_NIGHTS = 2;
+
     private final WatchedRoots roots;
+    private final NightSurveys nights;
     private final Store store;
     private final DeliveredBytes bytes;
     private final Chronicle chronicle;
@@ -38,7 +49,8 @@ public final class DeliveryWatch {
     private volatile List<DeliveryReport> latest = List.of();
     private Instant nextLook = Instant.MIN;
 
-    public DeliveryWatch(WatchedRoots roots, Store store, Chronicle chronicle, InstantSource clock, Executor threads) {
+    public DeliveryWatch(WatchedRoots roots, Store store, NightSurveys nights, Chronicle chronicle, InstantSource clock, Executor threads) {
+        this.nights = nights;
         this.roots = roots;
         this.store = store;
         this.bytes = new DeliveredBytes(store, DeliveredBytes.BYTES_PER_LOOK);
@@ -71,7 +83,7 @@ public final class DeliveryWatch {
     private void look() {
         Instant start = clock.instant();
         try {
-            latest = roots.all().stream().map(root -> reportOn(root, start)).toList();
+            latest = followed().stream().map(root -> reportOn(root, start)).toList();
         } finally {
             Instant end = clock.instant();
             synchronized (this) {
@@ -79,6 +91,20 @@ public final class DeliveryWatch {
                         LEAST_PAUSE, Duration.between(start, end).multipliedBy(PAUSE_PER_LOOK)));
             }
         }
+    }
+
+    private Collection<Deliveries> followed() {
+        Map<String, Deliveries> byRoot = new LinkedHashMap<>();
+        roots.all().forEach(told -> byRoot.put(told.getRoot(), told));
+        try {
+            byRoot.keySet().removeIf(root -> Nights.isRoot(root) && nights.isRemoved(Nights.ofRoot(root)));
+            for (String night : nights.latestNights(UNANNOUNCED_NIGHTS)) {
+                byRoot.computeIfAbsent(Nights.rootOf(night), root -> Deliveries.newBuilder().setRoot(root).build());
+            }
+        } catch (IOException | CompletionException notYet) {
+            // The site is catching up, or its store fails, and the page says so.
+        }
+        return byRoot.values();
     }
 
     private DeliveryReport reportOn(Deliveries told, Instant now) {
@@ -90,7 +116,8 @@ public final class DeliveryWatch {
         List<WatchedNight.Reader> jobs = datasets.size() == removed.size()
                 ? List.of()
                 : chronicle.newest(Names.JOB, job -> Optional.of(WatchedNight.Reader.of(job)), RECENT_NAMES);
-        return WatchedNight.of(told, datasets, removed, jobs, this::isCommitted).report(store, bytes, now);
+        WatchedNight night = WatchedNight.of(told, datasets, removed, jobs, this::isCommitted);
+        return Nights.isRoot(told.getRoot()) ? night.reportSealed(store, nights, now) : night.report(store, bytes, now);
     }
 
     private static boolean isMadeOf(BindDataset dataset, String root) {

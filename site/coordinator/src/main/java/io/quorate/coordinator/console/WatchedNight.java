@@ -1,5 +1,10 @@
 package io.quorate.coordinator.console;
 
+import com.google.protobuf.ByteString;
+import java.util.HashSet;
+import io.quorate.coordinator.delivery.NightSurvey;
+import io.quorate.coordinator.delivery.NightSurveys;
+import io.quorate.protocol.model.Nights;
 import io.quorate.protocol.model.JobInputs;
 import io.quorate.protocol.wire.BindDataset;
 import io.quorate.protocol.wire.Specification;
@@ -121,10 +126,35 @@ record WatchedNight(Deliveries told, List<Bound> lineage, Set<String> removed, O
             // The console changes nothing, so neither a store's failure nor its own is a reason to stop the site.
             problem = Optional.of(ConsoleTexts.oneLine(e.toString()));
         }
-        Optional<Instant> due = Optional.of(told)
+        return reportOf(deliveries, problem, now);
+    }
+
+    /** For the root of a sealed night. Once it has a dataset, the sites count that, and the peers are not asked. */
+    DeliveryReport reportSealed(Store store, NightSurveys surveys, Instant now) {
+        try {
+            Set<String> paths = new HashSet<>();
+            for (Bound bound : lineage) {
+                ByteString manifest = bound.request().getBindDataset().getManifestDigest();
+                if (!removed.contains(bound.subject()) || store.blobs().exists(manifest)) {
+                    store.blobs().readManifest(manifest, MAX_LIST_BYTES).getFilesList().forEach(file -> paths.add(file.getPath()));
+                }
+            }
+            NightSurvey survey = surveys.of(Nights.ofRoot(told.getRoot()), lineage.isEmpty());
+            SealedBanks banks = new SealedBanks(survey, due(), Optional.of(paths).filter(any -> !lineage.isEmpty()));
+            return reportOf(banks.deliveries(now), Optional.empty(), now);
+        } catch (IOException | RuntimeException e) {
+            return reportOf(List.of(), Optional.of(ConsoleTexts.oneLine(e.toString())), now);
+        }
+    }
+
+    private DeliveryReport reportOf(List<DeliveryReport.Delivery> deliveries, Optional<String> problem, Instant now) {
+        Optional<String> dataset = lineage.stream().findFirst().map(Bound::subject);
+        return new DeliveryReport(told.getRoot(), now, due(), dataset, result, problem, deliveries);
+    }
+
+    private Optional<Instant> due() {
+        return Optional.of(told)
                 .filter(Deliveries::hasExpected)
                 .map(each -> Instant.ofEpochMilli(each.getExpected().getDueEpochMillis()));
-        Optional<String> dataset = lineage.stream().findFirst().map(Bound::subject);
-        return new DeliveryReport(told.getRoot(), now, due, dataset, result, problem, deliveries);
     }
 }

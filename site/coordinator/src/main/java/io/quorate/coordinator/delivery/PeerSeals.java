@@ -34,6 +34,9 @@ import java.util.TreeMap;
  * once is left out for the rest of the round, so it costs one wait however many nights there are. Thread-safe.
  */
 final class PeerSeals implements AutoCloseable {
+    /** The level of the wire from which peers answer. */
+    static final int LEVEL = 10;
+
     /** For a page, as a client would wait. */
     private static final long PAGE_SECONDS = 15;
 

@@ -46,9 +46,6 @@ import java.io.UncheckedIOException;
 public final class SealWatch {
     private static final Logger LOG = LoggerFactory.getLogger(SealWatch.class);
 
-    /** The level of the wire from which peers show each other their seals. */
-    private static final int LEVEL = 10;
-
     /** Each costs a round trip, and a store may have years of them. */
     private static final int NIGHTS_AT_ONCE = 8;
 
@@ -188,7 +185,7 @@ public final class SealWatch {
 
     private void count(int replacement, long nowMillis) throws IOException {
         counts.names().requireCaughtUp();
-        if (!level.isAtLeast(LEVEL)) {
+        if (!level.isAtLeast(PeerSeals.LEVEL)) {
             publish(SealedFilesState.getDefaultInstance(), replacement);
             return;
         }

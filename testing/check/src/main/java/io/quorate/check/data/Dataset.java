@@ -133,7 +133,7 @@ public record Dataset(String name, Path folder, String manifestSha256) {
         return of(name, folder, file -> "");
     }
 
-    private static Dataset of(String name, Path folder, Function<Path, String> baseRoot) {
+    static Dataset of(String name, Path folder, Function<Path, String> baseRoot) {
         try {
             ByteString.Output manifest = ByteString.newOutput();
             CodedOutputStream out = CodedOutputStream.newInstance(manifest);

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 
-/** Four episodes that bring about what drawn faults and requests would seldom or never meet. */
+/** Episodes that bring about what drawn faults and requests would seldom or never meet. */
 record Drills(Nemesis nemesis, boolean withLies, Random random, Consumer<String> progress) {
     void playUnderLoad() {
         progress.accept("drill: a prepared night, and set-aside records that are spoilt");
@@ -25,6 +25,8 @@ record Drills(Nemesis nemesis, boolean withLies, Random random, Consumer<String>
     void playAlone() {
         progress.accept("drill: three priorities want every core");
         new PriorityDrill(nemesis, shuffledSites(), random).play();
+        progress.accept("drill: banks deliver while a site is cut off, and another is wiped");
+        new SealedDrill(nemesis, shuffledSites(), random).play();
     }
 
     private List<String> shuffledSites() {

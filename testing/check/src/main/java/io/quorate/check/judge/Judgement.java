@@ -65,6 +65,7 @@ public final class Judgement {
             case INPUTS -> DrillRules::inputs;
             case QUERIES -> DrillRules::queries;
             case REBUILT -> DrillRules::rebuilt;
+            case SEALED -> SealRules::sealed;
         };
     }
 

@@ -25,7 +25,8 @@ public enum Promise {
     CONFINED("a confined client gets its folder and nothing else, without a restart"),
     INPUTS("a job of several inputs reads and names them all, in order"),
     QUERIES("a query gives the right rows, or is refused"),
-    REBUILT("with more than f journals lost nothing is bound, and a rebuild brings all back");
+    REBUILT("with more than f journals lost nothing is bound, and a rebuild brings all back"),
+    SEALED("a night is what its banks have sealed and closed, and no acknowledged file is lost");
 
     final String words;
 

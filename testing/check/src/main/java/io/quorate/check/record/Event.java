@@ -1,5 +1,6 @@
 package io.quorate.check.record;
 
+import com.google.gson.JsonElement;
 import com.google.gson.JsonArray;
 import com.google.gson.JsonObject;
 import java.util.List;
@@ -94,7 +95,42 @@ public sealed interface Event {
         /** It committed before more than f journals were lost. */
         BEFORE_LOSS,
         /** It was first submitted between that loss and the rebuild. */
-        DURING_LOSS
+        DURING_LOSS,
+        /** Its night was delivered by banks. */
+        SEALED
+    }
+
+    /**
+     * One run of the command line that concerns a sealed night.
+     *
+     * @param subject the cause that a refusal must name, or the bank or site that the step is about
+     */
+    record Sealing(SealingStep step, String subject, List<String> arguments, int exit, JsonObject reply, String errors)
+            implements Event {
+        /** In the answer of {@code sites}. Empty if it has none. */
+        public String stateOf(String site) {
+            return reply != null && reply.get("sites") instanceof JsonArray sites
+                    ? sites.asList().stream()
+                            .map(JsonElement::getAsJsonObject)
+                            .filter(each -> each.get("name").getAsString().equals(site))
+                            .map(each -> each.get("state").getAsString())
+                            .findFirst()
+                            .orElse("")
+                    : "";
+        }
+    }
+
+    enum SealingStep {
+        /** A sound delivery, close, refill or check of an acknowledgement, within f. */
+        GRANTED,
+        /** One that breaks a rule. */
+        REFUSED,
+        /** A bank lists the night. */
+        OWN_ONLY,
+        /** The sites' states, once one has lost files that only two others hold. */
+        AFTER_LOSS,
+        /** The night's files, once every site is ready again. */
+        HELD
     }
 
     /**

@@ -19,7 +19,7 @@ public record Generation(String name, NightKind kind, long sizeBytes, long seed)
         public final Holding holding;
         public final byte[] answer;
 
-        private Generated(Holding holding, byte[] answer) {
+        Generated(Holding holding, byte[] answer) {
             this.holding = holding;
             this.answer = answer;
         }

@@ -1,5 +1,6 @@
 package io.quorate.lab.demo;
 
+import io.quorate.lab.data.SealedGeneration;
 import io.quorate.client.Client;
 import io.quorate.client.JobCode;
 import io.quorate.client.JobRequest;
@@ -54,8 +55,8 @@ public final class Demo {
             LabPlan plan = lab.up(Wishes.forWorkers(workers));
             tell("Sites " + String.join(", ", plan.siteNames()) + " are ready, " + plan.roundTripMillis()
                     + " ms apart. Any one of them may fail or lie.");
+            byte[] answer = deliver(sizeBytes);
             try (Client client = Client.open(lab.home().root())) {
-                byte[] answer = deliver(client, sizeBytes);
                 settleThroughCorruption(client, "night-1");
                 verify(client, "night-1", answer);
                 JobStatus last = settleThroughOutage(client, "night-2");
@@ -69,12 +70,12 @@ public final class Demo {
         tell("The lab is down, and its folder removed.");
     }
 
-    private byte[] deliver(Client client, long sizeBytes) throws IOException, InterruptedException {
+    private byte[] deliver(long sizeBytes) throws IOException, InterruptedException {
         Generation.Generated generated =
-                new Generation(DATASET, NightKind.ORDINARY, sizeBytes, 1).run(lab, client, PATIENCE);
-        tell("Forty banks have delivered "
+                new SealedGeneration(DATASET, sizeBytes, 1).run(lab, lab.home().root().resolve("banks"), PATIENCE);
+        tell("Forty banks have sealed and delivered "
                 + Units.describeBytes(generated.holding.dataset().totalBytes()) + " of payments to "
-                + String.join(", ", generated.holding.holders()) + ".");
+                + String.join(", ", generated.holding.holders()) + ". Each has its acknowledgement, and has closed the night.");
         return generated.answer;
     }
 

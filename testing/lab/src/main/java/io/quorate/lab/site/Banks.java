@@ -1,5 +1,6 @@
 package io.quorate.lab.site;
 
+import java.util.Map;
 import io.quorate.lab.LabException;
 import io.quorate.lab.plan.LabPlan;
 import io.quorate.lab.plan.SiteFolder;
@@ -18,21 +19,35 @@ import java.util.Optional;
 public record Banks(Lab lab) {
     /** Returns once every running site takes the bank's files. A repeat gives its home the latest federation's file. */
     public void add(String code, Path home) throws IOException, InterruptedException {
-        if (!BankSeal.isBank(code)) {
-            throw LabException.usage("'%s' is no bank's code: use %s", code, BankSeal.BANK_RULE);
+        add(Map.of(code, home));
+    }
+
+    /** The same for several, with one change of the federation's file. */
+    public void add(Map<String, Path> homeByCode) throws IOException, InterruptedException {
+        for (String code : homeByCode.keySet()) {
+            if (!BankSeal.isBank(code)) {
+                throw LabException.usage("'%s' is no bank's code: use %s", code, BankSeal.BANK_RULE);
+            }
         }
         LabPlan plan = lab.runningPlan();
         try (LabLock unused = LabLock.onLab(lab.home())) {
-            FederationFile former = FederationFile.read(lab.home().federationFile());
-            FederationFile file = former.withBank(identityIn(home, code, former).member(), code);
+            FederationFile file = withBanks(FederationFile.read(lab.home().federationFile()), homeByCode);
             file.write(lab.home().federationFile());
-            file.write(home.resolve(FederationFile.NAME));
+            homeByCode.values().forEach(home -> file.write(home.resolve(FederationFile.NAME)));
             Waiting waiting = new Waiting();
             for (SiteSetup setup : lab.setups(plan)) {
                 new SiteStarter(setup, lab.processes(), waiting).startReceivers();
             }
             waiting.whileThereIs(() -> whoLacks(file));
         }
+    }
+
+    private static FederationFile withBanks(FederationFile former, Map<String, Path> homeByCode) {
+        FederationFile file = former;
+        for (Map.Entry<String, Path> bank : homeByCode.entrySet()) {
+            file = file.withBank(identityIn(bank.getValue(), bank.getKey(), file).member(), bank.getKey());
+        }
+        return file;
     }
 
     /** A bank may have several clients, each in a home of its own. */

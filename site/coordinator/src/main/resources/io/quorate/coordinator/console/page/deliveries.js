@@ -1,4 +1,4 @@
-// What has become of the deliveries that `quorate expect` announced.
+// What has become of the latest sealed nights, and of the deliveries that `quorate expect` announced.
 
 import { adviceList, badge, card, h, note, table } from './dom.js';
 import { bytes, count, number, time } from './format.js';
@@ -13,6 +13,10 @@ const STATES = {
   in: ['good', 'In'],
 };
 
+const SEALED = 'quorate-deliveries/';
+
+const nightOf = (root) => root.startsWith(SEALED) && root.slice(SEALED.length);
+
 const tally = (deliveries) => Object.entries(STATES)
   .map(([state, [, name]]) => [deliveries.filter((delivery) => delivery.state === state).length, name.toLowerCase()])
   .filter(([amount]) => amount > 0)
@@ -22,28 +26,33 @@ const tally = (deliveries) => Object.entries(STATES)
 const needsAttention = ({ problem, deliveries }) => problem || deliveries.some(({ state }) => state !== 'in' && state !== 'awaited');
 
 export const deliveriesNote = ({ roots }) => roots.filter(needsAttention).map(({ root, deliveries }) =>
-  h('p.card.warn', h('span', h('strong', `Deliveries under ${root}: `), h('a', { href: '#/deliveries' }, tally(deliveries) || 'unknown'), '.')));
+  h('p.card.warn', h('span', h('strong', nightOf(root) ? `Night ${nightOf(root)}: ` : `Deliveries under ${root}: `), h('a', { href: '#/deliveries' }, tally(deliveries) || 'unknown'), '.')));
 
 function rootCard({ root, lookedAt, due, dataset, result, problem, deliveries }, site) {
-  return card(null, root,
+  const night = nightOf(root);
+  return card(null, night ? `Night ${night}` : root,
     problem ? h('p', badge('bad', 'Unknown'), ` The deliveries cannot be judged: ${problem}`) : h('p',
       deliveries.length > 0 && h('strong', `${tally(deliveries)}. `),
       due && `Due ${time(due)}. `,
       dataset && `Closed as dataset ${dataset}. `,
       result && ['Its result is ', jobLink(result), '.']),
-    deliveries.length > 0 && table(['Expected', 'State', 'Arrived', 'Files at fault'], deliveries.map((delivery) => {
+    deliveries.length > 0 && table([night ? 'Bank' : 'Expected', 'State', 'Arrived', 'Files at fault'], deliveries.map((delivery) => {
       const [tone, name, advice] = STATES[delivery.state];
       return [
         delivery.expected || h('span.note', 'Other files'),
-        badge(tone, name),
+        badge(tone, night && delivery.state === 'in' ? 'Closed' : name),
         delivery.files > 0 ? `${bytes(delivery.bytes)} in ${count(delivery.files, 'file')}` : '',
-        advice && [delivery.examples.join(', '), note(advice)],
+        [
+          advice && [delivery.examples.join(', '), note(advice)],
+          Object.entries(delivery.lacking).map(([lacker, paths]) => h('div', `Site ${lacker} lacks ${paths.join(', ')}`)),
+        ],
       ];
     })),
+    night && note(`A bank is awaited until it has closed. quorate deliveries ${night} names every file, and prepare or adopt fills the holes.`),
     note(`In the store of site ${site.name}, at ${time(lookedAt)}.`));
 }
 
 export const deliveriesPage = ({ roots }, site) => (roots.length > 0
   ? roots.map((root) => rootCard(root, site))
   : card('deliveries', 'No deliveries are expected',
-    adviceList([{ text: 'Say what a night must have, and it appears here.', command: 'quorate expect PATH FILE --due 2027-01-05T01:00' }])));
+    adviceList([{ text: 'Say what a night must have, and it appears here.', command: 'quorate expect --delivered NIGHT --due 2027-01-05T01:00' }])));
