@@ -1,14 +1,14 @@
 package io.quorate.cli;
 
-import java.util.Optional;
-import io.quorate.client.QuorateException;
 import com.google.gson.JsonObject;
 import io.quorate.client.DeliveryClient;
 import io.quorate.client.NightDeliveries;
+import io.quorate.client.QuorateException;
 import io.quorate.client.SealedFile;
 import io.quorate.transport.Units;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
@@ -31,7 +31,8 @@ final class DeliveriesCommand implements Runnable {
 
     @Option(
             names = "--remove",
-            description = "Deletes the night's files for good, once its datasets are removed. That frees the banks' quotas.")
+            description =
+                    "Deletes the night's files for good, once its datasets are removed. That frees the banks' quotas.")
     boolean removes;
 
     @Override
@@ -47,7 +48,8 @@ final class DeliveriesCommand implements Runnable {
             } else if (removes) {
                 client.removeNight(named.get());
                 terminal.result(
-                        Json.object("night", named.get(), "removed", true), List.of("night " + named.get() + " is removed"));
+                        Json.object("night", named.get(), "removed", true),
+                        List.of("night " + named.get() + " is removed"));
             } else {
                 show(named.get(), client.deliveries(named.get()), terminal);
             }

@@ -1,8 +1,8 @@
 package io.quorate.cli;
 
-import io.quorate.protocol.model.Nights;
 import io.quorate.client.Client;
 import io.quorate.client.QuorateException;
+import io.quorate.protocol.model.Nights;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,7 +17,11 @@ import picocli.CommandLine.Parameters;
         name = "expect",
         description =
                 "Has every site's console and metrics show which deliveries under PATH are in, late, refused, or came after the close. Safe to repeat.",
-        footer = {"%nExamples:", "  quorate expect --delivered 2027-01-05 --due 2027-01-05T01:00", "  quorate expect delivered/2027-01-05 banks.txt --due 2027-01-05T01:00"})
+        footer = {
+            "%nExamples:",
+            "  quorate expect --delivered 2027-01-05 --due 2027-01-05T01:00",
+            "  quorate expect delivered/2027-01-05 banks.txt --due 2027-01-05T01:00"
+        })
 final class ExpectCommand extends Subcommand {
     @Parameters(
             index = "0",
@@ -50,7 +54,8 @@ final class ExpectCommand extends Subcommand {
     @Override
     int run(Client client, Terminal terminal) {
         if (night.isPresent() ? path != null || !Nights.isValid(night.get()) : expected == null) {
-            throw QuorateException.refused("give either PATH and FILE, or --delivered with a night's name of " + Nights.RULE);
+            throw QuorateException.refused(
+                    "give either PATH and FILE, or --delivered with a night's name of " + Nights.RULE);
         }
         String root = night.map(Nights::rootOf).orElse(path);
         // The sites know their banks.

@@ -1,9 +1,9 @@
 package io.quorate.cli;
 
-import io.quorate.client.DeliveryClient;
 import com.google.gson.JsonObject;
 import io.quorate.api.RejectLimit;
 import io.quorate.client.Client;
+import io.quorate.client.DeliveryClient;
 import io.quorate.client.InvalidFiles;
 import io.quorate.client.JobRequest;
 import io.quorate.client.PreparedInput;
@@ -97,7 +97,8 @@ final class PrepareCommand extends Subcommand {
 
     private void fillHoles(String name, Terminal terminal) {
         try (DeliveryClient nights = Main.of(command).connectForDeliveries()) {
-            nights.fillHoles(name, timeout).forEach((site, why) -> terminal.warn("site " + site + " lacks files: " + why));
+            nights.fillHoles(name, timeout)
+                    .forEach((site, why) -> terminal.warn("site " + site + " lacks files: " + why));
         }
     }
 

@@ -1,12 +1,9 @@
 package io.quorate.cli;
 
-import io.quorate.client.DeliveryClient;
 import com.google.common.collect.Maps;
-import java.util.SortedSet;
-import java.util.function.Supplier;
-import java.util.TreeSet;
 import io.quorate.client.Client;
 import io.quorate.client.Dataset;
+import io.quorate.client.DeliveryClient;
 import io.quorate.client.QuorateException;
 import io.quorate.client.Refilled;
 import io.quorate.client.SitesReport;
@@ -16,7 +13,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Supplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -71,7 +71,9 @@ final class RefillCommand extends Subcommand {
         lines.add("site " + site + " was refilled with " + Units.count(refilled.size(), "dataset") + ", and had "
                 + intact.size() + " intact");
         lacking.forEach((name, why) -> lines.add("it still lacks dataset " + name + ": " + why));
-        List<String> refilledNights = List.copyOf(Maps.filterValues(nights, night -> night.wereFilesSent() && night.lack().isEmpty()).keySet());
+        List<String> refilledNights = List.copyOf(Maps.filterValues(
+                        nights, night -> night.wereFilesSent() && night.lack().isEmpty())
+                .keySet());
         SortedMap<String, String> lackingNights = new TreeMap<>();
         nights.forEach((night, result) -> result.lack().ifPresent(why -> lackingNights.put(night, why)));
         refilledNights.forEach(night -> lines.add("it was refilled with sealed files of night " + night));
@@ -79,7 +81,20 @@ final class RefillCommand extends Subcommand {
         removed.forEach(name -> lines.add("dataset " + name + " was removed meanwhile"));
         terminal.result(
                 Json.object(
-                        "site", site, "refilled", refilled, "intact", intact, "lacking", lacking, "removed", removed, "refilledNights", refilledNights, "lackingNights", lackingNights),
+                        "site",
+                        site,
+                        "refilled",
+                        refilled,
+                        "intact",
+                        intact,
+                        "lacking",
+                        lacking,
+                        "removed",
+                        removed,
+                        "refilledNights",
+                        refilledNights,
+                        "lackingNights",
+                        lackingNights),
                 lines);
         return lacking.isEmpty() && lackingNights.isEmpty() ? DONE : QuorateException.Kind.NO_ANSWER.exitCode();
     }

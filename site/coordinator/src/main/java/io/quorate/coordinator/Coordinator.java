@@ -1,11 +1,5 @@
 package io.quorate.coordinator;
 
-import io.quorate.coordinator.delivery.NightSurveys;
-import io.quorate.coordinator.delivery.NightCounts;
-import io.quorate.coordinator.delivery.NightNames;
-import io.quorate.coordinator.delivery.NightSweeper;
-import io.quorate.coordinator.delivery.SealWatch;
-import io.quorate.protocol.wire.StoreEvent;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.grpc.Server;
 import io.grpc.ServerBuilder;
@@ -24,7 +18,12 @@ import io.quorate.coordinator.core.FatalOffers;
 import io.quorate.coordinator.core.Journal;
 import io.quorate.coordinator.core.Threads;
 import io.quorate.coordinator.delivery.BankDesk;
+import io.quorate.coordinator.delivery.NightCounts;
+import io.quorate.coordinator.delivery.NightNames;
+import io.quorate.coordinator.delivery.NightSurveys;
+import io.quorate.coordinator.delivery.NightSweeper;
 import io.quorate.coordinator.delivery.Receiver;
+import io.quorate.coordinator.delivery.SealWatch;
 import io.quorate.coordinator.engine.EngineSupervisor;
 import io.quorate.coordinator.peers.Peers;
 import io.quorate.coordinator.phases.PhaseLog;
@@ -47,6 +46,7 @@ import io.quorate.protocol.site.Event;
 import io.quorate.protocol.site.Site;
 import io.quorate.protocol.site.SiteCore;
 import io.quorate.protocol.wire.EngineCommand;
+import io.quorate.protocol.wire.StoreEvent;
 import io.quorate.store.Store;
 import io.quorate.transport.FederationFile;
 import io.quorate.transport.Members;
@@ -137,7 +137,11 @@ final class Coordinator implements CoreShell {
         HeapBudget heap = site.queue().heap();
         NightNames nights = new NightNames(fileHost::decision, fileHost::hasDatasetUnder);
         NightCounts sealCounts = new NightCounts(files, nights, members::file, site.identity(), site::peers);
-        sealWatch = new SealWatch(sealCounts, context.level(), site.timing(), state -> post(StoreEvent.newBuilder().setSealedFiles(state).build()));
+        sealWatch = new SealWatch(
+                sealCounts,
+                context.level(),
+                site.timing(),
+                state -> post(StoreEvent.newBuilder().setSealedFiles(state).build()));
         nightSweeper = new NightSweeper(files, nights, site.timing());
         // Each event answers a command, so the core itself bounds how many can wait.
         store = new StoreWorker(files, heap, this::fromStore);
@@ -149,7 +153,13 @@ final class Coordinator implements CoreShell {
                     return key;
                 }));
         WatchedRoots watched = new WatchedRoots(StateFolder.deliveriesIn(site.state()), InstantSource.system());
-        deliveries = new DeliveryWatch(watched, files, new NightSurveys(sealCounts, context.level()), chronicle, InstantSource.system(), handlers);
+        deliveries = new DeliveryWatch(
+                watched,
+                files,
+                new NightSurveys(sealCounts, context.level()),
+                chronicle,
+                InstantSource.system(),
+                handlers);
         ServerBuilder<?> services = Servers.builder(
                         site.identity(), members, site.listen(), heap.callBytes(), accesses::record)
                 .executor(handlers)
@@ -165,7 +175,13 @@ final class Coordinator implements CoreShell {
                         (client, machine) -> chronicle.recordRelease(client, machine, context.outbox()))))
                 .addService(Servers.forClients(new SiteFiles(store, signer, fileHost, site.reserveBytes())))
                 .addService(Servers.forClients(new BankDesk(
-                        files, site.reserveBytes(), signer, members::file, site.deliveries(), nights, sealWatch::note)));
+                        files,
+                        site.reserveBytes(),
+                        signer,
+                        members::file,
+                        site.deliveries(),
+                        nights,
+                        sealWatch::note)));
         if (site.deliveries().isOneMachine()) {
             services.addService(Servers.forClients(new Receiver(files, site.reserveBytes(), members::file)));
         }

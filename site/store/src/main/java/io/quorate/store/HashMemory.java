@@ -1,7 +1,7 @@
 package io.quorate.store;
 
-import io.quorate.protocol.model.Nights;
 import com.google.common.collect.Lists;
+import io.quorate.protocol.model.Nights;
 import io.quorate.protocol.wire.HashedFile;
 import io.quorate.protocol.wire.HashedFiles;
 import io.quorate.protocol.wire.Manifest;
@@ -78,8 +78,8 @@ public final class HashMemory {
         Map<String, Long> suspects = Nights.isRoot(root) ? suspectChunks(root) : Map.of();
         for (StoredFile file : listing) {
             DeliveredNights.asReceived(root, file)
-                    .filter(sealed -> !suspects.containsKey(file.path()))
-                    .ifPresent(sealed -> unchanged.put(file.path(), sealed));
+                    .filter(any -> !suspects.containsKey(file.path()))
+                    .ifPresent(line -> unchanged.put(file.path(), line));
             HashedFile then = remembered.get(file.path());
             if (then != null
                     && then.getStamp().equals(file.stamp())

@@ -3,21 +3,20 @@ package io.quorate.acceptance;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.quorate.acceptance.harness.CronScript;
-import io.quorate.acceptance.harness.Browser;
-import java.util.Optional;
-import io.quorate.client.Refilled;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
+import io.quorate.acceptance.harness.Browser;
 import io.quorate.acceptance.harness.Command;
+import io.quorate.acceptance.harness.CronScript;
 import io.quorate.acceptance.harness.Finished;
 import io.quorate.acceptance.harness.Lab;
 import io.quorate.client.Client;
 import io.quorate.client.Delivered;
 import io.quorate.client.DeliveryClient;
 import io.quorate.client.DeliveryRequest;
+import io.quorate.client.Refilled;
 import io.quorate.client.SmallParts;
 import io.quorate.transport.FederationFile;
 import io.quorate.transport.Identity;
@@ -30,6 +29,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -110,7 +110,8 @@ class SealedNightIT {
         assertThat(lab.result("full")).isEqualTo(Files.readString(lab.file("expected")));
 
         CronScript.run(lab, 0, "prepare", "2027-01-04");
-        lab.runAs(home(A), "deliver 2027-01-04 %s --correction", file("late/empty.csv", "")).expect(0);
+        lab.runAs(home(A), "deliver 2027-01-04 %s --correction", file("late/empty.csv", ""))
+                .expect(0);
         CronScript.run(lab, 0, "correct", lab.file("results"), "2027-01-04", 1, A + "/empty.csv");
         assertThat(Lab.joinParts(lab.file("results/2027-01-04-c1"))).isEqualTo(Files.readString(lab.file("expected")));
     }
@@ -249,7 +250,9 @@ class SealedNightIT {
         lab.run("lab heal").expect(0);
         for (String site : List.of("a", "b", "c")) {
             MoreFiles.deleteRecursively(stored(site, "turns"), RecursiveDeleteOption.ALLOW_INSECURE);
-            Lab.awaitUntil("site " + site + " misses the file", () -> lab.run("sites").out().contains("dataset refill " + site));
+            Lab.awaitUntil(
+                    "site " + site + " misses the file",
+                    () -> lab.run("sites").out().contains("dataset refill " + site));
             try (DeliveryClient house = DeliveryClient.open(lab.home())) {
                 assertThat(house.refill("turns", site, Client.FOREVER)).isEqualTo(new Refilled(true, Optional.empty()));
             }
@@ -265,7 +268,9 @@ class SealedNightIT {
         assertRefused(lab.runAs(home(A), "deliver after-turns %s", first), 2, "duplicate");
         assertRefused(lab.run("deliveries turn --remove"), 2, "there is no night");
         lab.run("deliveries turns --remove").expect(0);
-        Lab.awaitUntil("the files are deleted", () -> Stream.of("a", "b", "c").noneMatch(site -> Files.exists(stored(site, "turns"))));
+        Lab.awaitUntil(
+                "the files are deleted",
+                () -> Stream.of("a", "b", "c").noneMatch(site -> Files.exists(stored(site, "turns"))));
         assertRefused(lab.runAs(home(A), "deliver after-turns %s", first), 2, "duplicate");
         assertRefused(lab.runAs(home(B), "deliver turns %s", file("turns-3/b.csv", lines(B, 0, 1))), 2, "was removed");
         assertRefused(lab.run("dataset adopt turns --delivered turns"), 2, "was removed");
@@ -303,8 +308,8 @@ class SealedNightIT {
         try {
             List<Future<Delivered>> pending = files.stream()
                     .map(file -> banks.submit(() -> {
-                        Delivered delivered =
-                                deliver(bankOf(file), "2027-01-04", List.of(file)).get(0);
+                        Delivered delivered = deliver(bankOf(file), "2027-01-04", List.of(file))
+                                .get(0);
                         try (DeliveryClient client = DeliveryClient.open(home(bankOf(file)))) {
                             assertThat(client.closeNight("2027-01-04", Set.of(), Client.FOREVER))
                                     .isEqualTo(1);

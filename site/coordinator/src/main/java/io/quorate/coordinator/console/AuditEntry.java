@@ -24,7 +24,9 @@ record AuditEntry(
                     bound.at(),
                     order.client(),
                     action,
-                    order.request().hasRemoveNight() ? "night" : order.request().hasCloseNight() ? "name" : action.contains("dataset") ? "dataset" : "job",
+                    order.request().hasRemoveNight()
+                            ? "night"
+                            : order.request().hasCloseNight() ? "name" : action.contains("dataset") ? "dataset" : "job",
                     bound.subject());
         });
     }

@@ -1,8 +1,8 @@
 package io.quorate.coordinator.console;
 
-import java.util.Map;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -38,7 +38,13 @@ record DeliveryReport(
      * @param examples some of its files that are refused or came after the close
      * @param lacking by site, some of a bank's sealed files that the site does not have
      */
-    record Delivery(String expected, State state, int files, long bytes, List<String> examples, Map<String, List<String>> lacking) {
+    record Delivery(
+            String expected,
+            State state,
+            int files,
+            long bytes,
+            List<String> examples,
+            Map<String, List<String>> lacking) {
         Delivery(String expected, State state, int files, long bytes, List<String> examples) {
             this(expected, state, files, bytes, examples, Map.of());
         }

@@ -1,24 +1,24 @@
 package io.quorate.coordinator.console;
 
-import java.util.Collection;
-import java.util.concurrent.CompletionException;
-import java.io.IOException;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import io.quorate.coordinator.delivery.NightSurveys;
-import io.quorate.protocol.model.Nights;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.quorate.coordinator.delivery.NightSurveys;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.model.Nights;
 import io.quorate.protocol.wire.BindDataset;
 import io.quorate.store.Store;
 import io.quorate.transport.wire.Deliveries;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
@@ -49,7 +49,13 @@ public final class DeliveryWatch {
     private volatile List<DeliveryReport> latest = List.of();
     private Instant nextLook = Instant.MIN;
 
-    public DeliveryWatch(WatchedRoots roots, Store store, NightSurveys nights, Chronicle chronicle, InstantSource clock, Executor threads) {
+    public DeliveryWatch(
+            WatchedRoots roots,
+            Store store,
+            NightSurveys nights,
+            Chronicle chronicle,
+            InstantSource clock,
+            Executor threads) {
         this.nights = nights;
         this.roots = roots;
         this.store = store;
@@ -99,7 +105,9 @@ public final class DeliveryWatch {
         try {
             byRoot.keySet().removeIf(root -> Nights.isRoot(root) && nights.isRemoved(Nights.ofRoot(root)));
             for (String night : nights.latestNights(UNANNOUNCED_NIGHTS)) {
-                byRoot.computeIfAbsent(Nights.rootOf(night), root -> Deliveries.newBuilder().setRoot(root).build());
+                byRoot.computeIfAbsent(
+                        Nights.rootOf(night),
+                        root -> Deliveries.newBuilder().setRoot(root).build());
             }
         } catch (IOException | CompletionException notYet) {
             // The site is catching up, or its store fails, and the page says so.

@@ -1,19 +1,19 @@
 package io.quorate.coordinator.console;
 
-import java.util.Comparator;
-import java.time.Instant;
-import java.util.List;
 import com.google.common.collect.Maps;
+import io.quorate.coordinator.console.DeliveryReport.Delivery;
+import io.quorate.coordinator.console.DeliveryReport.State;
 import io.quorate.coordinator.delivery.NightSurvey;
 import io.quorate.protocol.model.Nights;
-import java.util.Optional;
-import java.util.function.Predicate;
 import io.quorate.transport.SealCount;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import io.quorate.coordinator.console.DeliveryReport.Delivery;
-import io.quorate.coordinator.console.DeliveryReport.State;
+import java.util.function.Predicate;
 
 /**
  * The deliveries of a sealed night, one for each bank.
@@ -29,18 +29,23 @@ record SealedBanks(NightSurvey survey, Optional<Instant> due, Optional<Set<Strin
     List<Delivery> deliveries(Instant now) {
         return survey.banks().entrySet().stream()
                 .map(bank -> deliveryOf(bank.getKey(), bank.getValue(), now))
-                .sorted(Comparator.comparing(Delivery::state).thenComparing(each -> each.lacking().isEmpty()))
+                .sorted(Comparator.comparing(Delivery::state)
+                        .thenComparing(each -> each.lacking().isEmpty()))
                 .toList();
     }
 
     private Delivery deliveryOf(String code, NightSurvey.Bank bank, Instant now) {
         List<String> unbound = due.isEmpty() || bound.isEmpty()
                 ? List.of()
-                : pathsOf(bank, file -> !bound.get().contains(Nights.SEALED_BY + file.seal().path()));
-        SortedMap<String, List<String>> lacking = new TreeMap<>(
-                Maps.toMap(survey.sites(), site -> pathsOf(bank, file -> !file.whole().contains(site))));
+                : pathsOf(
+                        bank,
+                        file -> !bound.get()
+                                .contains(Nights.SEALED_BY + file.seal().path()));
+        SortedMap<String, List<String>> lacking = new TreeMap<>(Maps.toMap(
+                survey.sites(), site -> pathsOf(bank, file -> !file.whole().contains(site))));
         lacking.values().removeIf(List::isEmpty);
-        boolean isOverdue = due.filter(time -> bound.isPresent() || now.isAfter(time)).isPresent();
+        boolean isOverdue =
+                due.filter(time -> bound.isPresent() || now.isAfter(time)).isPresent();
         State state;
         if (bank.isClosed()) {
             state = unbound.isEmpty() ? State.IN : State.AFTER_CLOSE;

@@ -1,11 +1,10 @@
 package io.quorate.coordinator.console;
 
 import com.google.protobuf.ByteString;
-import java.util.HashSet;
 import io.quorate.coordinator.delivery.NightSurvey;
 import io.quorate.coordinator.delivery.NightSurveys;
-import io.quorate.protocol.model.Nights;
 import io.quorate.protocol.model.JobInputs;
+import io.quorate.protocol.model.Nights;
 import io.quorate.protocol.wire.BindDataset;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.store.Store;
@@ -15,6 +14,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -136,11 +136,15 @@ record WatchedNight(Deliveries told, List<Bound> lineage, Set<String> removed, O
             for (Bound bound : lineage) {
                 ByteString manifest = bound.request().getBindDataset().getManifestDigest();
                 if (!removed.contains(bound.subject()) || store.blobs().exists(manifest)) {
-                    store.blobs().readManifest(manifest, MAX_LIST_BYTES).getFilesList().forEach(file -> paths.add(file.getPath()));
+                    store.blobs()
+                            .readManifest(manifest, MAX_LIST_BYTES)
+                            .getFilesList()
+                            .forEach(file -> paths.add(file.getPath()));
                 }
             }
             NightSurvey survey = surveys.of(Nights.ofRoot(told.getRoot()), lineage.isEmpty());
-            SealedBanks banks = new SealedBanks(survey, due(), Optional.of(paths).filter(any -> !lineage.isEmpty()));
+            SealedBanks banks =
+                    new SealedBanks(survey, due(), Optional.of(paths).filter(any -> !lineage.isEmpty()));
             return reportOf(banks.deliveries(now), Optional.empty(), now);
         } catch (IOException | RuntimeException e) {
             return reportOf(List.of(), Optional.of(ConsoleTexts.oneLine(e.toString())), now);

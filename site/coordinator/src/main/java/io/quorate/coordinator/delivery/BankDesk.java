@@ -1,10 +1,6 @@
 package io.quorate.coordinator.delivery;
 
-import java.util.function.Consumer;
 import com.google.common.collect.Iterables;
-import io.quorate.transport.wire.NightsHeld;
-import io.quorate.transport.wire.NightsWanted;
-import io.quorate.transport.SealCount;
 import com.google.common.net.HostAndPort;
 import io.grpc.stub.StreamObserver;
 import io.quorate.coordinator.store.Reserve;
@@ -16,15 +12,15 @@ import io.quorate.protocol.model.Close;
 import io.quorate.protocol.model.FileNames;
 import io.quorate.protocol.model.Nights;
 import io.quorate.protocol.model.Signer;
-import io.quorate.protocol.model.Unpadded;
-import io.quorate.protocol.wire.Decision;
-import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Request;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.store.Store;
 import io.quorate.transport.Caller;
 import io.quorate.transport.FederationFile;
+import io.quorate.transport.SealCount;
 import io.quorate.transport.wire.BankServiceGrpc;
+import io.quorate.transport.wire.NightsHeld;
+import io.quorate.transport.wire.NightsWanted;
 import io.quorate.transport.wire.Receivers;
 import io.quorate.transport.wire.SealsHeld;
 import io.quorate.transport.wire.SealsOnTrial;
@@ -38,9 +34,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Where banks present their seals. It admits them, and signs for a file once a {@link Receiver} has joined its parts. */
@@ -149,7 +144,8 @@ public final class BankDesk extends BankServiceGrpc.BankServiceImplBase {
             store.requireOwn();
             FederationFile file = federation.get();
             String client = Caller.current().name();
-            boolean seesAll = Caller.current().kind() == Caller.Kind.SITE || file.federation().roleOf(client).includes(ClientRole.READ);
+            boolean seesAll = Caller.current().kind() == Caller.Kind.SITE
+                    || file.federation().roleOf(client).includes(ClientRole.READ);
             return page(
                     wanted,
                     seesAll

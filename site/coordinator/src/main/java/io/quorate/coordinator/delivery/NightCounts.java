@@ -1,24 +1,28 @@
 package io.quorate.coordinator.delivery;
 
-import java.util.ArrayList;
+import com.google.common.collect.Maps;
 import io.quorate.protocol.model.BankSeal;
+import io.quorate.store.Store;
 import io.quorate.transport.FederationFile;
-import java.io.IOException;
 import io.quorate.transport.Identity;
+import io.quorate.transport.SealCount;
+import io.quorate.transport.SiteEntry;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import com.google.common.collect.Maps;
 import java.util.Optional;
-import io.quorate.transport.SealCount;
 import java.util.Set;
-import io.quorate.transport.SiteEntry;
-import io.quorate.store.Store;
-import java.util.function.Supplier;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /** Counts the copies of sealed files, in this site's store and by its peers' word. Thread-safe. */
 public record NightCounts(
-        Store store, NightNames names, Supplier<FederationFile> federation, Identity self, Supplier<List<SiteEntry>> peers) {
+        Store store,
+        NightNames names,
+        Supplier<FederationFile> federation,
+        Identity self,
+        Supplier<List<SiteEntry>> peers) {
 
     PeerSeals dial() {
         return new PeerSeals(federation.get(), self, peers.get());
@@ -49,7 +53,8 @@ public record NightCounts(
     }
 
     /** The files that must be kept, with their holders. */
-    List<SealCount.Holders> toKeep(String night, List<SealCount.Listed> own, Map<String, List<SealCount.Listed>> atPeers) {
+    List<SealCount.Holders> toKeep(
+            String night, List<SealCount.Listed> own, Map<String, List<SealCount.Listed>> atPeers) {
         Map<String, List<SealCount.Listed>> all = new TreeMap<>(atPeers);
         all.put(self.name(), own);
         return new SealCount(federation.get().federation(), all).toKeep(bank -> names.closeOf(night, bank));
@@ -60,12 +65,15 @@ public record NightCounts(
         Map<String, List<SealCount.Listed>> atPeers = asked.sealsOf(night, own);
         int enough = federation.get().federation().correctMajority();
         // A site gives a path to one seal for good, so one that has a file's rival never signed for that file.
-        Map<String, SealCount.Listed> byPath = Maps.uniqueIndex(own, listed -> listed.seal().path());
+        Map<String, SealCount.Listed> byPath =
+                Maps.uniqueIndex(own, listed -> listed.seal().path());
         return atPeers.size() < asked.enough()
                 ? Optional.empty()
                 : Optional.of(toKeep(night, own, atPeers).stream()
-                        .filter(file -> file.whole().size() < enough && !file.whole().contains(self.name()))
-                        .filter(file -> file.listing().contains(self.name()) || !byPath.containsKey(file.seal().path()))
+                        .filter(file ->
+                                file.whole().size() < enough && !file.whole().contains(self.name()))
+                        .filter(file -> file.listing().contains(self.name())
+                                || !byPath.containsKey(file.seal().path()))
                         .toList());
     }
 }

@@ -1,14 +1,14 @@
 package io.quorate.coordinator.delivery;
 
 import io.quorate.protocol.model.Close;
-import java.util.concurrent.CompletableFuture;
-import io.quorate.protocol.wire.Decision;
-import java.util.function.Function;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Nights;
-import java.util.Optional;
-import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.model.Unpadded;
+import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.wire.Proposal;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** What the register says of nights. Each question blocks, and throws while the site is catching up. */
 public record NightNames(

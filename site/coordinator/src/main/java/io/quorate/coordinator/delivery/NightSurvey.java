@@ -1,7 +1,7 @@
 package io.quorate.coordinator.delivery;
 
-import java.util.List;
 import io.quorate.transport.SealCount;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.SortedSet;
 

@@ -1,27 +1,27 @@
 package io.quorate.coordinator.delivery;
 
-import io.quorate.protocol.model.BankSeal;
-import java.util.function.BinaryOperator;
-import com.google.protobuf.ByteString;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import java.time.Duration;
-import io.quorate.transport.FederationFile;
-import java.io.IOException;
-import io.quorate.protocol.core.Level;
-import java.util.List;
 import com.google.common.collect.ListMultimap;
-import java.util.Map;
 import com.google.common.collect.Multimaps;
-import io.quorate.transport.SealCount;
-import java.util.Set;
 import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
+import io.quorate.protocol.core.Level;
+import io.quorate.protocol.model.BankSeal;
+import io.quorate.transport.FederationFile;
+import io.quorate.transport.SealCount;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 
 /** Looks at nights for the console. However often it is asked, it seldom asks the peers. Thread-safe. */
 public final class NightSurveys {
@@ -62,14 +62,17 @@ public final class NightSurveys {
             byName.merge(
                     BankSeal.withoutSerial(file.seal().path()),
                     file,
-                    BinaryOperator.maxBy(Comparator.comparingInt(any -> any.seal().content().getSerial())));
+                    BinaryOperator.maxBy(
+                            Comparator.comparingInt(any -> any.seal().content().getSerial())));
         }
         ListMultimap<String, SealCount.Holders> byBank =
                 Multimaps.index(byName.values(), file -> file.seal().content().getBank());
         FederationFile federation = counts.federation().get();
         SortedMap<String, NightSurvey.Bank> banks = new TreeMap<>();
         for (String bank : Sets.union(federation.banks(), byBank.keySet())) {
-            banks.put(bank, new NightSurvey.Bank(counts.names().closeOf(night, bank).isPresent(), byBank.get(bank)));
+            banks.put(
+                    bank,
+                    new NightSurvey.Bank(counts.names().closeOf(night, bank).isPresent(), byBank.get(bank)));
         }
         SortedSet<String> sites = new TreeSet<>(atPeers.keySet());
         sites.add(counts.self().name());

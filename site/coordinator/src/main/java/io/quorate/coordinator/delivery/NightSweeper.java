@@ -1,19 +1,19 @@
 package io.quorate.coordinator.delivery;
 
-import io.quorate.protocol.model.BankSeal;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
 import io.quorate.coordinator.core.CoreLoop;
-import java.util.concurrent.Executors;
-import java.io.IOException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import io.quorate.protocol.model.Names;
-import java.util.Set;
-import io.quorate.store.Store;
-import io.quorate.protocol.wire.StoreCommand;
 import io.quorate.coordinator.core.Threads;
 import io.quorate.protocol.core.Timing;
+import io.quorate.protocol.model.BankSeal;
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.wire.StoreCommand;
+import io.quorate.store.Store;
+import java.io.IOException;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Deletes the files of nights that the register has removed, once no dataset needs them. Thread-safe. */
 public final class NightSweeper {

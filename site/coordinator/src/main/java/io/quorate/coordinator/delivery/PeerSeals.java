@@ -1,33 +1,33 @@
 package io.quorate.coordinator.delivery;
 
-import io.quorate.transport.wire.BankServiceGrpc;
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Sets;
+import io.grpc.ManagedChannel;
+import io.grpc.Status;
+import io.quorate.coordinator.core.Threads;
 import io.quorate.transport.Channels;
+import io.quorate.transport.FederationFile;
+import io.quorate.transport.Identity;
+import io.quorate.transport.SealCount;
+import io.quorate.transport.SealLists;
+import io.quorate.transport.SiteEntry;
+import io.quorate.transport.wire.BankServiceGrpc;
+import io.quorate.transport.wire.SealsWanted;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import io.quorate.transport.FederationFile;
-import java.util.function.Function;
 import java.util.concurrent.Future;
-import io.quorate.transport.Identity;
-import java.util.IdentityHashMap;
-import java.util.List;
-import io.grpc.ManagedChannel;
-import java.util.Map;
-import java.util.Optional;
-import io.quorate.transport.SealCount;
-import io.quorate.transport.SealLists;
-import io.quorate.transport.wire.SealsWanted;
-import java.util.Set;
-import com.google.common.collect.Sets;
-import io.quorate.transport.SiteEntry;
-import io.grpc.Status;
-import com.google.common.base.Stopwatch;
-import io.quorate.coordinator.core.Threads;
 import java.util.concurrent.TimeUnit;
-import java.util.TreeMap;
+import java.util.function.Function;
 
 /**
  * One round of questions to the peers about their seals. Only lists cross sites, never a file's bytes. A peer that fails or lags

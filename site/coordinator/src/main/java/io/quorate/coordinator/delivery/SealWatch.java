@@ -1,41 +1,41 @@
 package io.quorate.coordinator.delivery;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
+import io.quorate.coordinator.core.CoreLoop;
+import io.quorate.coordinator.core.Threads;
+import io.quorate.protocol.core.Level;
+import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.model.BankSeal;
-import java.util.stream.Collectors;
+import io.quorate.protocol.wire.SealedFilesState;
+import io.quorate.protocol.wire.StoreEvent;
+import io.quorate.transport.SealCount;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Consumer;
-import io.quorate.coordinator.core.CoreLoop;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import com.google.common.collect.HashMultimap;
-import java.io.IOException;
-import io.quorate.protocol.core.Level;
-import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
-import com.google.common.collect.Maps;
-import java.util.Optional;
-import java.util.Queue;
-import io.quorate.transport.SealCount;
-import io.quorate.protocol.wire.SealedFilesState;
-import java.util.Set;
-import com.google.common.collect.SetMultimap;
-import com.google.common.collect.Sets;
-import java.util.SortedMap;
-import com.google.common.base.Stopwatch;
-import io.quorate.protocol.wire.StoreEvent;
-import io.quorate.coordinator.core.Threads;
-import java.util.concurrent.TimeUnit;
-import io.quorate.protocol.core.Timing;
-import java.util.TreeMap;
-import java.io.UncheckedIOException;
 
 /**
  * Keeps a site from being ready while it may have lost a sealed file that fewer than 2f+1 others hold. A site that starts, or whose
@@ -209,14 +209,16 @@ public final class SealWatch {
             doubted.values().removeIf(SealedFilesState.getDefaultInstance()::equals);
             publish(
                     doubted.values().stream()
-                            .min(Comparator.comparing(state -> state.getRestoring().isEmpty()))
+                            .min(Comparator.comparing(
+                                    state -> state.getRestoring().isEmpty()))
                             .orElse(SealedFilesState.getDefaultInstance()),
                     replacement);
         } finally {
             threads.shutdownNow();
             boolean isOver = doubted.isEmpty() && replacement == answeredReplacements;
             pauseMillis = isOver ? 0 : Math.min(timing.allowanceMillis(), 2 * pauseMillis + timing.heartbeatMillis());
-            restedMillis = nowMillis + Math.min(LONGEST_REST_MILLIS, TIME_PER_COUNT * work.elapsed(TimeUnit.MILLISECONDS));
+            restedMillis =
+                    nowMillis + Math.min(LONGEST_REST_MILLIS, TIME_PER_COUNT * work.elapsed(TimeUnit.MILLISECONDS));
             nextCountMillis = nowMillis + pauseMillis;
         }
     }
@@ -229,7 +231,8 @@ public final class SealWatch {
         }
         try {
             List<SealCount.Listed> own = counts.ownOf(night);
-            filesByNight.put(night, (int) own.stream().filter(SealCount.Listed::isWhole).count());
+            filesByNight.put(
+                    night, (int) own.stream().filter(SealCount.Listed::isWhole).count());
             return counts.scarceIn(night, own, peers)
                     .map(scarce -> describe(night, scarce))
                     .orElse(restoring(ASKING));
@@ -242,8 +245,9 @@ public final class SealWatch {
         if (scarce.isEmpty()) {
             return SealedFilesState.getDefaultInstance();
         }
-        String words = "it lacks the sealed file %s of night %s%s, and only %s of its peers hold it, where %s must before another"
-                + " site may go down; run `quorate dataset refill %s`, or have the bank deliver it again";
+        String words =
+                "it lacks the sealed file %s of night %s%s, and only %s of its peers hold it, where %s must before another"
+                        + " site may go down; run `quorate dataset refill %s`, or have the bank deliver it again";
         return SealedFilesState.newBuilder()
                 .setNeedsInput(words.formatted(
                         scarce.get(0).seal().path(),

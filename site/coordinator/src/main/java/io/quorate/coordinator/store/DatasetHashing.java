@@ -2,11 +2,11 @@ package io.quorate.coordinator.store;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.quorate.protocol.model.Nights;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.protocol.model.Hasher;
+import io.quorate.protocol.model.Nights;
 import io.quorate.protocol.model.Signer;
 import io.quorate.protocol.wire.HoldingStatement;
 import io.quorate.protocol.wire.SurveyFiles;

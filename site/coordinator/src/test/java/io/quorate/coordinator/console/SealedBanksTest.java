@@ -3,25 +3,25 @@ package io.quorate.coordinator.console;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import io.quorate.protocol.model.BankSeal;
-import com.google.protobuf.ByteString;
-import io.quorate.protocol.model.Digests;
-import io.quorate.protocol.wire.FileSeal;
-import java.time.Instant;
-import java.util.List;
 import com.google.common.collect.Lists;
-import java.util.Map;
-import io.quorate.coordinator.delivery.NightSurvey;
-import java.util.Optional;
-import io.quorate.transport.SealCount;
-import java.util.Set;
-import io.quorate.protocol.wire.Signed;
-import java.util.SortedSet;
-import org.junit.jupiter.api.Test;
-import java.util.TreeMap;
-import java.util.TreeSet;
+import com.google.protobuf.ByteString;
 import io.quorate.coordinator.console.DeliveryReport.Delivery;
 import io.quorate.coordinator.console.DeliveryReport.State;
+import io.quorate.coordinator.delivery.NightSurvey;
+import io.quorate.protocol.model.BankSeal;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.wire.FileSeal;
+import io.quorate.protocol.wire.Signed;
+import io.quorate.transport.SealCount;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
 
 class SealedBanksTest {
     private static final Instant DUE = Instant.parse("2027-01-05T01:00:00Z");
@@ -73,6 +73,11 @@ class SealedBanksTest {
                 .build();
         SortedSet<String> holders = new TreeSet<>(List.of(sites));
         return new SealCount.Holders(
-                BankSeal.read(Signed.newBuilder().setPayload(empty.toByteString()).build()).orElseThrow(), holders, holders);
+                BankSeal.read(Signed.newBuilder()
+                                .setPayload(empty.toByteString())
+                                .build())
+                        .orElseThrow(),
+                holders,
+                holders);
     }
 }

@@ -7,9 +7,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.quorate.transport.wire.NightsWanted;
-import io.quorate.protocol.core.Timing;
-import java.util.Set;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -21,6 +18,7 @@ import io.grpc.Server;
 import io.grpc.Status;
 import io.grpc.StatusException;
 import io.grpc.stub.StreamObserver;
+import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.evidence.Acknowledgements;
 import io.quorate.protocol.model.BankSeal;
 import io.quorate.protocol.model.ClientRole;
@@ -44,6 +42,7 @@ import io.quorate.transport.wire.ClientServiceGrpc;
 import io.quorate.transport.wire.FramesWanted;
 import io.quorate.transport.wire.LookupReply;
 import io.quorate.transport.wire.LookupRequest;
+import io.quorate.transport.wire.NightsWanted;
 import io.quorate.transport.wire.Nothing;
 import io.quorate.transport.wire.OfferRequest;
 import io.quorate.transport.wire.PartPiece;
@@ -60,6 +59,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -311,9 +311,12 @@ class BankDeskTest {
     void aRemovedNightGoesOnceNoDatasetNeedsItWhichFreesTheQuotaAndOnlyWhatWasNeverClosed() throws IOException {
         BankSeal settled = deliver("of-a", seal("of-a", file(A, "night", "day.csv", "settled")));
         Proposal value = Proposal.newBuilder()
-                .setClose(CloseBinding.newBuilder().setRequest(close("of-a", settled).signed()))
+                .setClose(CloseBinding.newBuilder()
+                        .setRequest(close("of-a", settled).signed()))
                 .build();
-        register.put("close/night." + A, Decision.newBuilder().setProposal(value.toByteString()).build());
+        register.put(
+                "close/night." + A,
+                Decision.newBuilder().setProposal(value.toByteString()).build());
         for (int file = 0; file < 5; file++) {
             deliver("of-a", seal("of-a", file(A, "slip", file + ".csv", "unsettled " + file)));
         }
@@ -349,13 +352,7 @@ class BankDeskTest {
         DeliverySettings settings = new DeliverySettings(QUOTA_BYTES, Map.of(), List.of(), true);
         server = Servers.builder(site, members, HostAndPort.fromParts("127.0.0.1", 0), 256 << 20, access -> {})
                 .addService(Servers.forClients(new BankDesk(
-                        store,
-                        0,
-                        site.signer(federation.verifier()),
-                        members::file,
-                        settings,
-                        names,
- listed -> {})))
+                        store, 0, site.signer(federation.verifier()), members::file, settings, names, listed -> {})))
                 .addService(Servers.forClients(new Receiver(store, 0, members::file)))
                 .addService(Servers.forClients(new ClientServiceGrpc.ClientServiceImplBase() {
                     @Override

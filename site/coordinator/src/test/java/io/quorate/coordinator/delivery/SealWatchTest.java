@@ -3,48 +3,48 @@ package io.quorate.coordinator.delivery;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.AfterEach;
-import io.quorate.protocol.model.BankSeal;
-import org.junit.jupiter.api.BeforeEach;
-import com.google.protobuf.ByteString;
-import io.quorate.protocol.model.Close;
-import io.quorate.protocol.wire.CloseBinding;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import io.quorate.protocol.wire.Decision;
-import io.quorate.protocol.model.Digests;
-import io.quorate.transport.FederationFile;
-import io.quorate.protocol.wire.FileSeal;
-import java.util.HashMap;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.net.HostAndPort;
-import java.io.IOException;
-import io.quorate.transport.Identity;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import io.grpc.Server;
 import io.quorate.protocol.core.Level;
+import io.quorate.protocol.core.Timing;
+import io.quorate.protocol.model.BankSeal;
+import io.quorate.protocol.model.Close;
+import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Levels;
+import io.quorate.protocol.wire.CloseBinding;
+import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.wire.FileSeal;
+import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.SealedFilesState;
+import io.quorate.protocol.wire.Signed;
+import io.quorate.protocol.wire.StoreEvent;
+import io.quorate.store.SealedParts;
+import io.quorate.store.Store;
+import io.quorate.store.StoreKey;
+import io.quorate.transport.FederationFile;
+import io.quorate.transport.Identity;
+import io.quorate.transport.Members;
+import io.quorate.transport.SealCount;
+import io.quorate.transport.Servers;
+import io.quorate.transport.SiteEntry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.quorate.transport.Members;
-import com.google.protobuf.Message;
-import com.google.common.io.MoreFiles;
 import java.util.Optional;
-import java.nio.file.Path;
-import io.quorate.protocol.wire.Proposal;
-import com.google.common.io.RecursiveDeleteOption;
-import io.quorate.transport.SealCount;
-import io.quorate.protocol.wire.SealedFilesState;
-import io.quorate.store.SealedParts;
-import io.grpc.Server;
-import io.quorate.transport.Servers;
-import io.quorate.protocol.wire.Signed;
-import io.quorate.transport.SiteEntry;
-import io.quorate.store.Store;
-import io.quorate.protocol.wire.StoreEvent;
-import io.quorate.store.StoreKey;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import io.quorate.protocol.core.Timing;
-import com.github.luben.zstd.ZstdCompressCtx;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What site a says of itself, while its three peers serve their lists over TLS. */
 class SealWatchTest {
@@ -74,9 +74,11 @@ class SealWatchTest {
     void found() throws IOException {
         Stream.of("a", "b", "c", "d", "operator", "bank")
                 .forEach(name -> identities.put(name, Identity.create(folder.resolve("keys-" + name), name)));
-        List<SiteEntry> sites =
-                SITES.stream().map(site -> entryOf(site, 1 + SITES.indexOf(site))).toList();
-        federation = FederationFile.create(1, sites, List.of(identities.get("operator").member()))
+        List<SiteEntry> sites = SITES.stream()
+                .map(site -> entryOf(site, 1 + SITES.indexOf(site)))
+                .toList();
+        federation = FederationFile.create(
+                        1, sites, List.of(identities.get("operator").member()))
                 .withBank(identities.get("bank").member(), BANK);
         level.raiseTo(Levels.CURRENT.newest());
         for (String site : SITES) {
@@ -195,7 +197,10 @@ class SealWatchTest {
                 names,
                 () -> federation,
                 identities.get("a"),
-                () -> SITES.stream().skip(1).map(site -> entryOf(site, ports.get(site))).toList());
+                () -> SITES.stream()
+                        .skip(1)
+                        .map(site -> entryOf(site, ports.get(site)))
+                        .toList());
         state = SealedFilesState.getDefaultInstance();
         watch = new SealWatch(counts, level, Timing.DEFAULT, now -> state = now);
     }
@@ -264,7 +269,8 @@ class SealWatchTest {
         store.seals().admit(seal);
         try (SealedParts.Intake intake = store.sealedParts().receive(seal, 0);
                 ZstdCompressCtx zstd = new ZstdCompressCtx()) {
-            intake.add(zstd.setChecksum(true).compress(texts.get(seal.content().getDigest()).getBytes(UTF_8)));
+            intake.add(zstd.setChecksum(true)
+                    .compress(texts.get(seal.content().getDigest()).getBytes(UTF_8)));
             intake.finish();
         }
         store.sealedParts().join(seal);
@@ -278,7 +284,9 @@ class SealWatchTest {
         Proposal value = Proposal.newBuilder()
                 .setClose(CloseBinding.newBuilder().setRequest(sign(Close.requestFor("night", BANK, seals, leftOut))))
                 .build();
-        register.put("close/night." + BANK, Decision.newBuilder().setProposal(value.toByteString()).build());
+        register.put(
+                "close/night." + BANK,
+                Decision.newBuilder().setProposal(value.toByteString()).build());
     }
 
     private Signed sign(Message message) {

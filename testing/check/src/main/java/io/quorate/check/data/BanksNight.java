@@ -2,17 +2,17 @@ package io.quorate.check.data;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import java.nio.file.Files;
-import java.io.IOException;
+import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
-import java.util.List;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
-import java.nio.file.Path;
-import java.util.Random;
-import com.google.common.base.Splitter;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
 
 /**
  * A night's files, one for each of three banks. The first bank's ends in a report of the second's, and the last bank never closes.
@@ -35,7 +35,8 @@ public record BanksNight(Path folder, Dataset sealed) {
             write(counted, BANKS.get(0), Iterables.concat(byReporter.get(BANKS.get(0)), List.of("no report")));
             write(delivered, BANKS.get(1), byReporter.get(BANKS.get(1)));
             write(counted, BANKS.get(1), byReporter.get(BANKS.get(1)));
-            String manifest = Dataset.of(name, delivered, file -> "quorate-deliveries/" + name).manifestSha256();
+            String manifest = Dataset.of(name, delivered, file -> "quorate-deliveries/" + name)
+                    .manifestSha256();
             write(delivered, BANKS.get(2), byReporter.get(BANKS.get(2)));
             return new BanksNight(delivered, new Dataset(name, counted, manifest));
         } catch (IOException e) {
@@ -50,7 +51,10 @@ public record BanksNight(Path folder, Dataset sealed) {
     /** Another file of the bank's, under the name that it has used. */
     public Path rivalOf(String bank) {
         try {
-            return write(folder.resolveSibling(sealed.name() + "-rival"), bank, Files.readAllLines(fileOf(bank), ISO_8859_1).subList(0, 1));
+            return write(
+                    folder.resolveSibling(sealed.name() + "-rival"),
+                    bank,
+                    Files.readAllLines(fileOf(bank), ISO_8859_1).subList(0, 1));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

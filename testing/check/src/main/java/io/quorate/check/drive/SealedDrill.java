@@ -2,14 +2,8 @@ package io.quorate.check.drive;
 
 import static io.quorate.check.data.BanksNight.BANKS;
 
-import java.util.ArrayList;
-import io.quorate.check.data.BanksNight;
-import java.time.Duration;
-import java.util.List;
-import java.util.Map;
 import com.google.common.collect.Maps;
-import java.util.Random;
-import java.util.stream.Stream;
+import io.quorate.check.data.BanksNight;
 import io.quorate.check.data.Specifications.BuiltIn;
 import io.quorate.check.drive.Schedule.Episode;
 import io.quorate.check.drive.Schedule.Step;
@@ -19,6 +13,12 @@ import io.quorate.check.record.Event.Ending;
 import io.quorate.check.record.Event.Sealing;
 import io.quorate.check.record.Event.SealingStep;
 import io.quorate.check.record.Event.Verb;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
 
 /** Banks deliver while one site is cut off. Another, which has signed for their files, is then wiped, before the night has a dataset. */
 final class SealedDrill {
@@ -43,7 +43,8 @@ final class SealedDrill {
     }
 
     void play() {
-        banks.forEach((bank, home) -> nemesis.lab().tend("add-bank " + bank + " " + home.commandLine().home()));
+        banks.forEach((bank, home) ->
+                nemesis.lab().tend("add-bank " + bank + " " + home.commandLine().home()));
         if (!nemesis.play(episode("cut", sites.get(0)), this::deliver)) {
             return;
         }
@@ -71,20 +72,35 @@ final class SealedDrill {
         String file = night.fileOf(BANKS.get(0)).toString();
         String rival = night.rivalOf(BANKS.get(2)).toString();
         first.commandLine()
-                .run(List.of("deliver", name, file, "--close"), Duration.ofMillis(1_000 + random.nextInt(2_000)), Ending.KILLED);
+                .run(
+                        List.of("deliver", name, file, "--close"),
+                        Duration.ofMillis(1_000 + random.nextInt(2_000)),
+                        Ending.KILLED);
         Parallel.forEach(BANKS, BANKS.size(), bank -> {
-            List<String> words = new ArrayList<>(List.of("deliver", name, night.fileOf(bank).toString()));
+            List<String> words =
+                    new ArrayList<>(List.of("deliver", name, night.fileOf(bank).toString()));
             if (banks.get(bank) != last) {
                 words.add("--close");
             }
             run(banks.get(bank), SealingStep.GRANTED, "", words.toArray(String[]::new));
         });
-        String proof = first.commandLine().home().resolve("acknowledgements/" + name + "/" + BANKS.get(0) + "/" + BanksNight.FILE + ".ack").toString();
+        String proof = first.commandLine()
+                .home()
+                .resolve("acknowledgements/" + name + "/" + BANKS.get(0) + "/" + BanksNight.FILE + ".ack")
+                .toString();
         List<Runnable> attempts = List.of(
                 () -> run(first, SealingStep.GRANTED, "", "verify", proof, "--file", file),
                 () -> run(first, SealingStep.REFUSED, "other bytes", "verify", proof, "--file", rival),
                 () -> run(first, SealingStep.REFUSED, "duplicate", "deliver", name + "-next", file),
-                () -> run(first, SealingStep.REFUSED, "with other files", "deliver", name, "--close", "--without", BanksNight.FILE),
+                () -> run(
+                        first,
+                        SealingStep.REFUSED,
+                        "with other files",
+                        "deliver",
+                        name,
+                        "--close",
+                        "--without",
+                        BanksNight.FILE),
                 () -> run(last, SealingStep.REFUSED, "--replace", "deliver", name, rival),
                 () -> run(session, SealingStep.REFUSED, "not authorised", "deliver", name, rival),
                 () -> run(last, SealingStep.OWN_ONLY, BANKS.get(2), "deliveries", name));
@@ -98,7 +114,8 @@ final class SealedDrill {
         Sealing view;
         do {
             view = call(session, SealingStep.AFTER_LOSS, site, "sites");
-        } while (!List.of("ready", "needs input").contains(view.stateOf(site)) && System.currentTimeMillis() < deadline);
+        } while (!List.of("ready", "needs input").contains(view.stateOf(site))
+                && System.currentTimeMillis() < deadline);
         session.recorder().add(view);
     }
 
@@ -107,7 +124,8 @@ final class SealedDrill {
     }
 
     private Sealing call(Session as, SealingStep step, String subject, String... words) {
-        List<String> arguments = Stream.concat(Stream.of(words), Stream.of("--json")).toList();
+        List<String> arguments =
+                Stream.concat(Stream.of(words), Stream.of("--json")).toList();
         CommandLine.Result result = as.commandLine().run(arguments, session.patience(), Ending.HUNG);
         return new Sealing(step, subject, arguments, result.exit(), result.reply(), result.errors());
     }

@@ -3,11 +3,11 @@ package io.quorate.check.judge;
 import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
-import java.util.List;
-import java.util.stream.Stream;
 import io.quorate.check.record.Event.Aim;
 import io.quorate.check.record.Event.Sealing;
 import io.quorate.check.record.Federation;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** Judges what banks and the clearing house were told of a sealed night. */
 final class SealRules {
@@ -27,7 +27,10 @@ final class SealRules {
                             () -> "not refused with its cause: " + call);
                 case OWN_ONLY ->
                     verdict.expect(
-                            each(call.reply(), "banks").map(bank -> bank.get("bank").getAsString()).toList().equals(List.of(call.subject())),
+                            each(call.reply(), "banks")
+                                    .map(bank -> bank.get("bank").getAsString())
+                                    .toList()
+                                    .equals(List.of(call.subject())),
                             () -> "a bank is not shown just its own: " + call);
                 case AFTER_LOSS ->
                     verdict.expect(
@@ -45,7 +48,8 @@ final class SealRules {
     /** Every bank of the drill has delivered. */
     private static boolean isHeld(JsonObject bank, int enough) {
         return each(bank, "files").findAny().isPresent()
-                && each(bank, "files").allMatch(file -> file.getAsJsonArray("sites").size() >= enough);
+                && each(bank, "files")
+                        .allMatch(file -> file.getAsJsonArray("sites").size() >= enough);
     }
 
     private static Stream<JsonObject> each(JsonObject parent, String field) {

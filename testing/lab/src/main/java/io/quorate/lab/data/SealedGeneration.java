@@ -1,27 +1,27 @@
 package io.quorate.lab.data;
 
-import java.util.ArrayList;
-import io.quorate.lab.site.Banks;
+import com.google.common.base.Throwables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
+import com.google.common.io.MoreFiles;
 import io.quorate.client.DeliveryClient;
 import io.quorate.client.DeliveryRequest;
+import io.quorate.generator.Night;
+import io.quorate.generator.NightKind;
+import io.quorate.lab.site.Banks;
+import io.quorate.lab.site.Lab;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.nio.file.Files;
 import java.util.concurrent.Future;
-import java.io.IOException;
-import io.quorate.lab.site.Lab;
-import java.util.List;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Maps;
-import com.google.common.io.MoreFiles;
-import com.google.common.collect.Multimaps;
-import io.quorate.generator.Night;
-import io.quorate.generator.NightKind;
-import java.nio.file.Path;
-import java.util.Set;
-import com.google.common.base.Throwables;
 
 /** Makes up a night of payments, has each bank seal, deliver and close its part, and binds the night to a dataset of its name. */
 public record SealedGeneration(String night, long sizeBytes, long seed) {
@@ -35,7 +35,8 @@ public record SealedGeneration(String night, long sizeBytes, long seed) {
         Path files = Files.createDirectories(folder.resolve("files"));
         byte[] answer = Night.of(NightKind.ORDINARY, sizeBytes, seed).writeTo(files);
         ListMultimap<String, Path> byBank = Multimaps.index(
-                MoreFiles.listFiles(files), file -> file.getFileName().toString().substring(0, CODE_CHARACTERS));
+                MoreFiles.listFiles(files),
+                file -> file.getFileName().toString().substring(0, CODE_CHARACTERS));
         new Banks(lab).add(Maps.toMap(byBank.keySet(), folder::resolve));
         ExecutorService banks = Executors.newFixedThreadPool(BANKS_AT_ONCE);
         try {
@@ -59,7 +60,8 @@ public record SealedGeneration(String night, long sizeBytes, long seed) {
 
     private void deliver(Path home, List<Path> files, Duration timeout) {
         try (DeliveryClient bank = DeliveryClient.open(home)) {
-            bank.deliver(DeliveryRequest.of(night, files, home.resolve("acknowledgements")).timeout(timeout));
+            bank.deliver(DeliveryRequest.of(night, files, home.resolve("acknowledgements"))
+                    .timeout(timeout));
             bank.closeNight(night, Set.of(), timeout);
         }
     }

@@ -1,6 +1,5 @@
 package io.quorate.lab.demo;
 
-import io.quorate.lab.data.SealedGeneration;
 import io.quorate.client.Client;
 import io.quorate.client.JobCode;
 import io.quorate.client.JobRequest;
@@ -11,9 +10,9 @@ import io.quorate.client.ResultFolder;
 import io.quorate.faults.control.Fault;
 import io.quorate.faults.control.Injection;
 import io.quorate.faults.control.TaskFilter;
-import io.quorate.generator.NightKind;
 import io.quorate.lab.LabException;
 import io.quorate.lab.data.Generation;
+import io.quorate.lab.data.SealedGeneration;
 import io.quorate.lab.plan.LabPlan;
 import io.quorate.lab.plan.Wishes;
 import io.quorate.lab.site.DownUnlessKept;
@@ -71,11 +70,12 @@ public final class Demo {
     }
 
     private byte[] deliver(long sizeBytes) throws IOException, InterruptedException {
-        Generation.Generated generated =
-                new SealedGeneration(DATASET, sizeBytes, 1).run(lab, lab.home().root().resolve("banks"), PATIENCE);
+        Generation.Generated generated = new SealedGeneration(DATASET, sizeBytes, 1)
+                .run(lab, lab.home().root().resolve("banks"), PATIENCE);
         tell("Forty banks have sealed and delivered "
                 + Units.describeBytes(generated.holding.dataset().totalBytes()) + " of payments to "
-                + String.join(", ", generated.holding.holders()) + ". Each has its acknowledgement, and has closed the night.");
+                + String.join(", ", generated.holding.holders())
+                + ". Each has its acknowledgement, and has closed the night.");
         return generated.answer;
     }
 

@@ -1,6 +1,5 @@
 package io.quorate.lab.site;
 
-import java.util.Map;
 import io.quorate.lab.LabException;
 import io.quorate.lab.plan.LabPlan;
 import io.quorate.lab.plan.SiteFolder;
@@ -13,6 +12,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Optional;
 
 /** Does at once what a bank and a federation's operators do to admit it. */
@@ -45,7 +45,8 @@ public record Banks(Lab lab) {
     private static FederationFile withBanks(FederationFile former, Map<String, Path> homeByCode) {
         FederationFile file = former;
         for (Map.Entry<String, Path> bank : homeByCode.entrySet()) {
-            file = file.withBank(identityIn(bank.getValue(), bank.getKey(), file).member(), bank.getKey());
+            file = file.withBank(
+                    identityIn(bank.getValue(), bank.getKey(), file).member(), bank.getKey());
         }
         return file;
     }
