@@ -87,7 +87,8 @@ public final class SealCount {
         SortedMap<String, Holders> byPath = new TreeMap<>();
         for (Holders file : all()) {
             Optional<Close> close = closes.computeIfAbsent(file.seal().content().getBank(), closeOfBank);
-            boolean isKept = close.isPresent() && !file.seal().content().getIsCorrection()
+            boolean isUpToTheClose = close.isPresent() && !file.seal().content().getIsCorrection();
+            boolean isKept = isUpToTheClose
                     ? close.get().seals().contains(file.seal().digest())
                     : file.listing().size() + silentSites >= federation.witnesses()
                             && !replaced.contains(file.seal().digest());
