@@ -12,8 +12,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -106,7 +106,7 @@ final class RefillCommand extends Subcommand {
             return results;
         }
         try (DeliveryClient client = Main.of(command).connectForDeliveries()) {
-            SortedSet<String> nights = new TreeSet<>(nightsOf(client, terminal));
+            Set<String> nights = new TreeSet<>(nightsOf(client, terminal));
             datasets.forEach(dataset -> dataset.night().ifPresent(nights::add));
             for (String night : nights) {
                 terminal.note("checking and refilling night " + night);

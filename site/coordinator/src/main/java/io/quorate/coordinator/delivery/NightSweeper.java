@@ -8,6 +8,7 @@ import io.quorate.protocol.model.Names;
 import io.quorate.protocol.wire.StoreCommand;
 import io.quorate.store.Store;
 import java.io.IOException;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -53,7 +54,7 @@ public final class NightSweeper {
                 store.seals().nights().stream().filter(names::isRemoved).forEach(removed::add);
                 nextListingMillis = nowMillis + timing.scrubMillis();
             }
-            for (String night : removed) {
+            for (String night : List.copyOf(removed)) {
                 if (names.isRemoved(night) && !names.hasDataset(night)) {
                     store.requireOwn();
                     store.seals().deleteNight(night, this::mayHaveBeenSettled);

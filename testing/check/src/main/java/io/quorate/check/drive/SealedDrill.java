@@ -79,7 +79,7 @@ final class SealedDrill {
         Parallel.forEach(BANKS, BANKS.size(), bank -> {
             List<String> words =
                     new ArrayList<>(List.of("deliver", name, night.fileOf(bank).toString()));
-            if (banks.get(bank) != last) {
+            if (!bank.equals(BANKS.get(2))) {
                 words.add("--close");
             }
             run(banks.get(bank), SealingStep.GRANTED, "", words.toArray(String[]::new));

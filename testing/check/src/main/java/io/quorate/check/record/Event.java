@@ -107,7 +107,7 @@ public sealed interface Event {
      */
     record Sealing(SealingStep step, String subject, List<String> arguments, int exit, JsonObject reply, String errors)
             implements Event {
-        /** In the answer of {@code sites}. Empty if it has none. */
+        /** In the answer of {@code quorate sites}. Empty if it has none. */
         public String stateOf(String site) {
             return reply != null && reply.get("sites") instanceof JsonArray sites
                     ? sites.asList().stream()
