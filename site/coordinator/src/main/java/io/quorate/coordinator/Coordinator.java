@@ -196,6 +196,7 @@ final class Coordinator implements CoreShell {
                     site.console().get(),
                     loop,
                     chronicle,
+                    jobPhases(),
                     deliveries,
                     site.federation().federation(),
                     metrics,
