@@ -49,7 +49,7 @@ final class SealedDrill {
             return;
         }
         String wiped = sites.get(1);
-        session.refills().add(name, operator -> run(session, SealingStep.GRANTED, "", "dataset", "refill", wiped));
+        session.refills().add(name, operator -> run(session, SealingStep.REFILL, "", "dataset", "refill", wiped));
         if (!nemesis.play(episode("wipe", wiped), () -> noteStateOf(wiped))) {
             return;
         }

@@ -36,6 +36,11 @@ final class SealRules {
                     verdict.expect(
                             call.stateOf(call.subject()).equals("needs input"),
                             () -> "a site does not miss what it has signed for: " + call);
+                case REFILL ->
+                    verdict.expect(
+                            call.reply() != null
+                                    && new JsonObject().equals(call.reply().get("lackingNights")),
+                            () -> "a night was not refilled: " + call);
                 case HELD ->
                     verdict.expect(
                             each(call.reply(), "banks").findAny().isPresent()

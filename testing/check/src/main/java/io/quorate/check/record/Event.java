@@ -121,7 +121,7 @@ public sealed interface Event {
     }
 
     enum SealingStep {
-        /** A sound delivery, close, refill or check of an acknowledgement, within f. */
+        /** A sound delivery, close or check of an acknowledgement, within f. */
         GRANTED,
         /** One that breaks a rule. */
         REFUSED,
@@ -129,6 +129,8 @@ public sealed interface Event {
         OWN_ONLY,
         /** The sites' states, once one has lost files that only two others hold. */
         AFTER_LOSS,
+        /** It may fail for adopted datasets, which must be delivered again, but not for a night. */
+        REFILL,
         /** The night's files, once every site is ready again. */
         HELD
     }

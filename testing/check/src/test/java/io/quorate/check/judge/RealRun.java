@@ -47,6 +47,11 @@ final class RealRun {
         return read("/drills.jsonl.gz");
     }
 
+    /** From a run with the seed 61102: the calls of the drill in which banks deliver. */
+    static List<String> oneSealedNight() {
+        return read("/sealed.jsonl.gz");
+    }
+
     private static List<String> read(String resource) {
         try (InputStream in = new GZIPInputStream(RealRun.class.getResourceAsStream(resource))) {
             return new String(in.readAllBytes(), UTF_8).lines().toList();
