@@ -13,18 +13,19 @@ import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.SealedNight;
 import io.quorate.transport.FederationFile;
+import io.quorate.transport.SealCount;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 
 /**
@@ -48,15 +49,16 @@ record SealedNights(
         return closes;
     }
 
-    /** Those that the federation's file lists. It may be older than a bank, so callers add those that have delivered. */
-    NavigableSet<String> listedBanks() {
-        NavigableSet<String> banks = new TreeSet<>();
-        federation.clients().forEach(client -> federation.bankOf(client.name()).ifPresent(banks::add));
-        return banks;
+    boolean isRemoved(String night, Deadline deadline) {
+        return register.lookupOnce(Names.NIGHT_REMOVAL + night, soon(deadline)).isPresent();
     }
 
     Holding adopt(String name, String night, Collection<String> withoutBanks, Deadline deadline) {
+        Future<Boolean> isRemoved = sites.meanwhile(() -> isRemoved(night, deadline));
         Optional<BindDataset> bound = datasets.earlierBinding(name, deadline);
+        if (bound.isEmpty() && Sites.join(isRemoved)) {
+            throw QuorateException.refused("dataset " + name + " is refused: night " + night + " was removed");
+        }
         BindDataset.Builder request = BindDataset.newBuilder()
                 .setName(name)
                 .setNight(SealedNight.newBuilder().setName(night).addAllWithoutBanks(new TreeSet<>(withoutBanks)));
@@ -67,8 +69,10 @@ record SealedNights(
             return bind(request, manifest, census(night, deadline), bound, deadline);
         }
         SortedMap<String, Close> closes = closesOf(night, deadline);
+        // After the closes, so that it has all their files.
         SealCensus census = census(night, deadline);
-        SortedSet<String> banks = listedBanks();
+        // The federation's file may be older than a bank.
+        SortedSet<String> banks = federation.banks();
         banks.addAll(closes.keySet());
         banks.addAll(census.banks());
         Set<String> unknown = Sets.difference(new TreeSet<>(withoutBanks), banks);
@@ -83,7 +87,7 @@ record SealedNights(
         }
         List<ManifestFile> files = new ArrayList<>();
         for (String bank : banks) {
-            List<SealCensus.Entry> found = census.filesOf(closes.get(bank));
+            List<SealCount.Holders> found = census.filesOf(closes.get(bank));
             if (found.size() < closes.get(bank).seals().size()) {
                 throw QuorateException.refused("the close of bank " + bank + " lists a file that no site holds."
                         + " Have the bank deliver its files again, or go on with --without-bank " + bank);
@@ -138,7 +142,8 @@ record SealedNights(
             Deadline deadline) {
         LocalDataset local = new LocalDataset(Path.of(""), manifest, Digests.sha256(manifest.toByteString()));
         SealedNight night = request.getNight();
-        try (HoleFilling holes = new HoleFilling(sites, lanes, census, manifest)) {
+        try (HoleFilling holes =
+                new HoleFilling(sites, lanes, census, manifest.getFilesList(), HoleFilling.MAX_BYTES)) {
             Holding holding = datasets.bindSealed(request, local, bound, holes, deadline);
             // A rival may have bound the same files, and said something else of the banks.
             requireSameNight(datasets.bindingOf(request.getName(), deadline), night, request.getBase());
@@ -156,7 +161,7 @@ record SealedNights(
         }
     }
 
-    private SealCensus census(String night, Deadline deadline) {
+    SealCensus census(String night, Deadline deadline) {
         return SealCensus.take(sites, federation, night, List.of(), deadline);
     }
 

@@ -7,6 +7,7 @@ import com.google.common.collect.Comparators;
 import io.quorate.protocol.model.BankSeal;
 import io.quorate.protocol.model.Close;
 import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Nights;
 import io.quorate.protocol.model.SignatureVerifier;
 import io.quorate.protocol.wire.BindDataset;
@@ -51,6 +52,15 @@ final class NightRules {
                 "%s site(s) vouch for the close, and it takes %s",
                 statements.size(),
                 needed);
+    }
+
+    static void checkRemoval(SignatureVerifier verifier, Proposal proposal) throws Flaw {
+        String night = Evidence.openRequest(verifier, proposal.getNightRemoval(), Request.KindCase.REMOVE_NIGHT)
+                .getRemoveNight()
+                .getNight();
+        require(Nights.isValid(night), "a night's name is %s", Nights.RULE);
+        String name = Names.NIGHT_REMOVAL + night;
+        require(proposal.getName().equals(name), "the value belongs to the name %s", name);
     }
 
     static void check(BindDataset dataset) throws Flaw {
