@@ -75,3 +75,6 @@ wait for their disks or for their head. Four sites of eight such workers, each w
 What is still idle there is the workers' own; the rest is the head's.
 
 The next question, also written before its run: do early copies fit beside the scan on such a worker, whose core is two thirds busy, and in its memory? They are off on one host, and only the tunnel shows what they cost. Four sites of 16 workers answer it.
+
+Sixteen workers cannot show what a head does with 90,000 maps, nor what early copies cost among 100 holders. One site of 100 workers with f = 0 can. With 4 GB a worker, splits of half the size and 2,000 partitions,
+its workers copy and reduce exactly as many cells as those of one site of four.
