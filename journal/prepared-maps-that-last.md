@@ -4,7 +4,7 @@ Date: 2027-01-10
 Status: Stands.
 Problem: After an engine's restart a prepared night reused 0 of 294 maps, and took 2.3 times as long.
 Options: A label with each output on its machine; one list at the driver.
-Result: One list at the driver. `RestartedEngineTest` reuses every map after two kills. No night has been timed with it.
+Result: One list at the driver. `RestartedEngineTest` reuses every map after two kills. A prepared night then took 1.9 s for 1.4.
 
 With labels, a new engine learns everything from its executors. But a map may lose a vote while its machine is away, so the driver would need a durable list of voided outputs as well, and would never know when to shorten it.
 A list of what may be reused needs no second one: removing the file voids everything at once, takes no space on a full disk, and costs one sync. The price is that a crash just after a dispute loses all prepared maps, until the next list is written half a second later.
@@ -12,3 +12,16 @@ A list of what may be reused needs no second one: removing the file voids everyt
 The list is tied to the sizes and times of the engine's jars, which is stricter than a compute version, and so also covers any dictionary in the code.
 
 Set-aside records are not kept, so after a restart a takeover reads its input. They are about as large as the outputs, and would double what a preparation writes.
+
+## On a lab
+
+Four sites of two workers, on a host with a load of 55. Times are from the binding to the receipt, and every answer was right.
+
+| Case | Seconds | Without it | |
+|---|---|---|---|
+| 2 GiB; one site's engine is killed 25 s after `prepare` | 1.9 | 1.4 | All 984 maps were reused. One run |
+| 1 GiB in 96 preparations | 1.3, 1.3, 1.3 | 1.5, 1.3, 1.4 | All maps were reused, from memory. Reading them from many small files, after a restart, was not timed |
+| 2 GiB; one site has lost its list | 4.0 | 1.4 | Its scan ended before a standby was due. One run |
+| 1 GiB; the same, and its maps are delayed so that its scan would take 220 s | 10.5 | 1.4 | Standbys began at 9.4 s, at normal priority. One run |
+
+A preparation used to keep its maps only at its end. It now also does every five minutes. Keeping each file's at once would have the machines write them out during every scan, on the disks that set its pace.

@@ -48,6 +48,21 @@ That lab has no slow cores and no hundred DataNodes, so the causes below that gr
 - **JDK 25's cache of linked classes** gained nothing over the plain archive: 0.86 to 1.05 s beside 0.81 to 0.96, and it takes 10 s to make.
 - **Filling the page cache during the sample** was not built. Which of a block's two hosts maps it is settled only with the plan, so half of such reads could be wasted, and all would pass through the DataNode twice.
 - The warm-up cannot compile the job's own code, and the JVM compiles the calls into it again. That is most of what remains of the 3.7 s.
+- **Batching the reused maps' events** was not built. With four sites a coordinator's core thread took 3 s for 271,000 of them, spread over votes, tallies and parsing, and the reduces do not wait for it.
+  Another 1.3 s were 180 collections, because a lab's JVMs start with 32 MiB. A bundle's coordinator now starts with as much as a release's.
+
+## Small files
+
+100,000 small files still make `adopt` several times as slow, where the aim is 1.5. On four cores and a local store, 36,000 files of 23 KB took 3.0 s to hash, or 285 µs of a core each, and 0.3 s for each of three listings.
+Half of that is in Linux: each file has its own sync and its own direct read, which [its stamp needs](bugs/write-through-a-memory-map.md), and each opening changes threads twice.
+The listings alone would use up the aim.
+
+| Tried | Result |
+|---|---|
+| Resolving a path's links twice for an opening, not five times, and one look fewer at its stamp | 15.8 and 15.5 core-seconds for 18.2 and 15.6. Dropped, since it changed the fence for no clear gain |
+| Finding the folders to sync once for each folder, not for each file | An `adopt` of known files took 0.96 and 0.65 s for 1.16 and 0.88. Kept |
+| A direct read past the file's end, which would take the lock without the disk | Not built. As we recall, older kernels return before they take it |
+| No memory of small files' digests, and one `syncfs` | Not built. By arithmetic it gives 2.2 times, and every `adopt` and check would open them all again |
 
 ## What remains
 

@@ -57,8 +57,15 @@ final class LocalSyncs {
     /** As {@link Volume#sync}. Each folder is synced once. */
     void all(List<Path> files, List<Path> others) throws IOException {
         Set<Path> folders = new LinkedHashSet<>();
+        Set<Path> parents = new HashSet<>();
         for (Path file : Iterables.concat(files, others)) {
-            ifPresent(file, present -> folders.addAll(foldersOnTheWayTo(present)));
+            // The way to a neighbour leads to this file too, unless it is a link.
+            if (!parents.contains(file.getParent()) || Files.isSymbolicLink(file)) {
+                ifPresent(file, present -> {
+                    folders.addAll(foldersOnTheWayTo(present));
+                    parents.add(present.getParent());
+                });
+            }
         }
         ExecutorService threads = Executors.newFixedThreadPool(
                 THREADS,

@@ -24,6 +24,9 @@ import org.apache.hadoop.fs.FileSystem;
 
 /** Turns a bundle's plan into one host's folders, configuration and command lines. Starts nothing. */
 public final class HostSetup {
+    /** What a release's coordinator starts with on 32 GiB. From the lab's 32 MiB a large job's start took 180 collections. */
+    private static final String FIRST_HEAP_OF_A_HEAD = "-Xms512m";
+
     // An executor needs a base for Spark, and room to sort for each task.
     private static final int BASE_HEAP_MEBIBYTES = 512;
     private static final int HEAP_PER_CORE_MEBIBYTES = 1_024;
@@ -135,6 +138,7 @@ public final class HostSetup {
 
     Launch coordinator(String... words) {
         List<String> command = Checkout.coordinatorJava(runtime.classpath("coordinator", addedJars()));
+        command.add(FIRST_HEAP_OF_A_HEAD);
         command.add("io.quorate.coordinator.Main");
         command.addAll(List.of(words));
         command.add(scratch("site.toml").toString());
