@@ -56,7 +56,7 @@ An archive changes no class's bytes. The JVM ignores one whose jars differ in si
 | Two compiler threads for them | Nothing |
 | Later compiling, huge pages or a fixed address for the archive, in a command | Nothing, or worse |
 | The options of `get` for `lab generate` | Worse: 9.4 for 5.8 |
-| Polling through one client | Not built. Of 85 commands in `EmbeddedWrongSitesIT`, at most 22 were repeated looks |
+| Polling through one client | Not built. Of 86 commands in `EmbeddedWrongSitesIT`, at most 6 repeated a look |
 
 A task's 1.1 s are the JVM's start (0.15), Hadoop's settings (0.2), its security classes (0.3), writing `job.xml` (0.2), and other classes. `HadoopFormatsIT` starts 358 tasks.
 
