@@ -36,7 +36,7 @@ So the gap can be shortened, by looking at every file that often, but not closed
 | A signed job or dataset never expires | Bind *in time* or *late* under a second name, as for removals | One more binding before every job. For removals of an earlier release, see [the two attempts](bugs/removal-never-expired.md#two-attempts-at-what-remains) |
 | A `plan` without bubblewrap | Have the sites plan, or refuse | The first is a new vote before the binding. The second stops every client on macOS |
 | A Unix socket that no mount hides | Landlock's right to reach a socket by its path | Only the newest kernels have it: [the tracer without Perl](the-tracer-without-perl.md) |
-| The console shows `after_close` without the manifest | Show *unknown*: a missing manifest proves nothing | It needs a new state in the console's API, page and alerts |
+| The console shows `after_close` without the manifest | Show *unknown*: a missing manifest proves nothing | The console has that only for a whole root, where it would also silence the alert for a file that really is late. It needs a state for one delivery |
 | HDFS without `synconclose` | Copy the delivery with a sync, or refuse | Twice the space and a pass, or no default HDFS could adopt anything |
 | Files closed just before `synconclose` was turned on | Believe the setting only 45 s after a DataNode's start | Not tried. It leaves the row's other half, a copy that is delivered again |
 | An executor that can read the keys alone | Probe with the keys' own path | `SecurityIT` forbids telling an engine that path. The path protects nothing from an executor that can read it, so we would drop that rule, but it eases a test |
