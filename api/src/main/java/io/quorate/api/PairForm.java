@@ -33,7 +33,7 @@ public record PairForm(PairWidth width, List<Field> fields) {
         return new PairForm(width, List.of());
     }
 
-    /** Adds a field that has up to some 200 values, such as a currency or the high bytes of an amount. It then takes one byte. */
+    /** Adds a field that has up to some 200 values, such as a currency or the high bytes of an amount. It then takes a byte at most. */
     public PairForm withFewValues(int start, int end) {
         return new PairForm(
                 width,

@@ -82,42 +82,47 @@ final class Unpacker {
 
     private void restoreCoded(int stop, int width, int size) throws Trailer.Damage {
         int shape = takeByte();
-        int leading = shape & 0xF;
-        int trailing = shape >> 4 & 7;
-        int rest = width - leading - trailing;
         boolean hasEscapes = (shape & FieldCoder.HAS_ESCAPES) != 0;
+        require(size > 0);
+        int bits = hasEscapes ? Byte.SIZE : FieldCoder.bitsFor(size);
+        long[] dictionary = new long[1 << bits];
+        takeValues(dictionary, size, width, shape & 0xF, shape >> 4 & 7);
+        int codes = take((count * bits + 7) >> 3);
+        int codesEnd = position;
         // Only one way to write a column passes, so that every flip is found.
-        require(size == 1 ? leading == width && trailing == 0 : size > 1 && rest > 0);
+        require((count * bits & 7) == 0 || (packed[codesEnd - 1] & 0xFF) >> (count * bits & 7) == 0);
+        byte[] records = target;
+        int stride = recordBytes;
+        long eightCodes = 0;
+        for (int index = 0, at = first + stop, last = count; index < last; index++, at += stride) {
+            if ((index & 7) == 0) {
+                eightCodes = Records.readLittle(packed, codes + (index >> 3) * bits);
+            }
+            int code = (int) eightCodes & (dictionary.length - 1);
+            eightCodes >>>= bits;
+            put(records, at, stop, code < size ? dictionary[code] : takeEscaped(code, width));
+        }
+        require(hasEscapes == (position > codesEnd));
+    }
+
+    /** Each in the highest bytes of its word. All share so many bytes at their start and at their end. */
+    private void takeValues(long[] dictionary, int size, int width, int leading, int trailing) throws Trailer.Damage {
+        int rest = width - leading - trailing;
+        require(size == 1 ? leading == width && trailing == 0 : rest > 0);
         int shift = Long.SIZE - Byte.SIZE * width;
         long shared = Records.readLittle(packed, take(leading + trailing));
         long trailingPart = trailing == 0 ? 0 : shared >>> (Byte.SIZE * leading) << (Long.SIZE - Byte.SIZE * trailing);
         long base = (leading == 0 ? 0 : shared & Records.maskOfBytes(leading)) << shift | trailingPart;
         long restMask = rest == 0 ? 0 : Records.maskOfBytes(rest);
         int restShift = shift + Byte.SIZE * leading;
-        int values = take(size * rest);
-        int bits = hasEscapes ? Byte.SIZE : FieldCoder.bitsFor(size);
-        int codes = take((count * bits + 7) >> 3);
-        int codesEnd = position;
-        require((count * bits & 7) == 0 || (packed[codesEnd - 1] & 0xFF) >> (count * bits & 7) == 0);
-        int codeMask = (1 << bits) - 1;
-        byte[] source = packed;
-        int stride = recordBytes;
-        for (int bit = 0, at = first + stop, limit = at + count * stride; at < limit; bit += bits, at += stride) {
-            int code = Records.readInt(source, codes + (bit >> 3)) >> (bit & 7) & codeMask;
-            put(
-                    target,
-                    at,
-                    stop,
-                    code < size
-                            ? base | (Records.readLittle(source, values + code * rest) & restMask) << restShift
-                            : takeEscaped(code, width) << shift);
+        for (int code = 0, from = take(size * rest); code < size; code++, from += rest) {
+            dictionary[code] = base | (Records.readLittle(packed, from) & restMask) << restShift;
         }
-        require(hasEscapes == (position > codesEnd));
     }
 
     private long takeEscaped(int code, int width) throws Trailer.Damage {
         require(code == FieldCoder.ESCAPED);
-        return Records.readLittle(packed, take(width));
+        return Records.readLittle(packed, take(width)) << (Long.SIZE - Byte.SIZE * width);
     }
 
     /**
