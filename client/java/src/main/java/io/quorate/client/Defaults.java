@@ -67,6 +67,9 @@ final class Defaults {
     /** A job costs about 40 KB before its first task, so no joining brings a smaller one under 1%. */
     private static final long SMALLEST_JOINED_BYTES = 4 * MIB;
 
+    /** More maps than this are most of what such a job costs. Fewer may still keep slow code on several cores. */
+    private static final long MOST_MAPS_OF_A_TINY_JOB = 16;
+
     private Defaults() {}
 
     static long splitBytes(long totalBytes) {
@@ -131,6 +134,19 @@ final class Defaults {
         return countWillDo
                 ? layout.toBuilder().setSplitsPerMap((int) splitsPerMap).build()
                 : packed;
+    }
+
+    /** The layout with the many small files of a tiny input joined into a map for each MiB, or else the same. */
+    static Specification packedIfTiny(Specification layout, long totalBytes, Manifest manifest) {
+        long splits = Manifests.countSplits(manifest, layout.getSplitBytes());
+        if (totalBytes >= SMALLEST_JOINED_BYTES || splits <= MOST_MAPS_OF_A_TINY_JOB) {
+            return layout;
+        }
+        long maps = LongMath.divide(
+                totalBytes + splits * MapPacking.BYTES_PER_SPLIT, INPUT_BYTES_PER_MAP_VOTE, RoundingMode.CEILING);
+        return layout.toBuilder()
+                .setSplitsPerMap((int) LongMath.divide(splits, maps, RoundingMode.CEILING))
+                .build();
     }
 
     /** The size at which the number of votes follows the size of the input, and not its cutting. Empty if they are few as it is. */

@@ -152,7 +152,14 @@ final class JobProgram {
             // Its splits cannot be joined. One stripe keeps the votes few instead.
             return request.stripes.isPresent() ? layout : layoutFor(totalBytes, 1);
         }
-        return mayJoinSplits() ? Defaults.packed(layout, totalBytes, manifest) : layout;
+        if (!mayJoinSplits()) {
+            return layout;
+        }
+        Specification packed = Defaults.packed(layout, totalBytes, manifest);
+        // Whoever gives a tiny input a size of splits wants those maps.
+        return packed.equals(layout) && request.splitBytes.isEmpty()
+                ? Defaults.packedIfTiny(layout, totalBytes, manifest)
+                : packed;
     }
 
     /** Any other mapper could leave something for the next split: only the end of a task clears its files and its JVM. */

@@ -58,6 +58,7 @@ public final class JobManager {
     private final Recovered votes;
     private final SortedMap<String, RunningJob> open = new TreeMap<>();
     private final EarlyMessages early = new EarlyMessages();
+    private final DueSteps steps = new DueSteps();
     private final JobQueue queue;
     private final LateJobs late;
     private final SuspendedJobs suspended;
@@ -92,6 +93,7 @@ public final class JobManager {
         List<BoundStripe> stripes = BoundStripe.stripesOf(binding, context.federation());
         OpenJob command = EngineCommands.toOpen(Requests.submitOf(binding), datasets);
         BoundStripe bound = stripes.get(0);
+        steps.anyMayHaveChanged();
         late.bound(bound.id(), bound.specification());
         arrivals++;
         specificationBytes.put(bound.id(), Requests.heapBytesOf(bound.specification()));
@@ -168,6 +170,7 @@ public final class JobManager {
     public void end(JobBinding binding, Proposal outcome, long nowMillis) {
         List<BoundStripe> stripes = BoundStripe.stripesOf(binding, context.federation());
         BoundStripe bound = stripes.get(0);
+        steps.anyMayHaveChanged();
         Optional<RunningJob> job = Optional.ofNullable(open.remove(bound.id()));
         List<JobView> views = new ArrayList<>(job.map(RunningJob::stripeViews)
                 .orElseGet(() -> stripes.stream().map(JobViews::unbegun).toList()));
@@ -224,7 +227,7 @@ public final class JobManager {
         if (message.hasInputRemoved()) {
             late.onStatement(message.getJobId(), message.getInputRemoved());
         } else if (isOpen(message.getJobId())) {
-            open.get(message.getJobId()).onMessage(from, message, nowMillis);
+            change(message.getJobId()).orElseThrow().onMessage(from, message, nowMillis);
         } else if (!hasEnded(message.getJobId())) {
             early.keep(from, message);
             queue.heardOf(message.getJobId(), from);
@@ -235,21 +238,21 @@ public final class JobManager {
         site.detector().claimed(from, heartbeat.getImpediment());
         heartbeat.getDeferralsList().forEach(deferral -> queue.heard(from, deferral));
         heartbeat.getJobsList().forEach(claim -> queue.heardOf(claim.getJobId(), from));
-        heartbeat.getJobsList().forEach(claim -> find(claim.getJobId()).ifPresent(job -> job.onProgress(from, claim)));
+        heartbeat.getJobsList().forEach(claim -> change(claim.getJobId()).ifPresent(job -> job.onProgress(from, claim)));
     }
 
     public void onAttempt(Attempt attempt, long nowMillis) {
         if (attempt.getTrouble().getScratchFull()) {
             queue.diskWasFull();
         }
-        find(attempt.getJobId()).ifPresent(job -> job.onAttempt(attempt, nowMillis));
+        change(attempt.getJobId()).ifPresent(job -> job.onAttempt(attempt, nowMillis));
     }
 
     public void onMended(Mended mended) {
         if (mended.getScratchFull()) {
             queue.diskWasFull();
         }
-        find(mended.getJobId()).ifPresent(job -> job.onMended(mended));
+        change(mended.getJobId()).ifPresent(job -> job.onMended(mended));
     }
 
     /** The engine has work of these jobs, and its tasks advance. */
@@ -268,7 +271,7 @@ public final class JobManager {
     }
 
     public void inputRepaired(String jobId) {
-        find(jobId).ifPresent(RunningJob::inputRepaired);
+        change(jobId).ifPresent(RunningJob::inputRepaired);
     }
 
     /** Every statement on the job's result that this site has. Those for a job in the queue are not checked yet. */
@@ -281,7 +284,7 @@ public final class JobManager {
 
     /** The site has signed for these parts and lost them. False if the job has not begun here. */
     public boolean recomputeSigned(String jobId, BitSet parts) {
-        find(jobId).ifPresent(job -> {
+        change(jobId).ifPresent(job -> {
             queue.find(jobId).orElseThrow().owed.or(parts);
             job.recomputeSigned(parts);
         });
@@ -310,9 +313,22 @@ public final class JobManager {
         open.values().forEach(RunningJob::engineReplaced);
     }
 
+    /** Something has happened that any job may be waiting for. */
+    public void anyMayHaveChanged() {
+        steps.anyMayHaveChanged();
+    }
+
     public void advance(long nowMillis, boolean engineAttached) {
         late.advance(nowMillis);
         suspended.advance();
+        if (steps.takeAll(open.size(), nowMillis)) {
+            advanceAll(nowMillis, engineAttached);
+        } else {
+            steps.takeChanged().forEach(id -> open.get(id).advance(nowMillis, engineAttached));
+        }
+    }
+
+    private void advanceAll(long nowMillis, boolean engineAttached) {
         open.keySet().stream().filter(id -> !queue.isAdmitted(id)).toList().forEach(id -> suspend(id, nowMillis));
         // A stalled job may stay so for ever, and gives up its place, unless the next would stall for the same reason.
         boolean isQueueBlocked = open.size() < count() && obstacleToEveryJob().isPresent();
@@ -364,6 +380,7 @@ public final class JobManager {
 
     /** Messages from the peer, or else to it, were lost. */
     public void onLoss(String peer, boolean isIncoming) {
+        steps.anyMayHaveChanged();
         open.values().forEach(job -> job.onLoss(peer, isIncoming));
     }
 
@@ -416,6 +433,13 @@ public final class JobManager {
 
     public Optional<JobChart> chart(String jobId) {
         return find(jobId).map(RunningJob::chart).or(() -> history.lastChart(jobId));
+    }
+
+    /** For an event, after which the job must take a step in this turn. */
+    private Optional<RunningJob> change(String jobId) {
+        Optional<RunningJob> job = find(jobId);
+        job.ifPresent(any -> steps.changed(jobId));
+        return job;
     }
 
     private Optional<RunningJob> find(String jobId) {

@@ -121,6 +121,10 @@ public final class Site implements SiteCore {
         if (levels.whyBehind().isPresent()) {
             return;
         }
+        if (!(event instanceof Event.FromPeer
+                || (event instanceof Event.FromEngine from && from.event().hasAttempt()))) {
+            jobs.anyMayHaveChanged();
+        }
         if (event instanceof Event.FromPeer peer) {
             onMessage(peer.from(), peer.message());
         } else if (event instanceof Event.FromEngine engine) {
