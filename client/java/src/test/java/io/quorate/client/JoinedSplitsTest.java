@@ -101,6 +101,27 @@ class JoinedSplitsTest extends WithFakeSites {
     }
 
     @Test
+    void aTinyInputOfManyFilesGetsAMapForEachMebibyteUnlessTheJobSaysOtherwise() {
+        assertThat(mapsOf(regroupable(), 40, 20_000)).isEqualTo(1);
+        assertThat(mapsOf(regroupable(), 40, 80_000)).isEqualTo(4);
+        assertThat(mapsOf(regroupable(), 16, 20_000)).isEqualTo(16);
+        assertThat(mapsOf(regroupable().separateSplits(), 40, 20_000)).isEqualTo(40);
+        assertThat(mapsOf(regroupable().splitBytes(MIB), 40, 20_000)).isEqualTo(40);
+        assertThat(mapsOf(request("plain"), 40, 20_000)).isEqualTo(40);
+    }
+
+    private JobRequest regroupable() {
+        return request("tiny").parameter("regroupable", "yes");
+    }
+
+    private long mapsOf(JobRequest request, int files, long fileBytes) {
+        Manifest manifest = equalFiles(files, fileBytes).build();
+        return MapPacking.countMaps(
+                manifest,
+                new JobProgram(request, federation.verifier.federation()).layoutFor(files * fileBytes, manifest));
+    }
+
+    @Test
     void manyEmptyFilesDoNotPutAllOfALargeOneIntoOneMap() {
         Manifest.Builder files = equalFiles(900_000, 0);
         files.addFiles(ManifestFile.newBuilder().setPath("large").setLengthBytes(8_192 * MIB));

@@ -238,7 +238,9 @@ public final class JobManager {
         site.detector().claimed(from, heartbeat.getImpediment());
         heartbeat.getDeferralsList().forEach(deferral -> queue.heard(from, deferral));
         heartbeat.getJobsList().forEach(claim -> queue.heardOf(claim.getJobId(), from));
-        heartbeat.getJobsList().forEach(claim -> change(claim.getJobId()).ifPresent(job -> job.onProgress(from, claim)));
+        heartbeat
+                .getJobsList()
+                .forEach(claim -> change(claim.getJobId()).ifPresent(job -> job.onProgress(from, claim)));
     }
 
     public void onAttempt(Attempt attempt, long nowMillis) {
