@@ -10,6 +10,7 @@ import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.model.Nights;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
 import java.io.FileNotFoundException;
@@ -324,7 +325,8 @@ public final class Inputs {
      */
     public Map<String, ManifestFile> recallAndSync(String root, List<StoredFile> listing) throws IOException {
         Map<String, ManifestFile> known = new HashMap<>(new HashMemory(volume, key).recall(root, listing));
-        if (!volume.canSyncClosedFiles()) {
+        // A sealed file was synced as it came, and its first reader makes its index.
+        if (!volume.canSyncClosedFiles() || Nights.isRoot(root)) {
             return known;
         }
         List<String> indexes = new ArrayList<>();

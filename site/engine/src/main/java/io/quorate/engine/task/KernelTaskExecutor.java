@@ -43,7 +43,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -345,10 +344,8 @@ final class KernelTaskExecutor implements TaskExecutor {
                         progress.spilledBytes(),
                         spec.memoryBytes());
             }
-            SortedMap<Integer, Digest> segments = new TreeMap<>();
-            outcomes.forEach(outcome -> segments.putAll(outcome.segments()));
             return new AttemptOutcome.Computed(
-                    attempts.stream().map(Attempt.Builder::build).toList(), new SegmentTable(segments), basis);
+                    attempts.stream().map(Attempt.Builder::build).toList(), SegmentTable.of(outcomes), basis);
         }
 
         private Attempt.Builder attemptOf(TaskOutcome outcome) {

@@ -10,9 +10,9 @@ import io.quorate.client.ResultFolder;
 import io.quorate.faults.control.Fault;
 import io.quorate.faults.control.Injection;
 import io.quorate.faults.control.TaskFilter;
-import io.quorate.generator.NightKind;
 import io.quorate.lab.LabException;
 import io.quorate.lab.data.Generation;
+import io.quorate.lab.data.SealedGeneration;
 import io.quorate.lab.plan.LabPlan;
 import io.quorate.lab.plan.Wishes;
 import io.quorate.lab.site.DownUnlessKept;
@@ -54,8 +54,8 @@ public final class Demo {
             LabPlan plan = lab.up(Wishes.forWorkers(workers));
             tell("Sites " + String.join(", ", plan.siteNames()) + " are ready, " + plan.roundTripMillis()
                     + " ms apart. Any one of them may fail or lie.");
+            byte[] answer = deliver(sizeBytes);
             try (Client client = Client.open(lab.home().root())) {
-                byte[] answer = deliver(client, sizeBytes);
                 settleThroughCorruption(client, "night-1");
                 verify(client, "night-1", answer);
                 JobStatus last = settleThroughOutage(client, "night-2");
@@ -69,12 +69,13 @@ public final class Demo {
         tell("The lab is down, and its folder removed.");
     }
 
-    private byte[] deliver(Client client, long sizeBytes) throws IOException, InterruptedException {
-        Generation.Generated generated =
-                new Generation(DATASET, NightKind.ORDINARY, sizeBytes, 1).run(lab, client, PATIENCE);
-        tell("Forty banks have delivered "
+    private byte[] deliver(long sizeBytes) throws IOException, InterruptedException {
+        Generation.Generated generated = new SealedGeneration(DATASET, sizeBytes, 1)
+                .run(lab, lab.home().root().resolve("banks"), PATIENCE);
+        tell("Forty banks have sealed and delivered "
                 + Units.describeBytes(generated.holding.dataset().totalBytes()) + " of payments to "
-                + String.join(", ", generated.holding.holders()) + ".");
+                + String.join(", ", generated.holding.holders())
+                + ". Each has its acknowledgement, and has closed the night.");
         return generated.answer;
     }
 
