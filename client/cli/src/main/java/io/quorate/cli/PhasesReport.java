@@ -52,6 +52,7 @@ final class PhasesReport {
         return Json.object(
                 "machine", late.machine(),
                 "why", late.why(),
+                "inStep", late.inStep(),
                 "finished", seconds(late.finished()),
                 "speed", late.speed(),
                 "work", late.work());
@@ -99,7 +100,7 @@ final class PhasesReport {
                 percent(phase.shares().sending()),
                 percent(phase.shares().disk()),
                 describeWaiting(phase.shares()),
-                String.join(", ", Lists.transform(phase.lastMachines(), late -> describe(late, phase))))));
+                describeLast(phase))));
         List<String> lines = new ArrayList<>(
                 List.of(
                         "When the machines had finished, in seconds since each site " + origin
@@ -114,6 +115,14 @@ final class PhasesReport {
                 .map(wait -> wait.getKey() + " " + Math.round(100 * wait.getValue()))
                 .collect(Collectors.joining(", "));
         return percent(shares.waiting()) + (causes.isEmpty() ? "" : " (" + causes + ")");
+    }
+
+    private static String describeLast(PhaseTimes phase) {
+        String late = phase.lastMachines().stream()
+                .filter(machine -> !machine.inStep())
+                .map(machine -> describe(machine, phase))
+                .collect(Collectors.joining(", "));
+        return late.isEmpty() ? "no tail" : late;
     }
 
     private static String describe(PhaseTimes.Late late, PhaseTimes phase) {

@@ -99,8 +99,12 @@ public record PhaseTimes(
         }
     }
 
-    /** Its speed and work are multiples of the median of the other machines. */
-    public record Late(String machine, Why why, Duration finished, double speed, double work) {
+    /**
+     * Its speed and work are multiples of the median of the other machines.
+     *
+     * @param inStep some machine has to be last; this one ended with the others, at much their speed, and had no fault
+     */
+    public record Late(String machine, Why why, boolean inStep, Duration finished, double speed, double work) {
         static Late of(LateMachine late) {
             Why why = switch (late.getWhy()) {
                 case SLOWER -> Why.SLOWER;
@@ -111,6 +115,7 @@ public record PhaseTimes(
             return new Late(
                     nameOf(late.getMachine()),
                     why,
+                    late.getInStep(),
                     moment(late.getFinishedMillis()),
                     Math.max(0, late.getSpeedPercent()) / 100.0,
                     Math.max(0, late.getWorkPercent()) / 100.0);

@@ -1,5 +1,6 @@
 package io.quorate.client;
 
+import java.util.Collections;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.quorate.protocol.wire.SiteView;
@@ -46,10 +47,19 @@ final class WaitReporter implements AutoCloseable {
         return start(
                 sites,
                 subject,
-                () -> reasons(sites, quorumCall, view -> {
-                    int tenths = view.getKept().getPreparing().getTenthsByRootOrDefault(root, 0);
-                    return tenths > 0 && tenths <= 10 ? busy + " (" + 10 * tenths + "% mapped)" : busy;
-                }));
+                () -> reasons(sites, quorumCall, up -> withProgress(up, busy, root)));
+    }
+
+    /** All sites that have begun share the figure of the last, so that a step takes one line. */
+    private static Map<String, String> withProgress(Map<String, SiteView> up, String busy, String root) {
+        Map<String, Integer> begun = Maps.filterValues(
+                Maps.transformValues(up, view -> view.getKept().getPreparing().getTenthsByRootOrDefault(root, 0)),
+                tenths -> tenths > 0 && tenths <= 10);
+        return Maps.asMap(
+                up.keySet(),
+                site -> begun.containsKey(site)
+                        ? busy + " (" + 10 * Collections.min(begun.values()) + "% mapped)"
+                        : busy);
     }
 
     /**
@@ -58,18 +68,18 @@ final class WaitReporter implements AutoCloseable {
      * @param busy the words for a site that is up and has reported no trouble
      */
     static SortedMap<String, SiteFailure> reasons(Sites sites, QuorumCall<?> quorumCall, String busy) {
-        return reasons(sites, quorumCall, view -> busy);
+        return reasons(sites, quorumCall, up -> Maps.asMap(up.keySet(), site -> busy));
     }
 
     private static SortedMap<String, SiteFailure> reasons(
-            Sites sites, QuorumCall<?> quorumCall, Function<SiteView, String> busy) {
+            Sites sites, QuorumCall<?> quorumCall, Function<Map<String, SiteView>, Map<String, String>> busy) {
         Set<String> asked = quorumCall.replies().missing().keySet();
         try (QuorumCall<SiteView> pings =
                 sites.quorumCall(asked, site -> site.ask().describeSite(Nothing.getDefaultInstance()))) {
             Map<String, SiteView> up = pings.await(
                             Replies::allHeard, Patience.after(sites.patience().poll()))
                     .answers();
-            return reasons(quorumCall.replies(), Maps.transformValues(up, busy::apply));
+            return reasons(quorumCall.replies(), busy.apply(up));
         }
     }
 

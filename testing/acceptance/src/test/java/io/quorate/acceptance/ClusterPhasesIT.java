@@ -96,7 +96,7 @@ class ClusterPhasesIT {
         lab.run("dataset adopt prepared %s", root).expect(0);
         lab.commit("early", "--input prepared --job settlement --prefer a,b");
 
-        assertThat(prepared.keySet()).containsSubsequence("listing", "scan");
+        assertThat(prepared.keySet()).startsWith("scan");
         assertThat(phasesAt("a", "explain early").keySet()).containsExactly("reused maps", "reduces 1", "reduces 2");
         try (Browser browser = new Browser()) {
             browser.open(site().get("console").getAsString() + "/#/jobs");

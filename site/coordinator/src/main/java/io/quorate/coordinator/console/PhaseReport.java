@@ -49,7 +49,7 @@ record PhaseReport(
         }
     }
 
-    record Late(String machine, LateMachine.Why why, int speedPercent, int workPercent) {}
+    record Late(String machine, LateMachine.Why why, boolean inStep, int speedPercent, int workPercent) {}
 
     static List<PhaseReport> of(List<MeasuredPhase> phases) {
         return Lists.transform(phases, PhaseReport::of);
@@ -70,7 +70,7 @@ record PhaseReport(
                 Lists.transform(
                         phase.getLastMachinesList(),
                         late -> new Late(
-                                late.getMachine(), late.getWhy(), late.getSpeedPercent(), late.getWorkPercent())),
+                                late.getMachine(), late.getWhy(), late.getInStep(), late.getSpeedPercent(), late.getWorkPercent())),
                 measured.lanes());
     }
 }

@@ -25,6 +25,12 @@ final class LastMachines {
 
     private static final long NOTABLE_MILLIS = 500;
 
+    /** A machine that took no more than this share longer than the median is no tail. */
+    private static final double IN_STEP = 0.05;
+
+    /** Below this share of the usual speed a machine costs time even if it ends with the others, since they do its work. */
+    private static final double LEAST_SPEED_IN_STEP = 0.8;
+
     /**
      * @param work bytes, or else tasks
      * @param speed the work that one core did in a second of its own
@@ -32,6 +38,10 @@ final class LastMachines {
      * @param waitingMillis the rest, from the phase's beginning to the machine's end
      */
     private record Pace(Work of, double work, double speed, double ownMillis, double waitingMillis) {
+        double tookMillis() {
+            return ownMillis + waitingMillis;
+        }
+
         double lostBySlowness(double usualSpeed) {
             return usualSpeed > 0 ? ownMillis * (1 - speed / usualSpeed) : 0;
         }
@@ -111,6 +121,9 @@ final class LastMachines {
         double bySlowness = late.lostBySlowness(usualSpeed);
         double byWork = late.ownMillis - bySlowness - median(others, Pace::ownMillis);
         double byWaiting = late.waitingMillis - median(others, Pace::waitingMillis);
+        boolean isInStep = !late.of.hadFault
+                && late.speed >= LEAST_SPEED_IN_STEP * usualSpeed
+                && late.tookMillis() <= (1 + IN_STEP) * median(others, Pace::tookMillis);
         LateMachine.Why why;
         if (late.of.hadFault) {
             why = LateMachine.Why.FAULT;
@@ -122,6 +135,7 @@ final class LastMachines {
         return LateMachine.newBuilder()
                 .setMachine(late.of.machine)
                 .setWhy(why)
+                .setInStep(isInStep)
                 .setFinishedMillis(Math.max(0, late.of.finished - origin))
                 .setSpeedPercent(percent(late.speed, usualSpeed))
                 .setWorkPercent(percent(late.work, median(others, Pace::work)))

@@ -121,7 +121,7 @@ public final class PhaseLog {
                     reading.getRunsList().stream().collect(Collectors.groupingBy(RunTime::getActivity));
             byActivity.forEach((activity, runs) -> {
                 Name name = new Name(activity.getJobId(), activity.getRoot());
-                if (name.jobId.isEmpty() && !isCalled(name)) {
+                if (name.jobId.isEmpty() && !isCalled(name, reading.getEpochMillis() + runs.get(0).getBeganMillis())) {
                     return;
                 }
                 Subject subject = subject(name);
@@ -185,7 +185,7 @@ public final class PhaseLog {
         }
         Preparation ended = measure(call);
         answered = Optional.of(ended);
-        if (!isCalled(call.name)) {
+        if (!isCalled(call.name, Long.MAX_VALUE)) {
             forget(call.name);
         }
         return answer.toBuilder()
@@ -194,8 +194,9 @@ public final class PhaseLog {
                 .build();
     }
 
-    private boolean isCalled(Name root) {
-        return calls.values().stream().anyMatch(call -> call.name.equals(root));
+    /** Whether a call is open that had come by that moment. Other work on a root, such as its sample, is no part of it. */
+    private boolean isCalled(Name root, long by) {
+        return calls.values().stream().anyMatch(call -> call.name.equals(root) && call.at <= by);
     }
 
     /** The latest call that is under way, or else the one that was answered last. */

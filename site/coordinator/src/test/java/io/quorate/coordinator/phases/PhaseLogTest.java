@@ -155,6 +155,20 @@ class PhaseLogTest {
     }
 
     @Test
+    void aMachineThatIsLastByAHairIsInStepUnlessItWasSlow() {
+        usualMachines(MAPS, 9);
+        read("last", 1, 10, run(MAPS, 10, 990));
+        assertThat(only().getLastMachines(0))
+                .extracting(LateMachine::getMachine, LateMachine::getInStep)
+                .containsExactly("last", true);
+
+        read("slow", 1, 10, run(MAPS, 10, 500));
+        assertThat(only().getLastMachines(0))
+                .extracting(LateMachine::getMachine, LateMachine::getInStep)
+                .containsExactly("slow", false);
+    }
+
+    @Test
     void aSlowMachineThatHasAPhaseToItselfIsKnownFromTheOthers() {
         usualMachines(MAPS, 1);
         read("slow", 1, 10, run(MAPS, 10, 40));
@@ -238,6 +252,7 @@ class PhaseLogTest {
         PrepareFiles.Builder call = PrepareFiles.newBuilder().setRoot("inbox").setRequest(7);
         assertThat(log.send(EngineCommand.newBuilder().setPrepare(call).build(), any -> true))
                 .isTrue();
+        read("a1", 1, 6, run(inbox.setStep("sample").build(), 2, 1));
         read("a1", 1, 9, run(inbox.setStep("scan").build(), 3, 1));
 
         Event answer = tell(EngineEvent.newBuilder()

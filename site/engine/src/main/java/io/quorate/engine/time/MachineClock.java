@@ -72,17 +72,11 @@ public final class MachineClock {
     }
 
     private static String nameOf(HashingStep step) {
-        if (step instanceof HashingStep.ListFiles) {
-            return "listing";
-        }
         if (step instanceof HashingStep.Hash) {
             return "hashing";
         }
-        if (step instanceof HashingStep.Index) {
-            return "indexes";
-        }
         boolean isChecksum = step instanceof HashingStep.Checksum || step instanceof HashingStep.RecallChecksums;
-        return isChecksum ? "checksums" : "manifest";
+        return isChecksum ? "checksums" : "indexes";
     }
 
     private synchronized RunClock start(Activity.Builder activity) {

@@ -37,7 +37,7 @@ function plot(phase, end, ...shapes) {
 }
 
 function lane(phase, end, { machine, beganMillis, finishedMillis, tasks }) {
-  const late = phase.lastMachines.find((each) => each.machine === machine);
+  const late = phase.lastMachines.find((each) => each.machine === machine && !each.inStep);
   const loud = late && ['slower', 'fault'].includes(late.why);
   return h('div.lane', { title: `${machine}: ${count(tasks, 'task')}, from ${seconds(beganMillis)} to ${seconds(finishedMillis)}` },
     h('span.name', machine),
@@ -68,7 +68,7 @@ function shares({ coreMicros }) {
 }
 
 function block(phase, end) {
-  const isNamed = ({ machine }) => phase.machines.length <= MOST_LANES || phase.lastMachines.some((late) => late.machine === machine);
+  const isNamed = ({ machine }) => phase.machines.length <= MOST_LANES || phase.lastMachines.some((late) => late.machine === machine && !late.inStep);
   const others = phase.machines.filter((machine) => !isNamed(machine));
   return h('div.phase',
     h('p', h('strong', phase.phase[0].toUpperCase() + phase.phase.slice(1), phase.running && ', so far'),
