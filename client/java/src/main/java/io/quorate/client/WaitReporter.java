@@ -1,10 +1,10 @@
 package io.quorate.client;
 
-import java.util.Collections;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.quorate.protocol.wire.SiteView;
 import io.quorate.transport.wire.Nothing;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
@@ -44,10 +44,7 @@ final class WaitReporter implements AutoCloseable {
 
     /** The same, with the progress of each site that is preparing this root. */
     static WaitReporter start(Sites sites, String subject, QuorumCall<?> quorumCall, String busy, String root) {
-        return start(
-                sites,
-                subject,
-                () -> reasons(sites, quorumCall, up -> withProgress(up, busy, root)));
+        return start(sites, subject, () -> reasons(sites, quorumCall, up -> withProgress(up, busy, root)));
     }
 
     /** All sites that have begun share the figure of the last, so that a step takes one line. */

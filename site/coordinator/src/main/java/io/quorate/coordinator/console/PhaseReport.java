@@ -70,7 +70,11 @@ record PhaseReport(
                 Lists.transform(
                         phase.getLastMachinesList(),
                         late -> new Late(
-                                late.getMachine(), late.getWhy(), late.getInStep(), late.getSpeedPercent(), late.getWorkPercent())),
+                                late.getMachine(),
+                                late.getWhy(),
+                                late.getInStep(),
+                                late.getSpeedPercent(),
+                                late.getWorkPercent())),
                 measured.lanes());
     }
 }

@@ -121,7 +121,9 @@ public final class PhaseLog {
                     reading.getRunsList().stream().collect(Collectors.groupingBy(RunTime::getActivity));
             byActivity.forEach((activity, runs) -> {
                 Name name = new Name(activity.getJobId(), activity.getRoot());
-                if (name.jobId.isEmpty() && !isCalled(name, reading.getEpochMillis() + runs.get(0).getBeganMillis())) {
+                if (name.jobId.isEmpty()
+                        && !isCalled(
+                                name, reading.getEpochMillis() + runs.get(0).getBeganMillis())) {
                     return;
                 }
                 Subject subject = subject(name);
