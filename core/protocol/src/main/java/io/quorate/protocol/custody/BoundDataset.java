@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -28,11 +29,13 @@ final class BoundDataset {
     private boolean removed;
 
     /** @param onChange run when a site gains or loses the dataset, and when it is removed */
-    BoundDataset(String self, DatasetBinding binding, Runnable onChange) {
+    BoundDataset(String self, List<String> sites, DatasetBinding binding, Runnable onChange) {
         this.self = self;
         this.onChange = onChange;
         this.binding = Requests.datasetOf(binding);
         binding.getStatementsList().forEach(statement -> holders.add(statement.getSigner()));
+        // The binding may be of an earlier epoch.
+        holders.retainAll(sites);
         signers = Set.copyOf(holders);
     }
 

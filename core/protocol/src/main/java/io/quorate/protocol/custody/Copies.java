@@ -1,5 +1,6 @@
 package io.quorate.protocol.custody;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.evidence.JobOutput;
 import io.quorate.protocol.wire.RestingOutput;
@@ -47,13 +48,16 @@ final class Copies {
         this.parts = output.parts().size();
         this.isGone = isGone;
         site.federation().sites().forEach(each -> signed.put(each, new BitSet()));
-        signed.putAll(output.holders());
+        signed.putAll(Maps.filterKeys(output.holders(), site.federation().siteKeys()::containsKey));
         stored.putAll(signed);
         sites = site.federation().sites();
         partsInEachStripe = parts / output.stripes();
         for (int stripe = 0; stripe < output.stripes(); stripe++) {
             int first = stripe * partsInEachStripe;
             List<String> ranking = new ArrayList<>(job.orders().order(stripe));
+            // The job may be of an earlier epoch.
+            ranking.retainAll(sites);
+            sites.stream().filter(each -> !ranking.contains(each)).forEach(ranking::add);
             ranking.sort(Comparator.comparing(each ->
                     signed.get(each).get(first, first + partsInEachStripe).isEmpty()));
             rankings.add(ranking);
@@ -127,7 +131,7 @@ final class Copies {
         return (BitSet) signed.get(site.self()).clone();
     }
 
-    /** Whether the peer has been silent for so long that its copies are not counted. */
+    /** Whether the peer has been silent for so long, or is leaving, so that its copies are not counted. */
     boolean isGone(String peer) {
         return isGone.test(peer);
     }
@@ -198,14 +202,14 @@ final class Copies {
     }
 
     boolean isShort(int part) {
-        return count(part) < site.federation().witnesses();
+        return count(part) < needed();
     }
 
     /** Short, if these sites' copies are left out. An accusation of one of them takes no second copy away. */
     boolean isShortWithout(int part, Predicate<String> isLeftOut) {
         int leftOut = count(sites, each -> holds(each, part) && isLeftOut.test(each));
         return countWithout(part, each -> !isLeftOut.test(each) && isAccused(each, part)) - leftOut
-                < site.federation().witnesses();
+                < needed();
     }
 
     boolean isUnrecoverable(int part) {
@@ -215,7 +219,7 @@ final class Copies {
     /** Short, even if every site that ranks before this one finishes what it says it is restoring. */
     boolean isUnattended(int part) {
         int promised = count(ahead(part), each -> !holds(each, part) && restoring.contains(each));
-        return count(part) + promised < site.federation().witnesses();
+        return count(part) + promised < needed();
     }
 
     /** Short, if f of the claims that no receipt backs are lies. */
@@ -223,7 +227,7 @@ final class Copies {
         Predicate<String> isUnsure =
                 each -> !each.equals(site.self()) && !signed.get(each).get(part);
         return countWithout(part, isUnsure.or(each -> isAccused(each, part)))
-                < site.federation().witnesses();
+                < needed();
     }
 
     /** Whether this site holds the part, and it would be short if f of the others only said that they do. */
@@ -244,6 +248,10 @@ final class Copies {
 
     boolean isBeyondRecomputing(int part) {
         return count(sites, each -> couldRecompute(each, part)) == 0;
+    }
+
+    private int needed() {
+        return site.faultsToSurvive() + 1;
     }
 
     private int countWithout(int part, Predicate<String> isSuspect) {

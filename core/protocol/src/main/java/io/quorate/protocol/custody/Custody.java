@@ -13,6 +13,7 @@ import io.quorate.protocol.wire.CustodyMessage;
 import io.quorate.protocol.wire.CustodyView;
 import io.quorate.protocol.wire.DamagedInput;
 import io.quorate.protocol.wire.JobBinding;
+import io.quorate.protocol.wire.EpochPlan;
 import io.quorate.protocol.wire.Ledger;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Scrub;
@@ -208,6 +209,33 @@ public final class Custody {
         site.timers().runDue();
     }
 
+    /** From now on, copies are counted and made as the next epoch will need them. */
+    public void prepareFor(Optional<EpochPlan> plan) {
+        if (site.setPlan(plan)) {
+            outputs.planChanged();
+        }
+    }
+
+    public boolean isPreparingFor(Optional<EpochPlan> plan) {
+        return site.plan().equals(plan);
+    }
+
+    /** Why the files are not ready for that plan. */
+    public Optional<String> whyNotToApprove() {
+        return inputs.scarceInNextEpoch()
+                .map(name -> "it lacks dataset %s, which too few of the sites that stay have; run `quorate dataset refill %s`, or remove it"
+                        .formatted(name, name))
+                .or(outputs::whyNotToHandOver);
+    }
+
+    /** Datasets play no part here, since new jobs wait meanwhile and only a person can refill one. */
+    public Optional<String> whyNotToHandOver() {
+        return openJobs.keySet().stream()
+                .findFirst()
+                .map(id -> "job " + id + " has not ended")
+                .or(outputs::whyNotToHandOver);
+    }
+
     /** True if all are verified on this site's disk; otherwise looks for them, there and at peers. Ask again. */
     public boolean requireBlobs(List<ByteString> digests, long nowMillis) {
         site.timers().setTime(nowMillis);
@@ -367,7 +395,7 @@ public final class Custody {
             case REMOVAL -> removeDataset(subject);
             case OUTPUT_REMOVAL -> outputs.remove(subject);
             case EXPIRED, KEPT, TIMELY, LATE -> {} // Files go only with the removal that follows.
-            case LEVEL -> {}
+            case LEVEL, EPOCH, HANDOVER, PUT_OFF -> {}
             case JOB -> open(subject, proposal.getJob());
             case COMMITTED, FAILED, CANCELLED -> end(subject, proposal);
             case VALUE_NOT_SET -> throw new IllegalStateException(proposal.getName() + " was decided without a value");

@@ -21,6 +21,8 @@ import io.quorate.protocol.wire.StoreEvent;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import io.quorate.protocol.wire.EpochPlan;
 import java.util.function.Consumer;
 
 /** What every part of custody works with: the site, its timers, and calls to its store. */
@@ -34,6 +36,7 @@ final class CustodyContext {
     private final List<String> peers;
     private final Map<Long, Consumer<StoreEvent>> awaited = new HashMap<>();
     private final Multiset<String> readsByPeer = HashMultiset.create();
+    private Optional<EpochPlan> plan = Optional.empty();
     private long lastCommand;
     private int openDeletions;
 
@@ -62,6 +65,27 @@ final class CustodyContext {
 
     SignatureVerifier verifier() {
         return context.verifier();
+    }
+
+    /** For the next epoch. Returns whether this is news. */
+    boolean setPlan(Optional<EpochPlan> next) {
+        boolean isNews = !plan.equals(next);
+        plan = next;
+        return isNews;
+    }
+
+    Optional<EpochPlan> plan() {
+        return plan;
+    }
+
+    /** Its copies can be fetched, but no longer count. */
+    boolean isLeaving(String site) {
+        return plan.isPresent() && plan.get().getLeaving().equals(site);
+    }
+
+    /** f, or the next epoch's if that is planned to be higher. */
+    int faultsToSurvive() {
+        return Math.max(federation().faults(), plan.map(EpochPlan::getFaults).orElse(0));
     }
 
     /** How many peers may be faulty. A site that has lost data is itself among the f. */

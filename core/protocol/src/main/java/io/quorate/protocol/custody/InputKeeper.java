@@ -87,7 +87,7 @@ final class InputKeeper {
 
     private BoundDataset datasetOf(Proposal binding) {
         String name = Names.subjectOf(binding.getName());
-        return new BoundDataset(site.self(), binding.getDataset(), () -> onChange.accept(name));
+        return new BoundDataset(site.self(), site.federation().sites(), binding.getDataset(), () -> onChange.accept(name));
     }
 
     private void keep(HeldInput input) {
@@ -105,6 +105,21 @@ final class InputKeeper {
             inputsBytes -= DATASET_BYTES + dataset.ancestryBytes();
             services.announcer().forget(Names.DATASET + dataset.name());
         }
+    }
+
+    /** The first dataset that this site lacks, and should have before the next epoch begins. */
+    Optional<String> scarceInNextEpoch() {
+        return inputs.values().stream()
+                .map(HeldInput::dataset)
+                .filter(dataset -> !dataset.isRemoved()
+                        && !dataset.isWholeAt(site.self())
+                        && !site.isLeaving(site.self())
+                        && site.peers().stream()
+                                        .filter(peer -> dataset.isWholeAt(peer) && !site.isLeaving(peer))
+                                        .count()
+                                <= 2L * site.faultsToSurvive())
+                .map(BoundDataset::name)
+                .findFirst();
     }
 
     boolean hasPurged(String name) {

@@ -15,6 +15,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.SortedSet;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
@@ -32,6 +34,9 @@ final class OutputKeeper {
     private final Map<String, Long> silentSinceMillis = new HashMap<>();
     private final Set<String> removed = new HashSet<>();
     private final Set<String> gone = new HashSet<>();
+
+    /** The jobs whose copies have not been counted under the plan for the next epoch. */
+    private final SortedSet<String> uncounted = new TreeSet<>();
 
     OutputKeeper(Services services, InputKeeper inputs, Recomputer recomputer, int recentJobs, Readiness readiness) {
         this.services = services;
@@ -71,6 +76,9 @@ final class OutputKeeper {
         if (kept && inDoubt) {
             entry.output().orElseThrow().doubtEverything();
         }
+        if (kept && site.plan().isPresent()) {
+            uncounted.add(job.id());
+        }
         if (kept) {
             for (BoundDataset dataset : job.datasets()) {
                 dataset.keepFor(job.id(), true);
@@ -91,11 +99,14 @@ final class OutputKeeper {
                 recomputer,
                 job,
                 output,
-                new Copies(site, job, output, gone::contains),
+                new Copies(site, job, output, each -> gone.contains(each) || site.isLeaving(each)),
                 readiness,
                 scrubs,
                 audits,
-                shortage -> shortOutputs.compute(job.id(), (id, last) -> shortage.orElse(null)));
+                shortage -> {
+                    uncounted.remove(job.id());
+                    shortOutputs.compute(job.id(), (id, last) -> shortage.orElse(null));
+                });
     }
 
     /** The site is not ready until it has read each job's output in the new store, which may also hold parts that were deleted. */
@@ -128,6 +139,26 @@ final class OutputKeeper {
                 job.scrubAnew();
             }
         }
+    }
+
+    /** Whose copies count, or how many it takes, has changed. */
+    void planChanged() {
+        uncounted.clear();
+        jobs.withOutput().forEach(job -> {
+            if (site.plan().isPresent()) {
+                uncounted.add(job.id());
+            }
+            job.reconsider();
+        });
+    }
+
+    /** Empty once every output has the copies that the next epoch needs. */
+    Optional<String> whyNotToHandOver() {
+        if (!shortOutputs.isEmpty()) {
+            return Optional.of("the output of job %s has too few copies among the sites that stay"
+                    .formatted(shortOutputs.firstKey()));
+        }
+        return uncounted.stream().findFirst().map(id -> "it is counting the copies of the output of job " + id);
     }
 
     /** Who could recompute has changed. */

@@ -352,7 +352,7 @@ final class StoredOutput implements Scrubber.Subject, Audit.Subject, Restoration
                 restoration.isUnableToRecompute() || copies.formerProtocol().isKnown();
         copies.setUnable(site.self(), doubtfulSinceMillis.isPresent() && isUnable);
         // A store that cannot be read would waste its peers' budget on copies that it cannot keep.
-        boolean able = failedScrubs == 0;
+        boolean able = failedScrubs == 0 && !site.isLeaving(site.self());
         restoration.pursue(able ? needed : new BitSet(), able && needed.isEmpty() ? slack() : new BitSet());
         boolean keepsInput =
                 job.datasets().stream().anyMatch(BoundDataset::awaitsDeletion) && !loss.confirm(where(part -> true));

@@ -3,6 +3,7 @@ package io.quorate.protocol.register;
 import com.google.common.collect.Iterables;
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.RegisterMessage;
 import io.quorate.protocol.wire.RegisterMessage.Memory;
 import io.quorate.protocol.wire.RegisterMessage.OpenInstance;
@@ -57,6 +58,7 @@ final class CatchUp {
     private final RegisterContext site;
     private final Instances instances;
     private final Rollbacks rollbacks;
+    private final Inheritance inheritance;
     private final Map<String, Follower> followers;
     private final SortedMap<String, Answer> answers = new TreeMap<>();
     private long rebuildableSinceMillis = Long.MAX_VALUE;
@@ -69,6 +71,7 @@ final class CatchUp {
             Recovered journal,
             long nowMillis) {
         rollbacks = new Rollbacks(site, journal);
+        inheritance = new Inheritance(site);
         this.site = site;
         this.instances = instances;
         this.followers = followers;
@@ -108,8 +111,9 @@ final class CatchUp {
         return isDone;
     }
 
-    void learned(String name) {
+    void learned(String name, Decision decision) {
         if (!isDone) {
+            inheritance.learned(decision);
             rollbacks.learned(name);
         }
     }
@@ -179,6 +183,7 @@ final class CatchUp {
             }
             // One transaction holds the doubts and the trust, so a crash leaves both or neither.
             OpenNames.forEachCredible(reports(), instances::doubt);
+            site.freeze().recoveredFromLoss(instances.doubtedNames());
         }
         site.disk().trustAgain();
         rollbacks.caughtUp();
@@ -189,6 +194,9 @@ final class CatchUp {
 
     String status() {
         List<String> answered = counted();
+        if (answered.size() >= needed() && lacksInheritance()) {
+            return "it lacks " + inheritance.missing() + " decision(s) of earlier epochs, and asks its peers for them";
+        }
         return "%s, so it must hear from %d of its peers; %d answered, and it waits for %s"
                 .formatted(
                         describeStart(),
@@ -232,7 +240,7 @@ final class CatchUp {
 
     private boolean hasHeardEnough(long nowMillis) {
         int counted = counted().size();
-        if (counted < needed()) {
+        if (counted < needed() || lacksInheritance()) {
             return false;
         }
         if (!site.disk().isRebuilding()) {
@@ -241,6 +249,14 @@ final class CatchUp {
         rebuildableSinceMillis = Math.min(rebuildableSinceMillis, nowMillis);
         return (counted == answers.size() && memory() != Memory.UNPROVEN)
                 || nowMillis - rebuildableSinceMillis >= STRAGGLER_MILLIS;
+    }
+
+    /** A site with a lost disk needs no list, since it gets all that a correct peer has which has caught up in this epoch. */
+    private boolean lacksInheritance() {
+        return inheritance.missing() > 0
+                && (site.disk().isRebuilding()
+                        ? !site.disk().acceptsOldStores()
+                        : !site.disk().isOld());
     }
 
     /** All journals may have gone back together, which only a store can show, or a peer that has asked its own. */

@@ -345,7 +345,7 @@ final class Consensus {
     }
 
     private boolean maySupport() {
-        return !isInDoubt && round.number() >= firstSupportedRound;
+        return !isInDoubt && round.number() >= firstSupportedRound && !site.freeze().forbids(name);
     }
 
     private Optional<Locks.Backed> polkaOfThisRound() {

@@ -7,6 +7,10 @@ import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Invariant;
 import io.quorate.protocol.core.JournalKeys;
 import io.quorate.protocol.model.Hasher;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.wire.Proposal;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.RegisterMessage.Fetched;
 import io.quorate.protocol.wire.RegisterMessage.Listing;
@@ -62,6 +66,21 @@ final class DecisionLog {
         return decision;
     }
 
+    /** It is read and parsed at each call. */
+    Optional<Proposal> value(String name) {
+        return get(name).map(DecisionLog::valueOf);
+    }
+
+    static Proposal valueOf(Decision decision) {
+        try {
+            return Proposal.parseFrom(decision.getProposal());
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException(
+                    "a decision in the journal is damaged; move the journal away and restart to catch up from peers",
+                    e);
+        }
+    }
+
     int size() {
         return byArrival.size();
     }
@@ -85,8 +104,10 @@ final class DecisionLog {
                 .map(Signed::getSigner)
                 .distinct()
                 .count();
+        Federation binders =
+                context.verifier().forValue(Digests.sha256(decision.getProposal())).federation();
         Invariant.ONE_VALUE_PER_NAME.check(
-                signers >= context.federation().quorum(), "%s is bound by %s sites", name, signers);
+                signers >= binders.quorum(), "%s is bound by %s sites", name, signers);
         append(name);
         context.archive().save(KEYS + name, decision);
     }

@@ -222,7 +222,7 @@ final class DecisionWriter {
     }
 
     private int countRetiredKeys() {
-        return site.federation().retired().bySite().size();
+        return site.federation().changesOfKeys();
     }
 
     private RegisterHead newHead() {

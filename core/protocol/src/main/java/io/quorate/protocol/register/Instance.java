@@ -80,6 +80,10 @@ final class Instance {
                 || consensus.locks.latest().isPresent();
     }
 
+    boolean hasPolka() {
+        return consensus.locks.latest().isPresent();
+    }
+
     boolean isInDoubt() {
         return doubt.isPresent();
     }

@@ -12,6 +12,8 @@ import io.quorate.protocol.evidence.Decisions;
 import io.quorate.protocol.evidence.Receipts;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Hasher;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.wire.RegisterDisk;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.SignatureVerifier;
 import io.quorate.protocol.model.Signer;
@@ -51,6 +53,13 @@ public final class KeyChange {
     public static Finding examine(SignatureVerifier verifier, Signer signer, Recovered journal, Archive archive) {
         ByteString keys = digestOfKeys(verifier.federation());
         ByteString former = journal.entries().get(KEY);
+        int epoch = verifier.federation().epoch();
+        int journalsEpoch = journal.read(RollbackDetector.KEY, RegisterDisk.parser())
+                .map(RegisterDisk::getEpoch)
+                .orElse(epoch);
+        if (journalsEpoch != epoch) {
+            return examineOtherEpoch(verifier.federation(), journalsEpoch, archive);
+        }
         if (keys.equals(former)) {
             return new Fit(List.of());
         }
@@ -65,6 +74,25 @@ public final class KeyChange {
         dropFormerMarks(verifier, journal, changes);
         signOwnVotesAgain(signer, journal, changes);
         return new Fit(changes);
+    }
+
+    /** The register drops all votes as it enters an epoch, and the handover has seen to it that no job is open. */
+    private static Finding examineOtherEpoch(Federation federation, int journalsEpoch, Archive archive) {
+        if (journalsEpoch > federation.epoch()) {
+            return new Unfit("the journal is of epoch " + journalsEpoch + ", and the federation's file only of "
+                    + federation.epoch() + "; install the current file");
+        }
+        for (String name : archive.synced().keysUnder(JournalKeys.DECISIONS)) {
+            ByteString value = archive.read(JournalKeys.DECISIONS + name, Decision.parser())
+                    .orElseThrow()
+                    .getProposal();
+            if (federation.epochOf(Digests.sha256(value)) == federation.epoch()) {
+                return new Unfit("the journal has a decision on " + name + " that epoch " + journalsEpoch
+                        + " did not hand over, so more than f sites of that epoch have signed what they must not."
+                        + " Tell the other operators, keep journal.db* as proof, and start without it");
+            }
+        }
+        return new Fit(List.of(new Effects.Put(KEY, digestOfKeys(federation))));
     }
 
     private static Optional<String> objectionTo(SignatureVerifier verifier, Recovered journal, Archive archive) {

@@ -36,7 +36,7 @@ public final class Premises {
                 List.of(Names.DATASET + Requests.removalOf(decided.getExpired()).getName());
             case TIMELY ->
                 Requests.effectOf(decided.getTimely()).map(Premises::of).orElse(List.of());
-            case CLOSE, DATASET, KEPT, LATE, LEVEL, VALUE_NOT_SET -> List.of();
+            case CLOSE, DATASET, KEPT, LATE, LEVEL, EPOCH, HANDOVER, PUT_OFF, VALUE_NOT_SET -> List.of();
         };
     }
 

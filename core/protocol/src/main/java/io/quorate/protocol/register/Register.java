@@ -4,7 +4,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
+import io.quorate.protocol.wire.EpochPlan;
+import io.quorate.protocol.evidence.EpochEnd;
+import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Effects;
 import io.quorate.protocol.core.Recovered;
@@ -60,6 +62,12 @@ public final class Register {
 
         /** Whether the site's store holds every decision that the register has. */
         boolean isAllSaved();
+
+        /** Why the files are not ready for the plan that {@link Register#plan} gives. */
+        Optional<String> whyNotToApprove();
+
+        /** What is still under way that must not cross into the next epoch. It is asked often. */
+        Optional<String> whyNotToHandOver();
     }
 
     /** When a peer has decided, this site's own quorum is usually only moments behind. */
@@ -77,6 +85,7 @@ public final class Register {
     private final RegisterContext site;
     private final Instances instances;
     private final CatchUp catchUp;
+    private final Handover handover;
     private final PeerStores peerStores;
     private final SortedMap<String, Follower> followers = new TreeMap<>();
     private final Set<String> silentPeers = new HashSet<>();
@@ -88,15 +97,18 @@ public final class Register {
     private boolean isCaughtUp;
 
     /** Reads the journal's keys under "register/". Calls nothing on the host, and sends nothing. */
-    public Register(Context context, Host host, Recovered journal, long nowMillis) {
+    public Register(Context context, Host host, Recovered found, long nowMillis) {
         this.nowMillis = nowMillis;
+        Recovered journal = Inheritance.enterEpoch(context, found);
+        DecisionLog log = new DecisionLog(context);
         site = new RegisterContext(
-                context, host, new Links(context), new RollbackDetector(context, journal), new DecisionLog(context));
+                context, host, new Links(context), new RollbackDetector(context, journal), log, new Freeze(context, log, journal));
         peerStores = new PeerStores(site);
         context.peers().forEach(peer -> followers.put(peer, new Follower(site, peer, nowMillis)));
         instances = new Instances(
                 site, journal, peer -> followers.get(peer).nudge(this.nowMillis), this::onOwnDecision, nowMillis);
         catchUp = new CatchUp(site, instances, followers, journal, nowMillis);
+        handover = new Handover(site, instances, nowMillis);
     }
 
     /**
@@ -165,6 +177,8 @@ public final class Register {
                         .find(message.getInquiry().getName())
                         .ifPresent(instance -> instance.onInquiry(from, message.getInquiry(), nowMillis));
             case TESTIMONY -> instances.onTestimony(from, message.getTestimony(), nowMillis);
+            case APPROVAL -> handover.approvals().onApproval(from, message.getApproval(), nowMillis);
+            case CLOSING -> handover.onClosing(from, message.getClosing(), nowMillis);
             case KIND_NOT_SET -> {}
         }
         if (reply.getKindCase() != RegisterMessage.KindCase.KIND_NOT_SET) {
@@ -188,7 +202,35 @@ public final class Register {
         catchUp.tick(nowMillis);
         instances.tick(nowMillis);
         followers.values().forEach(follower -> follower.tick(nowMillis));
+        if (mayVote()) {
+            handover.advance(nowMillis).ifPresent(value -> offer(value, nowMillis));
+        }
         finishStep();
+    }
+
+    /** What this site's operator wants for the next epoch. It is not journaled. */
+    public void setWantedPlan(Optional<EpochPlan> plan) {
+        handover.approvals().setWanted(plan);
+    }
+
+    /** The one that is bound for the next epoch, or else the one that this site's operator wants. */
+    public Optional<EpochPlan> plan() {
+        return handover.plan();
+    }
+
+    /** The host must ask this before it finds a value valid, or takes one from a client. */
+    public Optional<String> whyNotToSupport(Proposal value) {
+        return handover.whyNotToSupport(value, nowMillis);
+    }
+
+    /** Present once the epoch has ended, and this site holds all that it bound. The site is then started in the next. */
+    public Optional<EpochEnd> epochEnd() {
+        return handover.end();
+    }
+
+    /** For people: the change of sites that is under way, and what it waits for here. */
+    public Optional<String> describeChange() {
+        return handover.describe(nowMillis);
     }
 
     /** A decision may have made values of other names invalid, so the host is asked about them again. */
@@ -249,7 +291,7 @@ public final class Register {
     boolean isAboutAFormerValue(Decision decision) {
         return mayVote()
                 && Decisions.open(site.verifier(), decision)
-                        .filter(stored -> Premises.haveChanged(stored, this::value, site.verifier()))
+                        .filter(stored -> Premises.haveChanged(stored, this::value, site.verifier().forValue(Digests.sha256(decision.getProposal()))))
                         .isPresent();
     }
 
@@ -323,7 +365,7 @@ public final class Register {
 
     /** The decided value. It is read and parsed at each call. */
     public Optional<Proposal> value(String name) {
-        return decision(name).map(Register::proposalOf);
+        return site.log().value(name);
     }
 
     /** In order. */
@@ -361,13 +403,14 @@ public final class Register {
     }
 
     private void onOwnDecision(Decision decision) {
-        learn(proposalOf(decision), decision);
+        learn(DecisionLog.valueOf(decision), decision);
         hasNews = true;
     }
 
     private void learn(Proposal proposal, Decision decision) {
         site.log().add(proposal.getName(), decision);
-        catchUp.learned(proposal.getName());
+        catchUp.learned(proposal.getName(), decision);
+        site.freeze().learned(proposal);
         instances.close(proposal.getName());
         untold.add(proposal);
     }
@@ -402,16 +445,6 @@ public final class Register {
                 .filter(name -> isEarly
                         || instances.find(name).filter(Instance::isWitnessed).isPresent())
                 .findFirst();
-    }
-
-    private static Proposal proposalOf(Decision decision) {
-        try {
-            return Proposal.parseFrom(decision.getProposal());
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException(
-                    "a decision in the journal is damaged; move the journal away and restart to catch up from peers",
-                    e);
-        }
     }
 
     /** The values that this site has supported for names that are still open. Any of them may yet be decided. */

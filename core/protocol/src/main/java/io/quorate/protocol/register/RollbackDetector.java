@@ -26,10 +26,11 @@ import java.util.function.UnaryOperator;
  * disk, which voids the votes that it signed before and may no longer know of.
  */
 final class RollbackDetector {
-    private static final String KEY = "register/disk";
+    static final String KEY = "register/disk";
     static final String MARKS = "register/mark/";
 
     private static final int ERA_SHIFT = 32;
+    private static final int EPOCH_SHIFT = 48;
 
     private final Context context;
     private final RegisterDisk.Builder state;
@@ -64,7 +65,7 @@ final class RollbackDetector {
                 KEY, flag.apply(read(federation, site, journal)).build().toByteString());
     }
 
-    private static RegisterDisk.Builder read(Federation federation, String site, Recovered journal) {
+    static RegisterDisk.Builder read(Federation federation, String site, Recovered journal) {
         return journal
                 .read(KEY, RegisterDisk.parser())
                 .orElse(first(federation, site).toBuilder().setOld(true).build())
@@ -72,10 +73,28 @@ final class RollbackDetector {
     }
 
     private static RegisterDisk first(Federation federation, String site) {
-        return RegisterDisk.newBuilder()
-                .setFederationId(federation.id())
-                .setSite(site)
+        return inEpoch(
+                RegisterDisk.newBuilder()
+                        .setFederationId(federation.id())
+                        .setSite(site)
+                        .build(),
+                federation.epoch(),
+                false);
+    }
+
+    /** Each entry into an epoch starts from the same serial, so any vote in it exposes a journal from before. */
+    static RegisterDisk inEpoch(RegisterDisk disk, int epoch, boolean isOld) {
+        long first = (long) epoch << EPOCH_SHIFT;
+        return disk.toBuilder()
+                .setEpoch(epoch)
+                .setInheriting(epoch > 0)
+                .setOld(disk.getOld() || isOld || disk.getSerial() > first)
+                .setSerial(Math.max(first, disk.getSerial()))
                 .build();
+    }
+
+    boolean isInheriting() {
+        return state.getInheriting();
     }
 
     /** Empty, or shown to be old. It stays so across restarts, until {@link #trustAgain}. */
@@ -143,7 +162,7 @@ final class RollbackDetector {
         checkState(!isOld(), "a vote on %s from a disk that is not trusted", name);
         state.setSerial(state.getSerial() + 1);
         save();
-        return Vote.sign(context.signer(), step, name, round, digest, state.getSerial());
+        return Vote.sign(context.signer(), state.getEpoch(), step, name, round, digest, state.getSerial());
     }
 
     /** Begins an era later than any that the marks have shown. */
@@ -162,7 +181,7 @@ final class RollbackDetector {
 
     /** A vote on no name, which only shows how far the journal has come. */
     Signed ownMark() {
-        return Vote.sign(context.signer(), Vote.Step.PREVOTE, Vote.NO_NAME, 0, Vote.NIL, state.getSerial())
+        return Vote.sign(context.signer(), state.getEpoch(), Vote.Step.PREVOTE, Vote.NO_NAME, 0, Vote.NIL, state.getSerial())
                 .signed();
     }
 
@@ -217,7 +236,7 @@ final class RollbackDetector {
     /** The marks of the peers that are known to have lost a disk. */
     List<Signed> eras() {
         return marks.values().stream()
-                .filter(mark -> eraOf(mark.serial()) > 0)
+                .filter(mark -> eraOf(mark.serial()) > eraOf((long) state.getEpoch() << EPOCH_SHIFT))
                 .map(Vote::signed)
                 .toList();
     }
@@ -234,8 +253,8 @@ final class RollbackDetector {
     }
 
     void trustAgain() {
-        if (state.getOld() || state.getRebuild()) {
-            state.setOld(false).setRebuild(false).setAcceptOldStores(false);
+        if (state.getOld() || state.getRebuild() || state.getInheriting()) {
+            state.setOld(false).setInheriting(false).setRebuild(false).setAcceptOldStores(false);
             save();
         }
     }

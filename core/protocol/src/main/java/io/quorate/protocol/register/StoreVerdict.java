@@ -36,7 +36,7 @@ public record StoreVerdict(Memory memory, String description) {
             return notWhole("it has no head, which would say how many decisions it should hold");
         }
         RegisterHead head = found.get();
-        if (head.getRetiredKeys() > site.federation().retired().bySite().size()) {
+        if (head.getRetiredKeys() > site.federation().changesOfKeys()) {
             return needsAnotherFile("a site's key was replaced after this federation's file was made");
         }
         Optional<String> notTakenIn = contents.unknown().stream().findFirst();

@@ -31,10 +31,12 @@ record Vote(Step step, String name, int round, ByteString digest, long serial, S
         Optional<Vote> vote = switch (step) {
             case PREVOTE ->
                 verifier.openFromSite(signed, Prevote.getDefaultInstance())
+                        .filter(it -> it.getEpoch() == verifier.federation().epoch())
                         .map(it -> new Vote(
                                 step, it.getName(), it.getRound(), it.getProposalSha256(), it.getSerial(), signed));
             case PRECOMMIT ->
                 verifier.openFromSite(signed, Precommit.getDefaultInstance())
+                        .filter(it -> it.getEpoch() == verifier.federation().epoch())
                         .map(it -> new Vote(
                                 step, it.getName(), it.getRound(), it.getProposalSha256(), it.getSerial(), signed));
         };
@@ -45,7 +47,7 @@ record Vote(Step step, String name, int round, ByteString digest, long serial, S
         return open(verifier, Step.PREVOTE, signed).or(() -> open(verifier, Step.PRECOMMIT, signed));
     }
 
-    static Vote sign(Signer signer, Step step, String name, int round, ByteString digest, long serial) {
+    static Vote sign(Signer signer, int epoch, Step step, String name, int round, ByteString digest, long serial) {
         Message payload = switch (step) {
             case PREVOTE ->
                 Prevote.newBuilder()
@@ -53,6 +55,7 @@ record Vote(Step step, String name, int round, ByteString digest, long serial, S
                         .setRound(round)
                         .setProposalSha256(digest)
                         .setSerial(serial)
+.setEpoch(epoch)
                         .build();
             case PRECOMMIT ->
                 Precommit.newBuilder()
@@ -60,6 +63,7 @@ record Vote(Step step, String name, int round, ByteString digest, long serial, S
                         .setRound(round)
                         .setProposalSha256(digest)
                         .setSerial(serial)
+.setEpoch(epoch)
                         .build();
         };
         return new Vote(step, name, round, digest, serial, signer.sign(payload));

@@ -29,11 +29,16 @@ final class DecisionQueue {
     }
 
     void add(String name) {
-        if (name.startsWith(Names.LEVEL)) {
+        if (name.startsWith(Names.LEVEL) || Names.isOfAnEpoch(name)) {
             return;
         }
         waiting.add(name);
         grown = true;
+    }
+
+    /** Whether nothing has been added since {@link #takeReady}. */
+    boolean isSettled() {
+        return !grown;
     }
 
     List<String> takeReady() {

@@ -2,6 +2,8 @@ package io.quorate.protocol.site;
 
 import io.quorate.protocol.wire.EngineEvent;
 import io.quorate.protocol.wire.PeerMessage;
+import io.quorate.protocol.wire.EpochPlan;
+import java.util.Optional;
 import io.quorate.protocol.wire.StoreEvent;
 
 /** What happens to a site, other than a client's call and the passing of time. */
@@ -18,4 +20,7 @@ public sealed interface Event {
     record FromEngine(EngineEvent event) implements Event {}
 
     record FromStore(StoreEvent event) implements Event {}
+
+    /** What the site's operator approves for the next epoch. After a start it is nothing. */
+    record FromOperator(Optional<EpochPlan> plan) implements Event {}
 }

@@ -118,7 +118,7 @@ final class Proposals {
     }
 
     private Validity support(Proposal proposal) {
-        Optional<String> taken = lostPremises.whyNotToSupport(proposal);
+        Optional<String> taken = register.whyNotToSupport(proposal).or(() -> lostPremises.whyNotToSupport(proposal));
         if (taken.isPresent()) {
             return new Validity.Waiting(taken.get());
         }

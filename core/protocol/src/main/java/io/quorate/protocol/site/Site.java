@@ -42,6 +42,9 @@ import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.SubmitJob;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
+import io.quorate.protocol.evidence.EpochEnd;
+import io.quorate.protocol.model.Epochs;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -79,6 +82,8 @@ public final class Site implements SiteCore {
     /** By open job: why this release cannot compute it. */
     private final Map<String, String> uncomputable = new HashMap<>();
 
+    private final Set<String> peersAhead = new HashSet<>();
+
     private Optional<String> engineAbsence = Optional.of("it is starting");
     private boolean started;
 
@@ -86,6 +91,9 @@ public final class Site implements SiteCore {
     public Site(Context context, QueueLimits limits, int recentJobs, Recovered journal, long nowMillis) {
         this.context = context;
         LevelKeeper.restore(context.level(), journal);
+        if (context.federation().epoch() > 0) {
+            context.level().raiseTo(Epochs.LEVEL);
+        }
         Wiring wiring = new Wiring();
         clock = new SteadyClock(nowMillis);
         detector = new FailureDetector(context, nowMillis);
@@ -132,6 +140,8 @@ public final class Site implements SiteCore {
                 mirror.startOver();
             }
             custody.onStoreEvent(store.event(), clock.millis());
+        } else if (event instanceof Event.FromOperator operator) {
+            register.setWantedPlan(operator.plan());
         } else if (event instanceof Event.EngineDetached detached) {
             engineAbsence = Optional.of(detached.reason());
             trust.machinesAlive(List.of());
@@ -152,6 +162,13 @@ public final class Site implements SiteCore {
         if (from.equals(context.self()) || !context.federation().siteKeys().containsKey(from)) {
             return;
         }
+        int epoch = context.federation().epoch();
+        if (message.getEpoch() > epoch) {
+            peersAhead.add(from);
+        }
+        if (message.getEpoch() != epoch) {
+            return;
+        }
         if (MessageLimits.allow(message)) {
             levels.admit(from, message).ifPresent(readable -> dispatch(from, readable));
         } else {
@@ -161,7 +178,7 @@ public final class Site implements SiteCore {
 
     private void dispatch(String from, PeerMessage message) {
         detector.heard(from);
-        heartbeats.received(from, message);
+        heartbeats.received(from, message.getEpoch() == 0 ? message : message.toBuilder().clearEpoch().build());
         switch (message.getKindCase()) {
             case HEARTBEAT -> heartbeats.onHeartbeat(from, message.getHeartbeat(), jobs);
             case VOTING -> jobs.onMessage(from, message.getVoting(), clock.millis());
@@ -204,6 +221,12 @@ public final class Site implements SiteCore {
             advanceAll();
         }
         Effects effects = levels.finish(context.outbox().take());
+        int epoch = context.federation().epoch();
+        if (epoch > 0) {
+            effects.messages()
+                    .replaceAll(each -> new Effects.Envelope(
+                            each.to(), each.message().toBuilder().setEpoch(epoch).build()));
+        }
         audit.check(effects, started);
         return effects;
     }
@@ -217,6 +240,7 @@ public final class Site implements SiteCore {
         if (mirror.takeForgottenFiles()) {
             custody.spareLeftovers();
         }
+        custody.prepareFor(register.plan());
         register.tick(clock.millis());
         followDecisions();
         jobs.advance(clock.millis(), engineAbsence.isEmpty());
@@ -410,6 +434,8 @@ public final class Site implements SiteCore {
                 .setName(context.self())
                 .setCaughtUp(isCaughtUp())
                 .setLevel(levels.view())
+                .setEpoch(context.federation().epoch())
+                .setChangeOfSites(register.describeChange().orElse(""))
                 .setMoment(timeliness.moment())
                 .setImpediment(levels.whyBehind().or(this::impediment).orElse(""))
                 .addAllMachines(trust.machines())
@@ -439,6 +465,18 @@ public final class Site implements SiteCore {
                                     : demerits.get(demerits.size() - 1).getReason()));
         }
         return view.build();
+    }
+
+    @Override
+    public Optional<EpochEnd> epochEnd() {
+        return register.epochEnd();
+    }
+
+    @Override
+    public Set<String> takePeersAhead() {
+        Set<String> taken = Set.copyOf(peersAhead);
+        peersAhead.clear();
+        return taken;
     }
 
     @Override
@@ -482,6 +520,20 @@ public final class Site implements SiteCore {
         @Override
         public boolean isAllSaved() {
             return mirror.isAllSaved();
+        }
+
+        @Override
+        public Optional<String> whyNotToApprove() {
+            return started ? custody.whyNotToApprove() : Optional.of("it is catching up");
+        }
+
+        /** Custody knows of a job only once the queue has passed it on. */
+        @Override
+        public Optional<String> whyNotToHandOver() {
+            if (!started || !decisions.isSettled() || !custody.isPreparingFor(register.plan())) {
+                return Optional.of("it is catching up");
+            }
+            return custody.whyNotToHandOver();
         }
 
         @Override

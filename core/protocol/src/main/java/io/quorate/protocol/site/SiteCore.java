@@ -11,6 +11,8 @@ import io.quorate.protocol.wire.SiteView;
 import io.quorate.protocol.wire.Specification;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import io.quorate.protocol.evidence.EpochEnd;
 
 /**
  * Everything that one site decides. Not thread-safe; reads no clock or socket, and of the disk only its
@@ -73,6 +75,12 @@ public interface SiteCore {
     Optional<JobChart> jobChart(String jobId);
 
     SiteView view();
+
+    /** Once this is present, the shell must start the site anew in the next epoch. Until then the site serves its peers. */
+    Optional<EpochEnd> epochEnd();
+
+    /** The peers that have said, since the last call, that they are in a later epoch. They can show how this one ended. */
+    Set<String> takePeersAhead();
 
     /** Ends a machine's quarantine. False if it was in none. */
     boolean release(String machine);

@@ -2,6 +2,10 @@ package io.quorate.protocol.register;
 
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.model.SignatureVerifier;
+import io.quorate.protocol.wire.Closing;
+import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.RegisterMessage;
 import io.quorate.protocol.wire.RegisterMessage.Standing;
 import io.quorate.protocol.wire.Signed;
@@ -19,13 +23,23 @@ import java.util.stream.Stream;
 /** Speaks with the liars' keys: tells each site something else, from all that has crossed the network. */
 final class Forger {
     private final Network network;
+    private final SignatureVerifier verifier;
+    private final Referee referee;
+    private final List<Signed> closings = new ArrayList<>();
     private final List<RegisterMessage> overheard = new ArrayList<>();
     private final List<Vote> prevotes = new ArrayList<>();
     private final Set<Signed> seen = new HashSet<>();
     private final Map<ByteString, ByteString> values = new HashMap<>();
 
     Forger(Network network) {
+        this(network, network.verifier, network.referee);
+    }
+
+    /** For one epoch. */
+    Forger(Network network, SignatureVerifier verifier, Referee referee) {
         this.network = network;
+        this.verifier = verifier;
+        this.referee = referee;
     }
 
     void overhear(RegisterMessage message) {
@@ -34,8 +48,11 @@ final class Forger {
             overheard.add(message);
         }
         if (standing.hasPrevote() && seen.add(standing.getPrevote())) {
-            Vote.open(network.verifier, Vote.Step.PREVOTE, standing.getPrevote())
+            Vote.open(verifier, Vote.Step.PREVOTE, standing.getPrevote())
                     .ifPresent(prevotes::add);
+        }
+        if (message.hasClosing() && seen.add(message.getClosing().getStatement())) {
+            closings.add(message.getClosing().getStatement());
         }
         if (!standing.getValue().isEmpty()) {
             values.put(Digests.sha256(standing.getValue()), standing.getValue());
@@ -43,7 +60,7 @@ final class Forger {
     }
 
     void lie(Node liar) {
-        String victim = pick(network.federation.sites());
+        String victim = pick(verifier.federation().sites());
         if (prevotes.isEmpty() || victim.equals(liar.site)) {
             return;
         }
@@ -55,6 +72,46 @@ final class Forger {
                         : RegisterMessage.newBuilder()
                                 .setStanding(standing(liar.site))
                                 .build());
+    }
+
+    /** Seconds any statement that was ever made, and proposes a handover from such, or that the attempt be put off. */
+    void lieAboutTheHandover(Node liar) {
+        String victim = pick(verifier.federation().sites());
+        if (closings.isEmpty() || victim.equals(liar.site)) {
+            return;
+        }
+        Signed model = pick(closings.subList(Math.max(0, closings.size() - 10), closings.size()));
+        Closing closing =
+                verifier.openFromSite(model, Closing.getDefaultInstance()).orElseThrow();
+        Signed own = network.signer(liar.site).sign(closing);
+        RegisterMessage.Builder seconded = RegisterMessage.newBuilder();
+        seconded.getClosingBuilder().setStatement(own);
+        network.send(liar, victim, seconded.build());
+
+        SortedMap<String, Signed> bySite = new TreeMap<>(Map.of(liar.site, own));
+        closings.stream()
+                .filter(each -> each.getPayload().equals(model.getPayload()))
+                .forEach(each -> bySite.put(each.getSigner(), each));
+        Proposal.Builder value = Proposal.newBuilder()
+                .setName(Names.ofAttempt(
+                        closing.getPlan().getEpoch(), closing.getAttempt() + network.random.nextInt(2)));
+        if (network.random.nextBoolean()) {
+            value.setPutOff(true);
+        } else {
+            value.getHandoverBuilder().setClosing(closing).addAllStatements(bySite.values());
+        }
+        ByteString bytes = value.build().toByteString();
+        Signed prevote =
+                sign(liar.site, Vote.Step.PREVOTE, value.getName(), network.random.nextInt(3), Digests.sha256(bytes));
+        network.send(
+                liar,
+                victim,
+                RegisterMessage.newBuilder()
+                        .setStanding(Standing.newBuilder()
+                                .setName(value.getName())
+                                .setPrevote(prevote)
+                                .setValue(bytes))
+                        .build());
     }
 
     private Standing standing(String liar) {
@@ -80,7 +137,7 @@ final class Forger {
     /** Real if the correct sites' prevotes suffice, and otherwise filled up with a liar's, twice. */
     private List<Signed> polkaLike(Vote model) {
         SortedMap<String, Signed> bySite = new TreeMap<>();
-        network.referee.liars.forEach(
+        referee.liars.forEach(
                 liar -> bySite.put(liar, sign(liar, Vote.Step.PREVOTE, model.name(), model.round(), model.digest())));
         Signed filler = bySite.get(bySite.firstKey());
         prevotes.stream()
@@ -89,12 +146,12 @@ final class Forger {
                         && vote.digest().equals(model.digest()))
                 .forEach(vote -> bySite.put(vote.site(), vote.signed()));
         return Stream.concat(bySite.values().stream(), Stream.generate(() -> filler))
-                .limit(network.federation.quorum())
+                .limit(verifier.federation().quorum())
                 .toList();
     }
 
     private Signed sign(String liar, Vote.Step step, String name, int round, ByteString digest) {
-        return Vote.sign(network.signer(liar), step, name, round, digest, network.random.nextInt(1_000))
+        return Vote.sign(network.signer(liar), verifier.federation().epoch(), step, name, round, digest, network.random.nextInt(1_000))
                 .signed();
     }
 

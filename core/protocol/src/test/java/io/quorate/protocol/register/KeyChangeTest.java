@@ -103,7 +103,7 @@ class KeyChangeTest {
         network.run(1_000);
         Federation before = network.federation;
         SortedMap<String, ByteString> keys = new TreeMap<>(before.siteKeys());
-        ByteString former = keys.put("a", ByteString.copyFromUtf8("A"));
+        ByteString former = keys.put("a", Network.keyOf("A"));
         RetiredKeys retired = new RetiredKeys(
                 ImmutableListMultimap.of("a", former),
                 listed.stream()

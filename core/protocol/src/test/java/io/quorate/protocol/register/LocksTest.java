@@ -41,7 +41,7 @@ class LocksTest {
         Value value =
                 Value.parse(NAME, Node.proposal(NAME, label).toByteString()).orElseThrow();
         List<Vote> prevotes = Stream.of("a", "b", "c")
-                .map(site -> Vote.sign(network.signer(site), Vote.Step.PREVOTE, NAME, round, value.digest(), 1))
+                .map(site -> Vote.sign(network.signer(site), 0, Vote.Step.PREVOTE, NAME, round, value.digest(), 1))
                 .toList();
         return new Locks.Backed(new Polka(prevotes), value);
     }

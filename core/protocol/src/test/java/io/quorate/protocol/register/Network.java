@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.protobuf.ByteString;
+import com.google.common.base.Strings;
+import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.SignatureScheme;
@@ -29,7 +31,11 @@ final class Network {
     static final long ONE_WAY_MILLIS = 40;
     private static final long TICK_MILLIS = 50;
 
-    record Packet(Node from, Node to, RegisterMessage message) {}
+    record Packet(Node from, Node to, RegisterMessage message, int epoch) {
+        Packet(Node from, Node to, RegisterMessage message) {
+            this(from, to, message, from.epoch());
+        }
+    }
 
     private record Flight(long arrivalMillis, long order, Packet packet) {}
 
@@ -37,7 +43,7 @@ final class Network {
     private static final class KeyedHash implements SignatureScheme {
         @Override
         public ByteString sign(ByteString key, ByteString message) {
-            return message.concat(key).concat(ByteString.copyFrom(new byte[31]));
+            return message.concat(key);
         }
 
         @Override
@@ -70,7 +76,7 @@ final class Network {
         SortedMap<String, ByteString> keys = new TreeMap<>();
         IntStream.range(0, sites)
                 .mapToObj(index -> Character.toString('a' + index))
-                .forEach(site -> keys.put(site, ByteString.copyFromUtf8(site)));
+                .forEach(site -> keys.put(site, keyOf(site)));
         federation = new Federation(
                 ByteString.copyFromUtf8("test"), faults, ImmutableSortedMap.copyOf(keys), ImmutableSortedMap.of());
         verifier = new SignatureVerifier(() -> federation, new KeyedHash(), false);
@@ -87,12 +93,21 @@ final class Network {
         return network;
     }
 
+    /** As long as a real one. */
+    static ByteString keyOf(String site) {
+        return ByteString.copyFromUtf8(Strings.padEnd(site, Digests.BYTES, '\0'));
+    }
+
+    SignatureVerifier verifierOf(Federation epoch) {
+        return new SignatureVerifier(epoch, verifier.scheme());
+    }
+
     Node node(String site) {
         return nodes.get(federation.sites().indexOf(site));
     }
 
     Signer signer(String site) {
-        return verifier.signer(site, federation.siteKeys().get(site));
+        return verifier.signer(site, federation.siteKeys().getOrDefault(site, keyOf(site)));
     }
 
     /** A job's name whose rounds are proposed by that site, then by the next, and so on. */
@@ -108,7 +123,7 @@ final class Network {
     }
 
     void send(Node from, String to, RegisterMessage message) {
-        referee.see(from.site, message);
+        from.referee().see(from.site, message);
         for (Node node : nodes) {
             if (node.site.equals(to)) {
                 Packet packet = new Packet(from, node, message);
@@ -133,8 +148,11 @@ final class Network {
         return kept;
     }
 
+    /** A site drops what comes from another epoch. */
     void deliver(Packet packet) {
-        packet.to().step(register -> register.onMessage(packet.from().site, packet.message(), nowMillis));
+        if (packet.epoch() == packet.to().epoch()) {
+            packet.to().step(register -> register.onMessage(packet.from().site, packet.message(), nowMillis));
+        }
     }
 
     void run(long millis) {

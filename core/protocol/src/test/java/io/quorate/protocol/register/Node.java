@@ -10,6 +10,9 @@ import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.evidence.Validity;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.SignatureVerifier;
+import io.quorate.protocol.evidence.Evidence;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.JobBinding;
 import io.quorate.protocol.wire.Proposal;
@@ -32,7 +35,14 @@ final class Node implements Register.Host {
     /** A lie, without which a site that has lost its disk would not count this one's answers. */
     boolean claimsToBeCaughtUp;
 
+    boolean isAllSaved;
+
     private final Network network;
+
+    /** Both are the network's own, until the node is moved to an epoch. */
+    private Optional<SignatureVerifier> verifier = Optional.empty();
+
+    private Optional<Referee> referee = Optional.empty();
     private Outbox outbox = new Outbox();
     private Optional<Register> register = Optional.empty();
 
@@ -48,6 +58,29 @@ final class Node implements Register.Host {
                 .setName(name)
                 .setJob(JobBinding.newBuilder().addOrder(label))
                 .build();
+    }
+
+    /** It is down afterwards. */
+    void moveTo(Federation epoch, Referee ofEpoch) {
+        crash();
+        verifier = Optional.of(network.verifierOf(epoch));
+        referee = Optional.of(ofEpoch);
+    }
+
+    int epoch() {
+        return verifier().federation().epoch();
+    }
+
+    Referee referee() {
+        return referee.orElse(network.referee);
+    }
+
+    private SignatureVerifier verifier() {
+        return verifier.orElse(network.verifier);
+    }
+
+    boolean isInDoubt() {
+        return !register().doubtedNames().isEmpty();
     }
 
     Register register() {
@@ -79,7 +112,7 @@ final class Node implements Register.Host {
         Context context = new Context(
                 site,
                 network.random.nextLong(),
-                network.verifier,
+                verifier(),
                 network.signer(site),
                 Timing.DEFAULT,
                 outbox,
@@ -142,7 +175,14 @@ final class Node implements Register.Host {
 
     @Override
     public Validity judge(Proposal proposal) {
-        return judge.apply(proposal);
+        Validity verdict = Names.isOfAnEpoch(proposal.getName())
+                ? new Evidence(verifier()).check(proposal, register()::value)
+                : judge.apply(proposal);
+        return register()
+                .whyNotToSupport(proposal)
+                .filter(unused -> verdict instanceof Validity.Valid)
+                .<Validity>map(Validity.Waiting::new)
+                .orElse(verdict);
     }
 
     @Override
@@ -174,7 +214,17 @@ final class Node implements Register.Host {
 
     @Override
     public boolean isAllSaved() {
-        return false;
+        return isAllSaved;
+    }
+
+    @Override
+    public Optional<String> whyNotToApprove() {
+        return Optional.empty();
+    }
+
+    @Override
+    public Optional<String> whyNotToHandOver() {
+        return Optional.empty();
     }
 
     Validity judgeByLabel(Proposal proposal) {

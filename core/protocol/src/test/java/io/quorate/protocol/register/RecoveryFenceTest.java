@@ -229,7 +229,7 @@ class RecoveryFenceTest {
     }
 
     private Signed vote(String site, String name, int round) {
-        return Vote.sign(network.signer(site), Vote.Step.PREVOTE, name, round, Vote.NIL, 0)
+        return Vote.sign(network.signer(site), 0, Vote.Step.PREVOTE, name, round, Vote.NIL, 0)
                 .signed();
     }
 

@@ -48,6 +48,11 @@ final class Referee {
         return decided.containsKey(name);
     }
 
+    /** The digest of each value for which a decision can be put together, by name. */
+    Map<String, ByteString> decidable() {
+        return decided;
+    }
+
     void checkDecided(String name, ByteString digest) {
         assertThat(decided.computeIfAbsent(name, unused -> digest))
                 .as("the one value of %s", name)
@@ -69,7 +74,7 @@ final class Referee {
             Set<String> signers = precommits.computeIfAbsent(
                     new Ballot(vote.name(), vote.round(), vote.digest()), unused -> new HashSet<>());
             signers.add(vote.site());
-            signers.addAll(liars);
+            liars.stream().filter(verifier.federation().sites()::contains).forEach(signers::add);
             Federation federation = verifier.federation();
             if (2 * signers.size() > federation.size() + federation.faults()) {
                 checkDecided(vote.name(), vote.digest());

@@ -241,7 +241,7 @@ class RegisterTest {
         Decision.Builder forged = Decision.newBuilder().setProposal(value);
         Stream.of("c", "d", "d")
                 .forEach(site -> forged.addPrecommits(
-                        Vote.sign(network.signer(site), Vote.Step.PRECOMMIT, name, 0, Digests.sha256(value), 1)
+                        Vote.sign(network.signer(site), 0, Vote.Step.PRECOMMIT, name, 0, Digests.sha256(value), 1)
                                 .signed()));
         network.send(
                 d,
@@ -256,7 +256,7 @@ class RegisterTest {
     /** Sends a prevote of d's, with a value whose evidence never comes. */
     private void lieToAll(String subject, int round, String label) {
         ByteString value = Node.proposal(subject, label).toByteString();
-        Vote vote = Vote.sign(network.signer("d"), Vote.Step.PREVOTE, subject, round, Digests.sha256(value), 1);
+        Vote vote = Vote.sign(network.signer("d"), 0, Vote.Step.PREVOTE, subject, round, Digests.sha256(value), 1);
         RegisterMessage message = RegisterMessage.newBuilder()
                 .setStanding(Standing.newBuilder()
                         .setName(subject)

@@ -50,7 +50,7 @@ class SevenSitesTest {
             message.getStandingBuilder()
                     .setName(name)
                     .setValue(value)
-                    .setPrevote(Vote.sign(network.signer(liar), Vote.Step.PREVOTE, name, 0, Digests.sha256(value), 0)
+                    .setPrevote(Vote.sign(network.signer(liar), 0, Vote.Step.PREVOTE, name, 0, Digests.sha256(value), 0)
                             .signed());
             network.deliver(new Network.Packet(network.node(liar), network.node(site), message.build()));
         }

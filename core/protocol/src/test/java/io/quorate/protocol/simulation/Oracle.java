@@ -360,6 +360,8 @@ final class Oracle {
                 Names.OUTCOME + requestIn(value.getCancelled()).getCancelJob().getId();
             case COMMITTED, FAILED -> Names.OUTCOME + subject;
             case LEVEL -> Names.LEVEL + subject;
+            case EPOCH -> Names.EPOCH + value.getEpoch().getPlan().getEpoch();
+            case HANDOVER, PUT_OFF -> Names.HANDOVER + subject;
             case VALUE_NOT_SET -> "";
         };
         require(asked.equals(name), ONLY_WHAT_A_CLIENT_ASKED, "%s is bound to a value for %s", name, asked);

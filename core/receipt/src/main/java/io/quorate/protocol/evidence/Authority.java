@@ -32,7 +32,7 @@ public final class Authority {
             case LATE -> Optional.of(proposal.getLate());
             case JOB -> Optional.of(proposal.getJob().getRequest());
             case CANCELLED -> Optional.of(proposal.getCancelled());
-            case COMMITTED, FAILED, LEVEL, VALUE_NOT_SET -> Optional.empty();
+            case COMMITTED, FAILED, LEVEL, EPOCH, HANDOVER, PUT_OFF, VALUE_NOT_SET -> Optional.empty();
         };
     }
 

@@ -32,7 +32,9 @@ public final class Decisions {
     }
 
     static Proposal check(SignatureVerifier verifier, Decision decision) throws Flaw {
-        int quorum = verifier.federation().quorum();
+        ByteString digest = Digests.sha256(decision.getProposal());
+        SignatureVerifier notary = verifier.forValue(digest);
+        int quorum = notary.federation().quorum();
         require(decision.getUnknownFields().getSerializedSize() == 0, "it has unknown fields");
         require(
                 decision.getPrecommitsCount() >= quorum,
@@ -40,13 +42,15 @@ public final class Decisions {
                 decision.getPrecommitsCount(),
                 quorum);
         SiteStatements.requireDistinctSigners(decision.getPrecommitsList());
-        ByteString digest = Digests.sha256(decision.getProposal());
         List<Precommit> precommits = new ArrayList<>();
         for (Signed signed : decision.getPrecommitsList()) {
             Precommit precommit = opened(
-                    verifier.forValue(digest).openFromSite(signed, Precommit.getDefaultInstance()),
+                    notary.openFromSite(signed, Precommit.getDefaultInstance()),
                     "a signature is not that of a site of this federation");
             require(precommit.getProposalSha256().equals(digest), "site %s signed something else", signed.getSigner());
+            if (precommit.getEpoch() != notary.federation().epoch()) {
+                throw new Flaw("it is of epoch " + precommit.getEpoch() + ", for which the federation's file does not have it", true);
+            }
             precommits.add(precommit);
         }
 

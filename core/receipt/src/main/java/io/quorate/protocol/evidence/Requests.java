@@ -93,7 +93,7 @@ public final class Requests {
         SubmitJob job = submitOf(binding);
         return new StripeOrders(
                 assignmentOf(binding, federation),
-                replicasOf(job, federation),
+                replicasOf(job, binding, federation),
                 new Stripes(job.getSpecification()).count());
     }
 
@@ -105,7 +105,12 @@ public final class Requests {
                         .clearOrder()
                         .addAllOrder(binding.getOrderList())
                         .build()
-                : StripeOrders.assignmentOf(binding, replicasOf(job, federation));
+                : StripeOrders.assignmentOf(binding, replicasOf(job, binding, federation));
+    }
+
+    /** A job of an earlier epoch may have had fewer sites than f+1 is now. */
+    private static int replicasOf(SubmitJob job, JobBinding binding, Federation federation) {
+        return Math.min(replicasOf(job, federation), binding.getOrderCount());
     }
 
     public static Request read(Signed request) {

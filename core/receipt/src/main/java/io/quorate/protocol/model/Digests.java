@@ -1,6 +1,8 @@
 package io.quorate.protocol.model;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
+import java.util.Collection;
 import io.quorate.protocol.wire.Counter;
 import io.quorate.protocol.wire.JobOutline;
 import io.quorate.protocol.wire.JobResult;
@@ -15,6 +17,13 @@ public final class Digests {
     public static final int BYTES = 32;
 
     private Digests() {}
+
+    /** Each once, in the order of their bytes. */
+    public static ImmutableSet<ByteString> sorted(Collection<ByteString> digests) {
+        return digests.stream()
+                .sorted(ByteString.unsignedLexicographicalComparator())
+                .collect(ImmutableSet.toImmutableSet());
+    }
 
     public static ByteString sha256(ByteString bytes) {
         return ByteString.copyFrom(Hasher.newSha256().digest(bytes.toByteArray()));

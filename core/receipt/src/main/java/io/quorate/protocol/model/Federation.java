@@ -15,6 +15,7 @@ import java.util.Collections;
  * @param faults f, the number of sites that may fail in any way
  * @param siteKeys each site's public signing key
  * @param clientKeys each client's public signing key, those of revoked clients too
+ * @param past the epochs before the present one, from the first
  */
 public record Federation(
         ByteString id,
@@ -22,7 +23,8 @@ public record Federation(
         ImmutableSortedMap<String, ByteString> siteKeys,
         ImmutableSortedMap<String, ByteString> clientKeys,
         ImmutableSortedMap<String, ClientRole> clientRoles,
-        RetiredKeys retired) {
+        RetiredKeys retired,
+        ImmutableList<PastEpoch> past) {
 
     /** Far more than any federation has. It bounds the lists with an entry for each site that a peer can send. */
     public static final int MAX_SITES = 128;
@@ -42,6 +44,17 @@ public record Federation(
                 RetiredKeys.NONE);
     }
 
+    /** One in its first epoch. */
+    public Federation(
+            ByteString id,
+            int faults,
+            ImmutableSortedMap<String, ByteString> siteKeys,
+            ImmutableSortedMap<String, ByteString> clientKeys,
+            ImmutableSortedMap<String, ClientRole> clientRoles,
+            RetiredKeys retired) {
+        this(id, faults, siteKeys, clientKeys, clientRoles, retired, ImmutableList.of());
+    }
+
     public Federation {
         checkArgument(faults >= 0, "the number of faults cannot be negative");
         checkArgument(siteKeys.size() <= MAX_SITES, "a federation has at most %s sites", MAX_SITES);
@@ -55,6 +68,47 @@ public record Federation(
         checkArgument(
                 Collections.disjoint(siteKeys.keySet(), clientKeys.keySet()),
                 "a site and a client have the same name; rename one");
+    }
+
+    /** How often the sites or f have changed. */
+    public int epoch() {
+        return past.size();
+    }
+
+    /** The epoch that has bound the value with this SHA-256, or else the present one. */
+    public int epochOf(ByteString valueSha256) {
+        int epoch = 0;
+        while (epoch < epoch() && !past.get(epoch).hasBound(valueSha256)) {
+            epoch++;
+        }
+        return epoch;
+    }
+
+    /** As it was at the end of that epoch, but with the present clients. */
+    public Federation asOf(int epoch) {
+        if (epoch == epoch()) {
+            return this;
+        }
+        PastEpoch then = past.get(epoch);
+        return new Federation(
+                id,
+                then.faults(),
+                then.siteKeys(),
+                clientKeys,
+                clientRoles,
+                new RetiredKeys(then.retiredKeys(), then.decided()),
+                past.subList(0, epoch));
+    }
+
+    public boolean hasHadSite(String name) {
+        return siteKeys.containsKey(name)
+                || past.stream().anyMatch(then -> then.siteKeys().containsKey(name));
+    }
+
+    /** It grows with each key that is replaced, and with each epoch. */
+    public int changesOfKeys() {
+        return retired.bySite().size()
+                + past.stream().mapToInt(then -> then.retiredKeys().size() + 1).sum();
     }
 
     /** In order of name. */

@@ -20,8 +20,16 @@ public final class Names {
     /** Its subject is a level of the wire: see {@link Levels}. */
     public static final String LEVEL = "level/";
 
+    /** Its subject is the number of the epoch whose plan it binds. */
+    public static final String EPOCH = "epoch/";
+    /** Its subject is that number, a dot, and the number of the attempt to begin that epoch. */
+    public static final String HANDOVER = "handover/";
+
     public static final String RULE = "1 to 128 of A-Z a-z 0-9 . _ -, not starting with . or -";
     private static final Pattern VALID = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9._-]{0,127}");
+
+    private static final Pattern OF_AN_EPOCH =
+            Pattern.compile(EPOCH + "[1-9][0-9]{0,4}|" + HANDOVER + "[1-9][0-9]{0,4}[.][1-9][0-9]{0,8}");
 
     private Names() {}
 
@@ -35,6 +43,9 @@ public final class Names {
         if (name.startsWith(LEVEL)) {
             return levelIn(name).isPresent();
         }
+        if (isOfAnEpoch(name)) {
+            return OF_AN_EPOCH.matcher(name).matches();
+        }
         return Stream.of(DATASET, REMOVAL, JOB, OUTCOME, OUTPUT_REMOVAL, CLOSE, EXPIRY)
                         .anyMatch(name::startsWith)
                 && isValid(subjectOf(name));
@@ -44,6 +55,24 @@ public final class Names {
     public static Optional<Integer> levelIn(String name) {
         return Optional.ofNullable(Ints.tryParse(subjectOf(name)))
                 .filter(level -> level > Levels.FIRST && name.equals(LEVEL + level));
+    }
+
+    public static boolean isOfAnEpoch(String name) {
+        return name.startsWith(EPOCH) || name.startsWith(HANDOVER);
+    }
+
+    /** The name of an attempt to begin the epoch. Attempt 0 binds the plan. */
+    public static String ofAttempt(int epoch, int attempt) {
+        return attempt == 0 ? EPOCH + epoch : HANDOVER + epoch + "." + attempt;
+    }
+
+    /** Empty unless {@link #ofAttempt} gives this name for this epoch. */
+    public static Optional<Integer> attemptIn(String name, int epoch) {
+        if (!isOfAnEpoch(name) || !isBindable(name)) {
+            return Optional.empty();
+        }
+        return Optional.of(name.startsWith(EPOCH) ? 0 : Integer.parseInt(name.substring(name.indexOf('.') + 1)))
+                .filter(attempt -> name.equals(ofAttempt(epoch, attempt)));
     }
 
     /** The dataset's name or the job's ID in one of the register's names. */

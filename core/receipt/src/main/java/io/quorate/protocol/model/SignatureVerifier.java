@@ -29,8 +29,13 @@ public record SignatureVerifier(
         return inForce.get();
     }
 
-    /** For the signatures on and in the value with this SHA-256, which may be older than some sites' keys. */
+    /** For the signatures on and in the value with this SHA-256, which may be older than some sites' keys, or than the epoch. */
     public SignatureVerifier forValue(ByteString valueSha256) {
+        int epoch = federation().epochOf(valueSha256);
+        if (epoch < federation().epoch()) {
+            Federation then = federation().asOf(epoch);
+            return new SignatureVerifier(() -> then, scheme, true, isPermitted);
+        }
         return new SignatureVerifier(
                 inForce, scheme, federation().retired().decided().contains(valueSha256), isPermitted);
     }

@@ -28,6 +28,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import io.quorate.protocol.evidence.EpochEnd;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -319,6 +321,16 @@ class CoreLoopTest {
         @Override
         public SiteView view() {
             return SiteView.getDefaultInstance();
+        }
+
+        @Override
+        public Optional<EpochEnd> epochEnd() {
+            return Optional.empty();
+        }
+
+        @Override
+        public Set<String> takePeersAhead() {
+            return Set.of();
         }
 
         @Override

@@ -20,6 +20,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import io.quorate.protocol.evidence.EpochEnd;
 
 /** A site's honest core, with the deceits that the lab has ordered laid around it. */
 final class Liar implements SiteCore {
@@ -153,6 +155,16 @@ final class Liar implements SiteCore {
     @Override
     public SiteView view() {
         return core.view();
+    }
+
+    @Override
+    public Optional<EpochEnd> epochEnd() {
+        return core.epochEnd();
+    }
+
+    @Override
+    public Set<String> takePeersAhead() {
+        return core.takePeersAhead();
     }
 
     @Override
