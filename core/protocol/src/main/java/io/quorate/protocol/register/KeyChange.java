@@ -56,7 +56,7 @@ public final class KeyChange {
         int epoch = verifier.federation().epoch();
         int journalsEpoch = journal.read(RollbackDetector.KEY, RegisterDisk.parser())
                 .map(RegisterDisk::getEpoch)
-                .orElse(epoch);
+                .orElse(0);
         if (journalsEpoch != epoch) {
             return examineOtherEpoch(verifier.federation(), journalsEpoch, archive);
         }

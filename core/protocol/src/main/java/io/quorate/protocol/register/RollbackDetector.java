@@ -73,13 +73,10 @@ final class RollbackDetector {
     }
 
     private static RegisterDisk first(Federation federation, String site) {
-        return inEpoch(
-                RegisterDisk.newBuilder()
-                        .setFederationId(federation.id())
-                        .setSite(site)
-                        .build(),
-                federation.epoch(),
-                false);
+        return RegisterDisk.newBuilder()
+                .setFederationId(federation.id())
+                .setSite(site)
+                .build();
     }
 
     /** Each entry into an epoch starts from the same serial, so any vote in it exposes a journal from before. */
