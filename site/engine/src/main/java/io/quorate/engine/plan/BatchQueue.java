@@ -1,22 +1,30 @@
 package io.quorate.engine.plan;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import io.quorate.engine.model.MachineInfo;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * The batches of one round that were asked for alike, and wait for a core. A core gets the first that is tied to its machine, or else the
+ * The batches of one round that were asked for alike, and wait for a core. A core gets the first that is tied to its machine or has its home there, or else the
  * first whose input lies on its host, or else the first that {@link Locality} lets it read from afar.
  */
 final class BatchQueue {
     /** Bounds what an idle machine's question costs the driver while batches are held back for other hosts. */
     private static final int MOST_LOOKED_AT = 64;
+
+    private static final String ANY_HOST = "";
 
     final RoundState round;
     final TaskRequest request;
@@ -27,6 +35,13 @@ final class BatchQueue {
     private final SetMultimap<String, QueuedBatch> byHost = LinkedHashMultimap.create();
     private final SetMultimap<MachineInfo, QueuedBatch> tied = LinkedHashMultimap.create();
 
+    /** Those of the tied ones that are open, by the hosts of their input. */
+    private final SetMultimap<String, QueuedBatch> open = LinkedHashMultimap.create();
+
+    /** The reduces that have a home. They are not among the free ones. */
+    private final ListMultimap<MachineInfo, QueuedBatch> atHome =
+            MultimapBuilder.linkedHashKeys().arrayListValues().build();
+
     BatchQueue(RoundState round, TaskRequest request) {
         this.round = round;
         this.request = request;
@@ -36,19 +51,26 @@ final class BatchQueue {
         batch.tasks.forEach(task -> round.assign(task, batch));
         if (batch.holder.isPresent()) {
             tied.put(batch.holder.get(), batch);
+            openingsOf(batch).forEach(host -> open.put(host, batch));
+        } else if (batch.home.isPresent()) {
+            atHome.put(batch.home.get().machine(), batch);
         } else {
             free.add(batch);
             batch.hosts.forEach(host -> byHost.put(host, batch));
         }
     }
 
+    private static List<String> openingsOf(QueuedBatch batch) {
+        return batch.isOpen && batch.hosts.isEmpty() ? List.of(ANY_HOST) : batch.hosts;
+    }
+
     int size() {
-        return free.size() + tied.size();
+        return free.size() + tied.size() + atHome.size();
     }
 
     /** Those that may run anywhere, and have no better place than any other. */
     boolean isPlaceless() {
-        return tied.isEmpty() && byHost.isEmpty();
+        return tied.isEmpty() && byHost.isEmpty() && atHome.isEmpty();
     }
 
     /** The machines that batches are tied to. */
@@ -56,45 +78,84 @@ final class BatchQueue {
         return tied.keySet();
     }
 
+    void countTiedMaps(Multiset<MachineInfo> counts) {
+        tied.forEach((holder, batch) -> counts.add(holder, batch.tasks.size()));
+    }
+
+    List<QueuedBatch> closedAt(MachineInfo holder) {
+        return tied.get(holder).stream().filter(batch -> !batch.isOpen).toList();
+    }
+
     int countAt(String host) {
         return byHost.get(host).size();
     }
 
     boolean hasUntied() {
-        return !free.isEmpty();
+        return !free.isEmpty() || !atHome.isEmpty();
     }
 
     Optional<QueuedBatch> take(MachineInfo machine, Locality locality) {
+        return take(() -> tied.get(machine).stream()
+                .findFirst()
+                .or(() -> atHome.get(machine).stream().findFirst())
+                .or(() -> byHost.get(machine.host()).stream().findFirst())
+                .or(() -> free.stream()
+                        .limit(MOST_LOOKED_AT)
+                        .filter(batch -> locality.mayRunAfar(batch, this::countAt))
+                        .findFirst()));
+    }
+
+    /** For a core that has nothing else to do. */
+    Optional<QueuedBatch> takeOpen(MachineInfo machine) {
+        return take(() -> open.get(machine.host()).stream()
+                .findFirst()
+                .or(() -> open.get(ANY_HOST).stream().findFirst()));
+    }
+
+    /** Each as often as it has a reduce here. */
+    Multiset<MachineInfo> homes() {
+        return atHome.keys();
+    }
+
+    QueuedBatch lastAt(MachineInfo home) {
+        return Iterables.getLast(atHome.get(home));
+    }
+
+    Optional<QueuedBatch> steal(Supplier<Optional<MachineInfo>> victim) {
+        return take(() -> victim.get().map(this::lastAt));
+    }
+
+    private Optional<QueuedBatch> take(Supplier<Optional<QueuedBatch>> choice) {
         Optional<QueuedBatch> next;
         do {
-            next = tied.get(machine).stream()
-                    .findFirst()
-                    .or(() -> byHost.get(machine.host()).stream().findFirst())
-                    .or(() -> free.stream()
-                            .limit(MOST_LOOKED_AT)
-                            .filter(batch -> locality.mayRunAfar(batch, this::countAt))
-                            .findFirst());
+            next = choice.get();
             next.ifPresent(this::remove);
         } while (next.filter(batch -> batch.assignedTasks().isEmpty()).isPresent());
         return next;
     }
 
-    private void remove(QueuedBatch batch) {
+    void remove(QueuedBatch batch) {
         free.remove(batch);
+        batch.home.ifPresent(home -> atHome.remove(home.machine(), batch));
         batch.hosts.forEach(host -> byHost.remove(host, batch));
         batch.holder.ifPresent(holder -> tied.remove(holder, batch));
+        openingsOf(batch).forEach(host -> open.remove(host, batch));
     }
 
     /** Takes out the batches that are tied to these machines. */
     List<QueuedBatch> untie(Predicate<MachineInfo> unfit) {
-        return List.copyOf(tied.keySet()).stream()
+        List<QueuedBatch> untied = tied.keySet().stream()
                 .filter(unfit)
-                .flatMap(holder -> tied.removeAll(holder).stream())
+                .flatMap(holder -> tied.get(holder).stream())
                 .toList();
+        untied.forEach(this::remove);
+        return untied;
     }
 
     List<QueuedBatch> all() {
-        return Stream.concat(free.stream(), tied.values().stream()).toList();
+        return Stream.of(free, tied.values(), atHome.values())
+                .flatMap(Collection::stream)
+                .toList();
     }
 
     /**
