@@ -32,7 +32,7 @@ final class DoctorCommand extends Subcommand {
     @Override
     int run(Client client, Terminal terminal) {
         Path home = Main.of(command).home();
-        FederationFile federation = Client.readFederation(home);
+        FederationFile federation = client.federationFile();
         long startNanos = System.nanoTime();
         Upkeep.Checkups checkups = client.upkeep().examine();
         while (!DoctorFindings.of(federation, checkups).isEmpty()

@@ -242,11 +242,14 @@ final class FederationCommand {
                     List.copyOf(folders)));
         }
         List<String> lines = new ArrayList<>(table.lines());
-        lines.add("f = " + federation.faults() + "; the federation's fingerprint is " + file.fingerprint());
+        lines.add((federation.epoch() == 0 ? "" : "epoch " + federation.epoch() + "; ") + "f = " + federation.faults()
+                + "; the federation's fingerprint is " + file.fingerprint());
         terminal.result(
                 Json.object(
                         "fingerprint",
                         file.fingerprint(),
+                        "epoch",
+                        federation.epoch(),
                         "faults",
                         federation.faults(),
                         "sites",

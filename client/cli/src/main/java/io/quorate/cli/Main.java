@@ -16,13 +16,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExecutionException;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.RunLast;
 import picocli.CommandLine.ScopeType;
 
 /** The {@code quorate} command. docs/reference/cli.md describes it; scripts rely on its names, fields and exit codes. */
@@ -104,6 +109,8 @@ public final class Main {
     private final List<String> warnings = new CopyOnWriteArrayList<>();
 
     private final WarmUp warmUp = new WarmUp();
+    private Optional<FederationFile> followed = Optional.empty();
+    private Supplier<Optional<FederationFile>> newerFile = Optional::empty;
     private BooleanSupplier readerMayLeave = () -> false;
 
     Main(PrintStream out, PrintStream err) {
@@ -146,6 +153,7 @@ public final class Main {
             }
         }
         int exitCode = commandLine(arguments)
+                .setExecutionStrategy(this::acrossEpochs)
                 .setOut(new PrintWriter(out, true, UTF_8))
                 .setErr(new PrintWriter(err, true, UTF_8))
                 .setParameterExceptionHandler((problem, unused) -> badUsage(problem, arguments))
@@ -156,6 +164,24 @@ public final class Main {
             return QuorateException.Kind.REFUSED.exitCode();
         }
         return exitCode;
+    }
+
+    /** Every command is safe to repeat, so one that fails while the sites change starts over with the new ones. */
+    private int acrossEpochs(ParseResult parsed) {
+        while (true) {
+            try {
+                return new RunLast().execute(parsed);
+            } catch (ExecutionException failure) {
+                followed = Optional.of(newerFile.get().orElseThrow(() -> failure));
+                newerFile = Optional::empty;
+            }
+        }
+    }
+
+    private void watch(Supplier<FederationFile> ofClient) {
+        int epoch = ofClient.get().federation().epoch();
+        newerFile = () ->
+                Optional.of(ofClient.get()).filter(file -> file.federation().epoch() > epoch);
     }
 
     /** Writing to a pipe fails only once its reader has what it wants, as with {@code head}. */
@@ -172,18 +198,25 @@ public final class Main {
     }
 
     Client connect() {
-        FederationFile federation = Client.readFederation(home);
+        FederationFile federation = federation();
         warmUp.await();
         Client client = Client.open(federation, home);
         client.onWait(terminal()::note);
+        watch(client::federationFile);
         return client;
     }
 
     DeliveryClient connectForDeliveries() {
         warmUp.await();
-        DeliveryClient client = DeliveryClient.open(home);
+        DeliveryClient client = DeliveryClient.open(federation(), home);
         client.onWait(terminal()::note);
+        watch(client::federationFile);
         return client;
+    }
+
+    /** The home may not have let the client save a newer one. */
+    private FederationFile federation() {
+        return followed.orElseGet(() -> Client.readFederation(home));
     }
 
     Path home() {

@@ -68,7 +68,16 @@ final class SitesCommand extends Subcommand {
         lines.addAll(notes);
         warnings.forEach(warning -> lines.add("warning: " + warning));
         terminal.result(
-                Json.object("faults", report.federation().faults(), "sites", documents, "warnings", warnings), lines);
+                Json.object(
+                        "faults",
+                        report.federation().faults(),
+                        "epoch",
+                        report.federation().epoch(),
+                        "sites",
+                        documents,
+                        "warnings",
+                        warnings),
+                lines);
         return report.views().isEmpty() ? QuorateException.Kind.NO_ANSWER.exitCode() : DONE;
     }
 
@@ -121,6 +130,9 @@ final class SitesCommand extends Subcommand {
         List<String> remarks = new ArrayList<>();
         if (!view.getRefusal().isEmpty()) {
             remarks.add("refuses new names: " + view.getRefusal());
+        }
+        if (!view.getChangeOfSites().isEmpty()) {
+            remarks.add("is about to " + view.getChangeOfSites());
         }
         if (!view.getImpediment().isEmpty()) {
             remarks.add("cannot compute: " + view.getImpediment());

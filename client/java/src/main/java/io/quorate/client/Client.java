@@ -34,7 +34,9 @@ import java.util.function.Consumer;
  * A federation, seen from outside. The client asks all sites at once, never waits for a dark one, and
  * checks every answer itself. Thread-safe; keep one open, since connecting costs two round trips.
  *
- * <p>Every method blocks, throws {@link QuorateException}, and is safe to repeat.
+ * <p>Every method blocks, throws {@link QuorateException}, and is safe to repeat. The client follows a change of the
+ * federation's sites, and saves the new file in its home. {@link #submit} and {@link #await} then go on; another call that
+ * meets the change may end without an answer.
  */
 public final class Client implements AutoCloseable {
     /** A timeout that never ends. */
@@ -64,20 +66,24 @@ public final class Client implements AutoCloseable {
     /** The same, if the federation's file was read already. */
     public static Client open(FederationFile file, Path home) {
         try {
-            return open(file, Identity.load(home.resolve(Identity.CLIENT_FOLDER)));
+            return open(file, Identity.load(home.resolve(Identity.CLIENT_FOLDER)), Optional.of(home));
         } catch (ConfigurationException e) {
             throw QuorateException.refused(e.getMessage());
         }
     }
 
     public static Client open(FederationFile file, Identity identity) {
+        return open(file, identity, Optional.empty());
+    }
+
+    private static Client open(FederationFile file, Identity identity, Optional<Path> home) {
         try {
             file.requireListed(identity);
         } catch (ConfigurationException e) {
             throw QuorateException.refused(e.getMessage());
         }
         Dialer dialer = new Dialer(identity);
-        Sites sites = new Sites(file.verifier(), Patience.DEFAULT, name -> dialer.toSite(file.site(name)));
+        Sites sites = new Sites(new EpochFollower(file, dialer, home), Patience.DEFAULT);
         return new Client(sites, identity.signer(file.verifier()), dialer::close);
     }
 
@@ -106,6 +112,11 @@ public final class Client implements AutoCloseable {
     /** From now on, the sites hash this client's datasets at this priority. High takes the role {@code operate}. */
     public void hashAt(Priority priority) {
         datasets.setPriority(priority);
+    }
+
+    /** The one that the client was opened with, or a later one if the sites have changed. */
+    public FederationFile federationFile() {
+        return sites.file();
     }
 
     public SignatureVerifier verifier() {
@@ -276,13 +287,14 @@ public final class Client implements AutoCloseable {
     /** Returns once the ID is proven to be bound to this job, now or earlier. */
     @CanIgnoreReturnValue
     public Accepted submit(JobRequest request, Duration timeout) {
-        return submit(request, Optional.of(Patience.after(timeout)));
+        Deadline deadline = Patience.after(timeout);
+        return sites.acrossEpochs(() -> submit(request, Optional.of(deadline)));
     }
 
     /** The same without a timeout. A quorum gets 30 s to answer, and then 90 s each to take the code and to decide. */
     @CanIgnoreReturnValue
     public Accepted submit(JobRequest request) {
-        return submit(request, Optional.empty());
+        return sites.acrossEpochs(() -> submit(request, Optional.empty()));
     }
 
     private Accepted submit(JobRequest request, Optional<Deadline> deadline) {
@@ -317,13 +329,13 @@ public final class Client implements AutoCloseable {
     /** The job's verified outcome, or empty if it has none in time. */
     public Optional<Outcome> await(String id, Duration timeout) {
         Deadline deadline = Patience.after(timeout);
-        return jobs.await(awaited(id, timeout), deadline);
+        return sites.acrossEpochs(() -> jobs.await(awaited(id, timeout), deadline));
     }
 
     /** The same, with a report of progress about twice a second, on the caller's thread. */
     public Optional<Outcome> await(String id, Duration timeout, Consumer<JobStatus> progress) {
         Deadline deadline = Patience.after(timeout);
-        return jobs.await(awaited(id, timeout), deadline, progress);
+        return sites.acrossEpochs(() -> jobs.await(awaited(id, timeout), deadline, progress));
     }
 
     /**

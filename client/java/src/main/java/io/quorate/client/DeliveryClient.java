@@ -45,7 +45,7 @@ public final class DeliveryClient implements AutoCloseable {
     /** Some hundred seals, for each of which a site reads its store three times. */
     private static final int TRIAL_BYTES = 128 << 10;
 
-    private final FederationFile federation;
+    private final EpochFollower epochs;
     private final Identity identity;
     private final Dialer dialer;
     private final Sites sites;
@@ -55,10 +55,14 @@ public final class DeliveryClient implements AutoCloseable {
     private final SealedNights nights;
 
     DeliveryClient(FederationFile federation, Identity identity, Patience patience) {
-        this.federation = federation;
+        this(federation, identity, patience, Optional.empty());
+    }
+
+    private DeliveryClient(FederationFile federation, Identity identity, Patience patience, Optional<Path> home) {
         this.identity = identity;
         this.dialer = new Dialer(identity);
-        this.sites = new Sites(federation.verifier(), patience, name -> dialer.toSite(federation.site(name)));
+        this.epochs = new EpochFollower(federation, dialer, home);
+        this.sites = new Sites(epochs, patience);
         this.signer = identity.signer(sites.verifier());
         this.register = new RegisterClient(sites);
         this.datasets = new Datasets(sites, register, signer);
@@ -67,14 +71,23 @@ public final class DeliveryClient implements AutoCloseable {
 
     /** Uses the federation's file and the client's identity in this folder. */
     public static DeliveryClient open(Path home) {
-        FederationFile federation = Client.readFederation(home);
+        return open(Client.readFederation(home), home);
+    }
+
+    /** The same, if the federation's file was read already. */
+    public static DeliveryClient open(FederationFile federation, Path home) {
         try {
             Identity identity = Identity.load(home.resolve(Identity.CLIENT_FOLDER));
             federation.requireListed(identity);
-            return new DeliveryClient(federation, identity, Patience.DEFAULT);
+            return new DeliveryClient(federation, identity, Patience.DEFAULT, Optional.of(home));
         } catch (ConfigurationException mistake) {
             throw QuorateException.refused(mistake.getMessage());
         }
+    }
+
+    /** See {@link Client#federationFile}. */
+    public FederationFile federationFile() {
+        return epochs.file();
     }
 
     /**
@@ -96,7 +109,7 @@ public final class DeliveryClient implements AutoCloseable {
             List<String> names =
                     checks.stream().map(check -> check.file().name()).toList();
             Future<Optional<Close>> bound = sites.meanwhile(() -> closing.bound(deadline));
-            SealCensus census = SealCensus.take(sites, federation, request.night, names, deadline);
+            SealCensus census = SealCensus.take(sites, epochs.file(), request.night, names, deadline);
             Optional<Close> close = Sites.join(bound);
             List<Courier.Parcel> parcels = checks.stream()
                     .map(check -> new Courier.Parcel(check.file(), sealing.seal(check, census, close)))
@@ -128,14 +141,14 @@ public final class DeliveryClient implements AutoCloseable {
     public NightDeliveries deliveries(String night) {
         requireNight(night);
         Deadline deadline = Patience.after(Client.FOREVER);
-        Optional<String> own = federation.bankOf(identity.name());
+        Optional<String> own = epochs.file().bankOf(identity.name());
         Map<String, Close> closes = own.isEmpty()
                 ? nights.closesOf(night, deadline)
                 : closingOf(night)
                         .bound(deadline)
                         .map(close -> Map.of(close.bank(), close))
                         .orElse(Map.of());
-        return SealCensus.take(sites, federation, night, List.of(), deadline)
+        return SealCensus.take(sites, epochs.file(), night, List.of(), deadline)
                 .report(own.map(Set::of).orElseGet(nights::listedBanks), closes);
     }
 
@@ -188,16 +201,16 @@ public final class DeliveryClient implements AutoCloseable {
 
     private Closing closingOf(String night) {
         requireNight(night);
-        String bank = federation
+        String bank = epochs.file()
                 .bankOf(identity.name())
                 .orElseThrow(() -> QuorateException.refused("not authorised: only a client with the role 'bank'"
                         + " delivers, and client " + identity.name() + " has '"
-                        + federation.federation().roleOf(identity.name()) + "'"));
-        return new Closing(sites, register, federation, signer, night, bank);
+                        + epochs.file().federation().roleOf(identity.name()) + "'"));
+        return new Closing(sites, register, epochs.file(), signer, night, bank);
     }
 
     private ReceiverLanes lanesTo(SiteConnection site) {
-        return new ReceiverLanes(site, receiver -> dial(federation.site(site.name()), receiver));
+        return new ReceiverLanes(site, receiver -> dial(epochs.file().site(site.name()), receiver));
     }
 
     private static void requireNight(String night) {
@@ -225,7 +238,7 @@ public final class DeliveryClient implements AutoCloseable {
             DeliveryRequest request, List<Courier.Parcel> parcels, Path folder, Deadline deadline) {
         Dispatch dispatch = new Dispatch(sites, parcels, new ProgressLines(request.onProgress));
         FrameCache frames = new FrameCache();
-        List<Courier> couriers = federation.sites().stream()
+        List<Courier> couriers = epochs.file().sites().stream()
                 .map(entry -> sites.get(entry.name()))
                 .map(site -> new Courier(site, lanesTo(site), frames, sites.verifier(), dispatch))
                 .toList();

@@ -80,6 +80,10 @@ public final class FolderLock implements Closeable {
         return take(folder, Optional.empty(), FolderLock::openAmongUsers);
     }
 
+    static FolderLock takeAmongUsers(Path folder, Deadline deadline) throws IOException {
+        return take(folder, Optional.of(deadline), FolderLock::openAmongUsers);
+    }
+
     /** Whoever had the lock deletes its file, so a waiter must see that it has locked the file that has the name now. */
     private static Held lock(Path file, Optional<Deadline> deadline, Opener opener) throws IOException {
         while (true) {

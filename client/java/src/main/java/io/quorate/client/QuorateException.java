@@ -75,6 +75,10 @@ public final class QuorateException extends RuntimeException {
         return new QuorateException(Kind.NO_ANSWER, message);
     }
 
+    static QuorateException sitesChanged() {
+        return noAnswer("the federation's sites have changed, and this client has followed; repeat the call");
+    }
+
     static QuorateException interrupted() {
         Thread.currentThread().interrupt();
         return noAnswer("interrupted while waiting for the sites");

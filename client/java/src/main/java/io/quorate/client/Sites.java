@@ -4,11 +4,14 @@ import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.ManagedChannel;
+import io.grpc.StatusRuntimeException;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.SignatureVerifier;
+import io.quorate.transport.FederationFile;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -25,9 +28,12 @@ import java.util.function.Supplier;
 
 /** All of a federation's sites, and the threads that talk to them. */
 final class Sites implements AutoCloseable {
-    private final SignatureVerifier verifier;
+    /** The sites of one epoch. */
+    private record Members(SignatureVerifier verifier, SortedMap<String, SiteConnection> byName) {}
+
     private final Patience patience;
-    private final SortedMap<String, SiteConnection> sites = new TreeMap<>();
+    private final Optional<EpochFollower> follower;
+    private volatile Members members;
     private final ExecutorService threads = new ThreadPoolExecutor(
             0,
             Integer.MAX_VALUE,
@@ -46,20 +52,87 @@ final class Sites implements AutoCloseable {
     private volatile Consumer<String> waitListener = line -> {};
 
     Sites(SignatureVerifier verifier, Patience patience, Function<String, ManagedChannel> connect) {
-        this.verifier = verifier;
         this.patience = patience;
+        follower = Optional.empty();
+        members = connect(verifier, connect);
+    }
+
+    /** They change with the epoch, and each call that is under way then fails. */
+    Sites(EpochFollower follower, Patience patience) {
+        this.patience = patience;
+        this.follower = Optional.of(follower);
+        members = connect(follower.file().verifier(), follower::dial);
+    }
+
+    private Members connect(SignatureVerifier verifier, Function<String, ManagedChannel> connect) {
+        SortedMap<String, SiteConnection> sites = new TreeMap<>();
         verifier.federation()
                 .sites()
                 .forEach(name -> sites.put(
                         name, new SiteConnection(name, connect.apply(name), () -> connect.apply(name), patience)));
+        return new Members(verifier, sites);
+    }
+
+    /** Repeats the call for as long as it fails while the sites change. */
+    <T> T acrossEpochs(Supplier<T> call) {
+        while (true) {
+            int epoch = federation().epoch();
+            try {
+                return call.get();
+            } catch (QuorateException failure) {
+                if (federation().epoch() == epoch) {
+                    throw failure;
+                }
+            }
+        }
+    }
+
+    /** No answer of a site counts under another epoch's thresholds. */
+    private <T> Function<SiteConnection, T> withinEpoch(Function<SiteConnection, T> errand) {
+        int epoch = federation().epoch();
+        return site -> {
+            T answer;
+            try {
+                answer = errand.apply(site);
+            } catch (StatusRuntimeException trouble) {
+                requireEpoch(epoch, site);
+                throw trouble;
+            }
+            requireEpoch(epoch, site);
+            return answer;
+        };
+    }
+
+    private void requireEpoch(int epoch, SiteConnection heard) {
+        follower.ifPresent(each -> {
+            each.heed(heard);
+            if (each.file().federation().epoch() != epoch) {
+                reconnect(each);
+                throw QuorateException.sitesChanged();
+            }
+        });
+    }
+
+    private synchronized void reconnect(EpochFollower followed) {
+        FederationFile file = followed.file();
+        Members former = members;
+        if (file.federation().epoch() > federation().epoch()) {
+            members = connect(file.verifier(), followed::dial);
+            former.byName().values().forEach(site -> site.channel().shutdownNow());
+        }
     }
 
     SignatureVerifier verifier() {
-        return verifier;
+        return members.verifier();
     }
 
     Federation federation() {
-        return verifier.federation();
+        return verifier().federation();
+    }
+
+    /** As far as this client has followed it. */
+    FederationFile file() {
+        return follower.orElseThrow().file();
     }
 
     Patience patience() {
@@ -80,6 +153,7 @@ final class Sites implements AutoCloseable {
     }
 
     SiteConnection get(String name) {
+        SortedMap<String, SiteConnection> sites = members.byName();
         if (!sites.containsKey(name)) {
             throw QuorateException.refused(
                     "there is no site '" + name + "'; the sites are " + String.join(", ", sites.keySet()));
@@ -89,16 +163,16 @@ final class Sites implements AutoCloseable {
 
     /** Sends the errand to every site at once. */
     <T> QuorumCall<T> quorumCall(Function<SiteConnection, T> errand) {
-        return quorumCall(sites.keySet(), errand);
+        return quorumCall(members.byName().keySet(), errand);
     }
 
     <T> QuorumCall<T> quorumCall(Collection<String> names, Function<SiteConnection, T> errand) {
-        return QuorumCall.start(names.stream().map(this::get).toList(), errand, false, threads, patience);
+        return QuorumCall.start(names.stream().map(this::get).toList(), withinEpoch(errand), false, threads, patience);
     }
 
     /** Sends the errand to every site, and again after each answer or refusal, until the canvass is closed. */
     <T> QuorumCall<T> poll(Function<SiteConnection, T> errand) {
-        return QuorumCall.start(List.copyOf(sites.values()), errand, true, threads, patience);
+        return QuorumCall.start(List.copyOf(members.byName().values()), withinEpoch(errand), true, threads, patience);
     }
 
     /** Lets questions that do not depend on each other share one round trip. */
@@ -123,7 +197,7 @@ final class Sites implements AutoCloseable {
 
     @Override
     public void close() {
-        sites.values().forEach(site -> site.channel().shutdownNow());
+        members.byName().values().forEach(site -> site.channel().shutdownNow());
         threads.shutdownNow();
         // A thread that is still starting a call logs a stack trace if the network's threads have ended meanwhile.
         var unused = Uninterruptibles.awaitTerminationUninterruptibly(threads, Duration.ofSeconds(2));

@@ -42,6 +42,7 @@ import io.quorate.protocol.site.Site;
 import io.quorate.protocol.site.SiteCore;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.store.Store;
+import io.quorate.transport.EpochHeader;
 import io.quorate.transport.FederationFile;
 import io.quorate.transport.Members;
 import io.quorate.transport.Servers;
@@ -88,6 +89,10 @@ final class Coordinator implements CoreShell {
     private final Server server;
     private final ScheduledExecutorService watch =
             Executors.newSingleThreadScheduledExecutor(Threads.essential("watch"));
+
+    /** Guards the copy of the federation's file in the state folder. */
+    private final Object lastFile = new Object();
+
     private HeapWatch heapWatch;
     private String loggedTrouble = "";
 
@@ -113,7 +118,7 @@ final class Coordinator implements CoreShell {
                 new FatalOffers(StateFolder.fatalOffersIn(site.state())),
                 handlers,
                 metrics);
-        peers = new Peers(site.identity(), site.peers(), loop::post, metrics);
+        peers = new Peers(site.identity(), site.federation(), site.peers(), loop::post, metrics);
         FileHost fileHost = new FileHost(loop, this::command);
         AttemptLog attempts = new AttemptLog();
         engine = new EngineSupervisor(
@@ -146,7 +151,9 @@ final class Coordinator implements CoreShell {
                         site.identity(), members, site.listen(), heap.callBytes(), accesses::record)
                 .executor(handlers)
                 .intercept(Servers.within(context.level()::permits))
+                .intercept(EpochHeader.telling(site.federation().federation().epoch()))
                 .addService(peers.service())
+                .addService(Servers.forClients(new EpochDesk(site.federation())))
                 .addService(Servers.forClients(watched))
                 .addService(Servers.forClients(new DoctorService(site, new StoreProbe(files, handlers), members)))
                 .addService(Servers.forClients(new ClientService(
@@ -187,6 +194,7 @@ final class Coordinator implements CoreShell {
         Threads.repeat(watch, 0, 60_000, () -> heapWatch.look(loop));
         FederationWatch clients = new FederationWatch(site.federationPath(), site.federation(), this::adopt);
         Threads.repeat(watch, 1_000, 1_000, clients::look);
+        Threads.repeat(watch, 0, 500, new EpochWatch(site, loop, members::file, handlers, this::enter)::look);
         LOG.info(
                 "site {} listens on {}; release {}, federation {}",
                 site.name(),
@@ -231,9 +239,23 @@ final class Coordinator implements CoreShell {
         effects.store().forEach(storeWatch::note);
     }
 
+    /** All of a site is built around its peers, so it starts anew, as after a crash. Its engine runs on. */
+    private void enter(FederationFile next) {
+        synchronized (lastFile) {
+            next.write(StateFolder.federationIn(site.state()));
+            LOG.info(
+                    "epoch {} has begun, and the federation is now {}; the site ends, to be started again",
+                    next.federation().epoch(),
+                    next.fingerprint());
+            Runtime.getRuntime().halt(Main.EXIT_NEW_EPOCH);
+        }
+    }
+
     /** Between two of the core's events, so that each is judged under one file. */
     private void adopt(FederationFile next) {
-        next.write(StateFolder.federationIn(site.state()));
+        synchronized (lastFile) {
+            next.write(StateFolder.federationIn(site.state()));
+        }
         var unused = loop.call(core -> {
                     members.follow(next);
                     return next;

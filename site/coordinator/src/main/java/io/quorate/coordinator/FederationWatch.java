@@ -31,7 +31,9 @@ final class FederationWatch {
         try {
             ByteString content = ByteString.copyFrom(Files.readAllBytes(path));
             if (!content.equals(judged)) {
-                follow(FederationFile.read(path));
+                FederationFile found = FederationFile.read(path);
+                // Epochs are followed from the peers, and a file of another one still says who the clients are.
+                follow(found.federation().epoch() == inForce.federation().epoch() ? found : found.withSitesOf(inForce));
                 judged = content;
             }
             loggedProblem = "";

@@ -27,6 +27,9 @@ public final class Main {
     private static final int EXIT_BROKEN = 1;
     private static final int EXIT_CANNOT_START = 2;
 
+    /** Any init system that starts a failed site again does so after this. */
+    static final int EXIT_NEW_EPOCH = 75;
+
     /**
      * Lets {@code init} found a site whose store is not up yet. It is off because the look at the store is what stops a site
      * that has lost its journal from passing for a new one, and binding names twice. Turn it on only for a store that no site
@@ -46,13 +49,16 @@ public final class Main {
             Runs one provider's site. docs/operating/operating.md has the steps.
               found    In the folder that has keys/: copies the federation's file, writes site.toml, and does check and init.
                        It keeps a site.toml that is there, so edit that and repeat if the check fails.
-              init     Writes the first journal. Only when the federation is founded, and never again.
+              init     Writes the first journal. Only when the federation is founded or the site has just joined it, and never again.
                        It refuses a store that has been used; with --new-store it does not look, for one that is not up yet.
               rebuild  After more than f journals were lost: lets the next run rebuild the register from the sites' stores.
                        With --accept-old-stores it goes on even if they may lack the latest decisions, which are then lost.
               check    Tries the file, the keys, the journal, the sandbox, the store, the Spark master and the peers' ports.
               run      Runs the coordinator and its engine, until SIGTERM or Ctrl-C.
               stop     Sends it SIGTERM, and waits until both are gone.
+              approve SITE.toml [--add NEW.pub] [--retire SITE] [--faults F]
+                       Approves a change of the sites or of f. It comes about when a quorum of operators have approved the same.
+              withdraw Takes that back, unless it has been used.
               receive RECEIVER.toml
                        On a machine of the site's cluster: takes in banks' deliveries, until SIGTERM or Ctrl-C.
               recover-namenode FOLDER
@@ -88,6 +94,11 @@ public final class Main {
             } else if (words.size() == 2 && words.get(0).equals("check")) {
                 boolean passed = new SiteCheck(SiteConfiguration.read(Path.of(words.get(1))), System.out).run();
                 Runtime.getRuntime().halt(passed ? 0 : EXIT_CANNOT_START);
+            } else if (words.size() >= 2 && words.get(0).equals("approve")) {
+                ApprovedPlan.approve(
+                        SiteConfiguration.read(Path.of(words.get(1))), words.subList(2, words.size()), System.out);
+            } else if (words.size() == 2 && words.get(0).equals("withdraw")) {
+                ApprovedPlan.withdraw(SiteConfiguration.stateIn(Path.of(words.get(1))), System.out);
             } else if (words.size() == 2 && words.get(0).equals("stop")) {
                 StateFolder.stopOwner(SiteConfiguration.stateIn(Path.of(words.get(1))));
             } else if (words.size() == 2 && words.get(0).equals("recover-namenode")) {
@@ -135,6 +146,11 @@ public final class Main {
         if (!site.federation().federation().retired().bySite().isEmpty()) {
             throw new ConfigurationException(
                     "this federation has replaced keys, so it is not new; run the site without init");
+        }
+        Federation federation = site.federation().federation();
+        if (federation.epoch() > 0 && federation.asOf(federation.epoch() - 1).hasHadSite(site.name())) {
+            throw new ConfigurationException(
+                    "site " + site.name() + " was a member before this epoch, so it is not new; run it without init");
         }
         try (StateFolder state = StateFolder.lock(site.state())) {
             if (Files.exists(state.journal())) {

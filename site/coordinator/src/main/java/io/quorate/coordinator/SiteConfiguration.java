@@ -19,6 +19,7 @@ import io.quorate.transport.TomlSettings;
 import io.quorate.transport.Units;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -85,10 +86,14 @@ record SiteConfiguration(
     private static SiteConfiguration from(TomlSettings site) {
         String name = site.required("name", text -> text);
         Path federationPath = site.required("federation", site::resolve);
-        FederationFile federation = FederationFile.read(federationPath);
+        Path state = site.required("state", site::resolve);
+        FederationFile federation = inLatestEpoch(FederationFile.read(federationPath), state);
         Path identityFolder = site.required("identity", site::resolve);
         Identity identity = Identity.load(identityFolder);
         if (!federation.federation().sites().contains(name)) {
+            if (federation.federation().hasHadSite(name)) {
+                throw site.refuse("name", "is that of a site which has left the federation");
+            }
             throw site.refuse(
                     "name",
                     "must be one of the federation's sites: "
@@ -97,7 +102,6 @@ record SiteConfiguration(
         if (!federation.site(name).member().equals(identity.member())) {
             throw site.refuse("identity", "does not hold the keys that the federation's file lists for " + name);
         }
-        Path state = site.required("state", site::resolve);
         TomlSettings store = site.table("store");
         URI storeUri = store.required("uri", SiteConfiguration::storeUri);
         Map<String, String> hadoop = store.table("hadoop").passThrough();
@@ -129,6 +133,19 @@ record SiteConfiguration(
                 approvesNewestLevel(site));
     }
 
+    /** A site follows a change of sites by itself, and its operator need not install the new file. */
+    private static FederationFile inLatestEpoch(FederationFile installed, Path state) {
+        return Optional.of(StateFolder.federationIn(state))
+                .filter(Files::exists)
+                .map(FederationFile::read)
+                .filter(last ->
+                        last.federation().id().equals(installed.federation().id())
+                                && last.federation().epoch()
+                                        > installed.federation().epoch())
+                .map(installed::withSitesOf)
+                .orElse(installed);
+    }
+
     /** It names the level, so that a line which was left in the file does not approve the next one. */
     private static boolean approvesNewestLevel(TomlSettings site) {
         int level = site.optionalNumber("approve_level", 1).orElse(0);
@@ -143,6 +160,10 @@ record SiteConfiguration(
     }
 
     private static List<SiteEntry> peers(TomlSettings overrides, FederationFile federation, String self) {
+        // The line of a site that has left must not keep this one from starting in the next epoch.
+        overrides.keys().stream()
+                .filter(name -> !name.equals(self) && federation.federation().hasHadSite(name))
+                .forEach(name -> overrides.required(name, TomlSettings::address));
         return federation.sites().stream()
                 .filter(site -> !site.name().equals(self))
                 .map(site -> new SiteEntry(

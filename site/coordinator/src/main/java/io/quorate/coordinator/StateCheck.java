@@ -59,7 +59,13 @@ final class StateCheck {
             throw new ConfigurationException("the federation's file changes founding_level from " + last.foundingLevel()
                     + ", which never changes; to raise the level, see docs/operating/operating.md#upgrading");
         }
-        Federation former = last.federation();
+        Federation former = last.following(site.federation())
+                .orElseThrow(() -> new ConfigurationException("the federation's file is of a later epoch than "
+                        + formerFile
+                        + ", which this site last ran with, and its handovers do not prove that. If a site's"
+                        + " key was replaced meanwhile, confirm the fingerprint with the other operators, and move that"
+                        + " file away. Otherwise take this for an attack; see docs/operating/security.md"))
+                .federation();
         Optional<String> objection = Succession.objectionTo(next, former);
         boolean mayHaveMissedFiles =
                 Succession.objectionAfterAbsence(next, former).isEmpty();

@@ -58,6 +58,7 @@ record CallRule(ClientRole role, int requestBytes, int atOnce, int unseenBytes) 
             Map.entry("List", new CallRule(READ, NAME_BYTES, READS, LIST_BYTES)),
             Map.entry("Download", new CallRule(CONFINED, NAME_BYTES, READS, WORK_BYTES)),
             Map.entry("DescribeFolder", new CallRule(CONFINED, NAME_BYTES, READS, WORK_BYTES)),
+            Map.entry("ShowEpochEnd", new CallRule(CONFINED, NAME_BYTES, WRITES, WORK_BYTES)),
             Map.entry("TrySeals", SEALS),
             Map.entry("AdmitSeal", SEALS),
             Map.entry("AcknowledgeSeal", SEALS),

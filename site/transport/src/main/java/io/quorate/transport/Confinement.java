@@ -3,11 +3,12 @@ package io.quorate.transport;
 import io.grpc.Status;
 import io.quorate.protocol.model.Folders;
 import io.quorate.transport.wire.DownloadRequest;
+import io.quorate.transport.wire.EpochEndRequest;
 import io.quorate.transport.wire.FolderOfJob;
 import java.util.Optional;
 import java.util.Set;
 
-/** What a confined client may ask for: only a request that names a folder, and only one of its own. */
+/** What a confined client may ask for: the chain of epochs, and requests that name one of its own folders. */
 record Confinement(String client, Set<String> folders) {
     static Optional<FolderOfJob> folderIn(Object request) {
         if (request instanceof DownloadRequest download) {
@@ -21,7 +22,10 @@ record Confinement(String client, Set<String> folders) {
     }
 
     Status judge(Object request) {
-        return folderIn(request).filter(this::allows).isPresent() ? Status.OK : refusal();
+        return request instanceof EpochEndRequest
+                        || folderIn(request).filter(this::allows).isPresent()
+                ? Status.OK
+                : refusal();
     }
 
     Status refusal() {

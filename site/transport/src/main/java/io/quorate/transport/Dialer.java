@@ -11,6 +11,7 @@ import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import java.util.logging.Logger;
 import javax.net.ssl.SSLException;
 
@@ -59,7 +60,13 @@ public final class Dialer implements AutoCloseable {
     }
 
     public ManagedChannel toSite(SiteEntry site) {
+        return toSite(site, epoch -> {});
+    }
+
+    /** @param claimedEpoch is told of each answer that names one */
+    public ManagedChannel toSite(SiteEntry site, IntConsumer claimedEpoch) {
         ManagedChannel channel = Channels.builder(self, site)
+                .intercept(EpochHeader.hearing(claimedEpoch))
                 .flowControlWindow(WINDOW_BYTES)
                 .eventLoopGroup(threads)
                 .channelType(NioSocketChannel.class)

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ImmutableSetMultimap;
@@ -13,16 +14,23 @@ import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.collect.TreeMultimap;
+import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.evidence.EpochEnd;
 import io.quorate.protocol.model.BankSeal;
 import io.quorate.protocol.model.ClientRole;
+import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Ed25519;
+import io.quorate.protocol.model.Epochs;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Folders;
 import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.model.Levels;
 import io.quorate.protocol.model.RetiredKeys;
 import io.quorate.protocol.model.SignatureVerifier;
+import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.wire.EpochPlan;
+import io.quorate.protocol.wire.JoiningSite;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,6 +56,7 @@ public final class FederationFile {
 
     private final Federation federation;
     private final int foundingLevel;
+    private final PastEpochs past;
     private final List<SiteEntry> sites;
     private final List<Member> clients;
     private final SetMultimap<String, String> folders;
@@ -60,7 +69,9 @@ public final class FederationFile {
             List<Member> clients,
             Map<String, ClientRole> roles,
             SetMultimap<String, String> folders,
-            RetiredKeys retired) {
+            RetiredKeys retired,
+            PastEpochs past) {
+        this.past = past;
         this.foundingLevel = foundingLevel;
         this.folders = ImmutableSetMultimap.copyOf(TreeMultimap.create(folders));
         roles.forEach((client, role) -> checkArgument(
@@ -84,7 +95,8 @@ public final class FederationFile {
                 keysOf(sites.stream().map(SiteEntry::member)),
                 keysOf(clients.stream()),
                 ImmutableSortedMap.copyOf(roles),
-                retired);
+                retired,
+                past.epochs());
         requireDistinct("signing key", Member::signingKey);
         requireDistinct("certificate", Member::certificate);
         members()
@@ -106,7 +118,8 @@ public final class FederationFile {
                 clients,
                 roles,
                 ImmutableSetMultimap.of(),
-                RetiredKeys.NONE));
+                RetiredKeys.NONE,
+                PastEpochs.NONE));
     }
 
     /** For a federation that has not begun, and whose first sites run the release before this one. */
@@ -119,7 +132,8 @@ public final class FederationFile {
                 clients,
                 federation.clientRoles(),
                 folders,
-                federation.retired());
+                federation.retired(),
+                past);
     }
 
     /** Adds the client, or changes its role. A name keeps its keys for good, since receipts are checked with them. */
@@ -140,6 +154,9 @@ public final class FederationFile {
                 throw new ConfigurationException("client " + client.name()
                         + " is listed with other keys; revoke it, and make the new keys under a new name");
             }
+            if (federation.hasHadSite(client.name())) {
+                throw new ConfigurationException("a site and a client have the same name; rename one");
+            }
             all.add(client);
         } else if (role != ClientRole.REVOKED && federation.roleOf(client.name()) == ClientRole.REVOKED) {
             throw new ConfigurationException("client " + client.name() + " is revoked; make new keys under a new name");
@@ -149,7 +166,15 @@ public final class FederationFile {
         SetMultimap<String, String> grants = TreeMultimap.create(folders);
         grants.replaceValues(client.name(), granted);
         return checked(() -> new FederationFile(
-                federation.id(), foundingLevel, federation.faults(), sites, all, roles, grants, federation.retired()));
+                federation.id(),
+                foundingLevel,
+                federation.faults(),
+                sites,
+                all,
+                roles,
+                grants,
+                federation.retired(),
+                past));
     }
 
     /**
@@ -174,7 +199,92 @@ public final class FederationFile {
                 clients,
                 federation.clientRoles(),
                 folders,
-                retired));
+                retired,
+                past));
+    }
+
+    /** The plan for the next epoch, if the sites may approve it. */
+    public EpochPlan planFor(Optional<SiteEntry> joining, Optional<String> leaving, int faults) {
+        EpochPlan.Builder plan = EpochPlan.newBuilder()
+                .setEpoch(federation.epoch() + 1)
+                .setFaults(faults)
+                .setLeaving(leaving.orElse(""));
+        joining.ifPresent(site -> plan.getJoiningBuilder()
+                .setName(site.name())
+                .setAddress(site.address().toString())
+                .setSigningKey(site.member().signingKey())
+                .setCertificate(site.member().certificate()));
+        Epochs.objectionTo(plan.build(), federation).ifPresent(reason -> {
+            throw new ConfigurationException("this change is refused: " + reason);
+        });
+        // It has the checks that only a file knows of.
+        var unused = after(plan.build(), new EpochEnd(Decision.getDefaultInstance(), ImmutableSet.of()));
+        return plan.build();
+    }
+
+    /** The file of the next epoch, if that is how this one has ended. */
+    public Optional<FederationFile> after(EpochEnd end) {
+        return end.open(verifier()).map(plan -> after(plan, end));
+    }
+
+    private FederationFile after(EpochPlan plan, EpochEnd end) {
+        List<SiteEntry> next = new ArrayList<>(sites);
+        next.removeIf(site -> site.name().equals(plan.getLeaving()));
+        if (plan.hasJoining()) {
+            JoiningSite site = plan.getJoining();
+            next.add(new SiteEntry(
+                    new Member(site.getName(), site.getSigningKey(), site.getCertificate()),
+                    HostAndPort.fromString(site.getAddress())));
+        }
+        Federation after = Epochs.after(
+                federation, plan, end.decided(), Digests.sha256(end.handover().getProposal()));
+        return withSites(
+                after,
+                next,
+                new PastEpochs(
+                        after.past(),
+                        ImmutableList.<Decision>builder()
+                                .addAll(past.handovers())
+                                .add(end.handover())
+                                .build()));
+    }
+
+    /** This file, taken through the epochs that the other has beyond it. Empty unless their handovers prove that. */
+    public Optional<FederationFile> following(FederationFile later) {
+        Optional<FederationFile> reached = Optional.of(this);
+        for (int epoch = federation.epoch(); epoch < later.federation.epoch(); epoch++) {
+            EpochEnd end = later.endOf(epoch);
+            reached = reached.flatMap(file -> file.after(end));
+        }
+        return reached;
+    }
+
+    /** This file's clients with the other's sites, which are taken on trust. A site that both have keeps this file's address. */
+    public FederationFile withSitesOf(FederationFile other) {
+        List<SiteEntry> entries = other.sites.stream()
+                .map(site -> sites.stream()
+                        .filter(own -> own.member().equals(site.member()))
+                        .findFirst()
+                        .orElse(site))
+                .toList();
+        return withSites(other.federation, entries, other.past);
+    }
+
+    private FederationFile withSites(Federation theirs, List<SiteEntry> entries, PastEpochs epochs) {
+        return checked(() -> new FederationFile(
+                federation.id(),
+                foundingLevel,
+                theirs.faults(),
+                entries,
+                clients,
+                federation.clientRoles(),
+                folders,
+                theirs.retired(),
+                epochs));
+    }
+
+    EpochEnd endOf(int epoch) {
+        return past.endOf(epoch);
     }
 
     public static FederationFile read(Path file) {
@@ -194,7 +304,8 @@ public final class FederationFile {
             Files.deleteIfExists(draft);
             Files.writeString(
                     draft,
-                    "# A Quorate federation. Every site and client holds a copy.\n" + text(),
+                    "# A Quorate federation. Every site and client holds a copy.\n" + text()
+                            + past.text(Decision::toByteString),
                     CREATE,
                     TRUNCATE_EXISTING,
                     WRITE,
@@ -206,9 +317,9 @@ public final class FederationFile {
         }
     }
 
-    /** Of all that the file says, however it is laid out. Operators compare it. */
+    /** Of all that the file says, however it is laid out, and whichever quorum has signed its handovers. Operators compare it. */
     public String fingerprint() {
-        return Fingerprints.of(new Hasher("quorate federation").add(text()));
+        return Fingerprints.of(new Hasher("quorate federation").add(text() + past.text(Decision::getProposal)));
     }
 
     private String text() {
@@ -342,17 +453,21 @@ public final class FederationFile {
         }
         List<ByteString> decided = settings.table("history").list("decided", Base64Text::key);
         return new FederationFile(
-                id, foundingLevel, faults, sites, clients, roles, folders, retired(retiredKeys, decided));
+                id,
+                foundingLevel,
+                faults,
+                sites,
+                clients,
+                roles,
+                folders,
+                retired(retiredKeys, decided),
+                PastEpochs.from(settings.table("epochs")));
     }
 
     /** In one order, so that operators who each make the same change get the same fingerprint. */
     private static RetiredKeys retired(
             ImmutableListMultimap.Builder<String, ByteString> keys, Collection<ByteString> decided) {
-        return new RetiredKeys(
-                keys.orderKeysBy(Comparator.naturalOrder()).build(),
-                decided.stream()
-                        .sorted(ByteString.unsignedLexicographicalComparator())
-                        .collect(ImmutableSet.toImmutableSet()));
+        return new RetiredKeys(keys.orderKeysBy(Comparator.naturalOrder()).build(), Digests.sorted(decided));
     }
 
     private static FederationFile checked(Supplier<FederationFile> construction) {
@@ -363,7 +478,7 @@ public final class FederationFile {
         }
     }
 
-    private static <T> String list(String key, Collection<T> items, Function<T, String> text) {
+    static <T> String list(String key, Collection<T> items, Function<T, String> text) {
         return items.isEmpty()
                 ? ""
                 : items.stream()

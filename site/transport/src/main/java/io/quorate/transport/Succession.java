@@ -26,6 +26,9 @@ public final class Succession {
         if (next.faults() != former.faults() || !next.sites().equals(former.sites())) {
             return Optional.of("it changes f or the sites");
         }
+        if (!next.past().equals(former.past())) {
+            return Optional.of("it tells another story of the earlier epochs");
+        }
         return Stream.of(
                         inventedKey(next, former, mayHaveHadOtherKeys),
                         inventedHistory(next, former),
@@ -54,6 +57,7 @@ public final class Succession {
         return after.id().equals(before.id())
                 && next.foundingLevel() == former.foundingLevel()
                 && after.faults() == before.faults()
+                && after.past().equals(before.past())
                 && after.retired().equals(before.retired())
                 && next.sites().equals(former.sites())
                 && Set.copyOf(next.clients()).containsAll(former.clients())

@@ -208,8 +208,7 @@ final class Copies {
     /** Short, if these sites' copies are left out. An accusation of one of them takes no second copy away. */
     boolean isShortWithout(int part, Predicate<String> isLeftOut) {
         int leftOut = count(sites, each -> holds(each, part) && isLeftOut.test(each));
-        return countWithout(part, each -> !isLeftOut.test(each) && isAccused(each, part)) - leftOut
-                < needed();
+        return countWithout(part, each -> !isLeftOut.test(each) && isAccused(each, part)) - leftOut < needed();
     }
 
     boolean isUnrecoverable(int part) {
@@ -226,8 +225,7 @@ final class Copies {
     boolean isDoubtful(int part) {
         Predicate<String> isUnsure =
                 each -> !each.equals(site.self()) && !signed.get(each).get(part);
-        return countWithout(part, isUnsure.or(each -> isAccused(each, part)))
-                < needed();
+        return countWithout(part, isUnsure.or(each -> isAccused(each, part))) < needed();
     }
 
     /** Whether this site holds the part, and it would be short if f of the others only said that they do. */

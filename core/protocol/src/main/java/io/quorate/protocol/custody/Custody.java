@@ -12,8 +12,8 @@ import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.CustodyMessage;
 import io.quorate.protocol.wire.CustodyView;
 import io.quorate.protocol.wire.DamagedInput;
-import io.quorate.protocol.wire.JobBinding;
 import io.quorate.protocol.wire.EpochPlan;
+import io.quorate.protocol.wire.JobBinding;
 import io.quorate.protocol.wire.Ledger;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Scrub;
@@ -223,8 +223,9 @@ public final class Custody {
     /** Why the files are not ready for that plan. */
     public Optional<String> whyNotToApprove() {
         return inputs.scarceInNextEpoch()
-                .map(name -> "it lacks dataset %s, which too few of the sites that stay have; run `quorate dataset refill %s`, or remove it"
-                        .formatted(name, name))
+                .map(name ->
+                        "it lacks dataset %s, which too few of the sites that stay have; run `quorate dataset refill %s`, or remove it"
+                                .formatted(name, name))
                 .or(outputs::whyNotToHandOver);
     }
 

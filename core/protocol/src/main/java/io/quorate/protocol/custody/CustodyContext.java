@@ -14,6 +14,7 @@ import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.model.SignatureVerifier;
 import io.quorate.protocol.wire.Challenge;
 import io.quorate.protocol.wire.CustodyMessage;
+import io.quorate.protocol.wire.EpochPlan;
 import io.quorate.protocol.wire.PeerMessage;
 import io.quorate.protocol.wire.ReadPiece;
 import io.quorate.protocol.wire.StoreCommand;
@@ -22,7 +23,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import io.quorate.protocol.wire.EpochPlan;
 import java.util.function.Consumer;
 
 /** What every part of custody works with: the site, its timers, and calls to its store. */

@@ -87,7 +87,8 @@ final class InputKeeper {
 
     private BoundDataset datasetOf(Proposal binding) {
         String name = Names.subjectOf(binding.getName());
-        return new BoundDataset(site.self(), site.federation().sites(), binding.getDataset(), () -> onChange.accept(name));
+        return new BoundDataset(
+                site.self(), site.federation().sites(), binding.getDataset(), () -> onChange.accept(name));
     }
 
     private void keep(HeldInput input) {

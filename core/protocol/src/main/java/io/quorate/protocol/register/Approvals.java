@@ -40,10 +40,12 @@ final class Approvals {
         }
         EpochPlan plan = wanted.get();
         approvals.repeat(plan, own -> RegisterMessage.newBuilder().setApproval(own), nowMillis);
-        return approvals.quorumFor(plan, nowMillis).map(quorum -> Proposal.newBuilder()
-                .setName(Names.ofAttempt(plan.getEpoch(), 0))
-                .setEpoch(EpochChange.newBuilder().setPlan(plan).addAllApprovals(quorum))
-                .build());
+        return approvals
+                .quorumFor(plan, nowMillis)
+                .map(quorum -> Proposal.newBuilder()
+                        .setName(Names.ofAttempt(plan.getEpoch(), 0))
+                        .setEpoch(EpochChange.newBuilder().setPlan(plan).addAllApprovals(quorum))
+                        .build());
     }
 
     private Optional<String> whyNotToApprove() {

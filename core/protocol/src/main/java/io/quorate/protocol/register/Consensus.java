@@ -345,7 +345,9 @@ final class Consensus {
     }
 
     private boolean maySupport() {
-        return !isInDoubt && round.number() >= firstSupportedRound && !site.freeze().forbids(name);
+        return !isInDoubt
+                && round.number() >= firstSupportedRound
+                && !site.freeze().forbids(name);
     }
 
     private Optional<Locks.Backed> polkaOfThisRound() {

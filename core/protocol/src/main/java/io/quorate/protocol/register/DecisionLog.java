@@ -3,15 +3,15 @@ package io.quorate.protocol.register;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Iterables;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Invariant;
 import io.quorate.protocol.core.JournalKeys;
-import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Federation;
-import io.quorate.protocol.wire.Proposal;
-import com.google.protobuf.InvalidProtocolBufferException;
+import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.RegisterMessage.Fetched;
 import io.quorate.protocol.wire.RegisterMessage.Listing;
 import io.quorate.protocol.wire.RegisterMessage.Poll;
@@ -104,10 +104,10 @@ final class DecisionLog {
                 .map(Signed::getSigner)
                 .distinct()
                 .count();
-        Federation binders =
-                context.verifier().forValue(Digests.sha256(decision.getProposal())).federation();
-        Invariant.ONE_VALUE_PER_NAME.check(
-                signers >= binders.quorum(), "%s is bound by %s sites", name, signers);
+        Federation binders = context.verifier()
+                .forValue(Digests.sha256(decision.getProposal()))
+                .federation();
+        Invariant.ONE_VALUE_PER_NAME.check(signers >= binders.quorum(), "%s is bound by %s sites", name, signers);
         append(name);
         context.archive().save(KEYS + name, decision);
     }

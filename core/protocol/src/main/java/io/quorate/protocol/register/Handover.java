@@ -91,7 +91,9 @@ final class Handover {
             }
         }
         // Only a handover replaces an offer, so that the rounds are not stirred up without end.
-        if (value.isEmpty() || (offered.isPresent() && (offered.get().hasHandover() || !value.get().hasHandover()))) {
+        if (value.isEmpty()
+                || (offered.isPresent()
+                        && (offered.get().hasHandover() || !value.get().hasHandover()))) {
             return Optional.empty();
         }
         offered = value;
@@ -139,7 +141,8 @@ final class Handover {
                         .filter(name -> !freeze.isOfHandover(name))
                         .findFirst()
                         .map(name -> "it may have voted on " + name + " before its journal was lost"))
-                .or(() -> Optional.of("its store lacks a decision").filter(unused -> !site.host().isAllSaved()))
+                .or(() -> Optional.of("its store lacks a decision")
+                        .filter(unused -> !site.host().isAllSaved()))
                 .or(() -> Optional.of("it is listing its decisions").filter(unused -> !isAllListed()));
     }
 
@@ -147,9 +150,8 @@ final class Handover {
     Optional<String> whyNotToSupport(Proposal value, long nowMillis) {
         String name = value.getName();
         if (freeze.isOfHandover(name)) {
-            boolean isOverdue =
-                    name.equals(Names.ofAttempt(site.federation().epoch() + 1, attempt))
-                            && nowMillis - attemptSinceMillis >= patienceMillis();
+            boolean isOverdue = name.equals(Names.ofAttempt(site.federation().epoch() + 1, attempt))
+                    && nowMillis - attemptSinceMillis >= patienceMillis();
             return Optional.of("the attempt may yet succeed").filter(unused -> value.hasPutOff() && !isOverdue);
         }
         // While jobs end and copies are made, an operator may have to cancel or remove something.
@@ -201,8 +203,7 @@ final class Handover {
 
     private void listMore() {
         for (String name : Iterables.limit(site.log().arrivalsFrom(listed), DECISIONS_PER_TICK)) {
-            ByteString value =
-                    Digests.sha256(site.log().get(name).orElseThrow().getProposal());
+            ByteString value = Digests.sha256(site.log().get(name).orElseThrow().getProposal());
             boolean isEnd = freeze.end().map(Proposal::getName).equals(Optional.of(name));
             if (!isEnd && site.federation().epochOf(value) == site.federation().epoch()) {
                 decided.add(value);

@@ -24,7 +24,9 @@ final class Inheritance {
     Inheritance(RegisterContext site) {
         if (site.disk().isInheriting()) {
             site.federation().past().forEach(epoch -> missing.addAll(epoch.decided()));
-            site.log().arrivalsFrom(0).forEach(name -> learned(site.log().get(name).orElseThrow()));
+            site.log()
+                    .arrivalsFrom(0)
+                    .forEach(name -> learned(site.log().get(name).orElseThrow()));
         }
     }
 

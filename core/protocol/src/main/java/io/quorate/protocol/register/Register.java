@@ -4,18 +4,18 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
-import io.quorate.protocol.wire.EpochPlan;
-import io.quorate.protocol.evidence.EpochEnd;
-import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Effects;
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.evidence.Decisions;
+import io.quorate.protocol.evidence.EpochEnd;
 import io.quorate.protocol.evidence.Validity;
+import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Unpadded;
 import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.wire.EpochPlan;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.RegisterMessage;
 import io.quorate.protocol.wire.RegisterMessage.Want;
@@ -102,7 +102,12 @@ public final class Register {
         Recovered journal = Inheritance.enterEpoch(context, found);
         DecisionLog log = new DecisionLog(context);
         site = new RegisterContext(
-                context, host, new Links(context), new RollbackDetector(context, journal), log, new Freeze(context, log, journal));
+                context,
+                host,
+                new Links(context),
+                new RollbackDetector(context, journal),
+                log,
+                new Freeze(context, log, journal));
         peerStores = new PeerStores(site);
         context.peers().forEach(peer -> followers.put(peer, new Follower(site, peer, nowMillis)));
         instances = new Instances(
@@ -291,7 +296,8 @@ public final class Register {
     boolean isAboutAFormerValue(Decision decision) {
         return mayVote()
                 && Decisions.open(site.verifier(), decision)
-                        .filter(stored -> Premises.haveChanged(stored, this::value, site.verifier().forValue(Digests.sha256(decision.getProposal()))))
+                        .filter(stored -> Premises.haveChanged(
+                                stored, this::value, site.verifier().forValue(Digests.sha256(decision.getProposal()))))
                         .isPresent();
     }
 

@@ -5,7 +5,8 @@ import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.SignatureVerifier;
 
 /** What every part of the register is given. */
-record RegisterContext(Context context, Register.Host host, Links links, RollbackDetector disk, DecisionLog log, Freeze freeze) {
+record RegisterContext(
+        Context context, Register.Host host, Links links, RollbackDetector disk, DecisionLog log, Freeze freeze) {
 
     Federation federation() {
         return context.federation();

@@ -178,7 +178,14 @@ final class RollbackDetector {
 
     /** A vote on no name, which only shows how far the journal has come. */
     Signed ownMark() {
-        return Vote.sign(context.signer(), state.getEpoch(), Vote.Step.PREVOTE, Vote.NO_NAME, 0, Vote.NIL, state.getSerial())
+        return Vote.sign(
+                        context.signer(),
+                        state.getEpoch(),
+                        Vote.Step.PREVOTE,
+                        Vote.NO_NAME,
+                        0,
+                        Vote.NIL,
+                        state.getSerial())
                 .signed();
     }
 

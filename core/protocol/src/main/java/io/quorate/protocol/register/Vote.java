@@ -55,7 +55,7 @@ record Vote(Step step, String name, int round, ByteString digest, long serial, S
                         .setRound(round)
                         .setProposalSha256(digest)
                         .setSerial(serial)
-.setEpoch(epoch)
+                        .setEpoch(epoch)
                         .build();
             case PRECOMMIT ->
                 Precommit.newBuilder()
@@ -63,7 +63,7 @@ record Vote(Step step, String name, int round, ByteString digest, long serial, S
                         .setRound(round)
                         .setProposalSha256(digest)
                         .setSerial(serial)
-.setEpoch(epoch)
+                        .setEpoch(epoch)
                         .build();
         };
         return new Vote(step, name, round, digest, serial, signer.sign(payload));

@@ -1,10 +1,10 @@
 package io.quorate.protocol.site;
 
 import io.quorate.protocol.wire.EngineEvent;
-import io.quorate.protocol.wire.PeerMessage;
 import io.quorate.protocol.wire.EpochPlan;
-import java.util.Optional;
+import io.quorate.protocol.wire.PeerMessage;
 import io.quorate.protocol.wire.StoreEvent;
+import java.util.Optional;
 
 /** What happens to a site, other than a client's call and the passing of time. */
 public sealed interface Event {

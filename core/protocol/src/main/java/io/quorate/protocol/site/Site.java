@@ -12,6 +12,7 @@ import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.core.SteadyClock;
 import io.quorate.protocol.custody.Custody;
 import io.quorate.protocol.custody.CustodyHost;
+import io.quorate.protocol.evidence.EpochEnd;
 import io.quorate.protocol.evidence.Evidence;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.evidence.Validity;
@@ -19,6 +20,7 @@ import io.quorate.protocol.job.FailureDetector;
 import io.quorate.protocol.job.JobHost;
 import io.quorate.protocol.job.Trust;
 import io.quorate.protocol.model.Corrections;
+import io.quorate.protocol.model.Epochs;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.register.Register;
@@ -43,8 +45,6 @@ import io.quorate.protocol.wire.SubmitJob;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
-import io.quorate.protocol.evidence.EpochEnd;
-import io.quorate.protocol.model.Epochs;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -178,7 +178,11 @@ public final class Site implements SiteCore {
 
     private void dispatch(String from, PeerMessage message) {
         detector.heard(from);
-        heartbeats.received(from, message.getEpoch() == 0 ? message : message.toBuilder().clearEpoch().build());
+        heartbeats.received(
+                from,
+                message.getEpoch() == 0
+                        ? message
+                        : message.toBuilder().clearEpoch().build());
         switch (message.getKindCase()) {
             case HEARTBEAT -> heartbeats.onHeartbeat(from, message.getHeartbeat(), jobs);
             case VOTING -> jobs.onMessage(from, message.getVoting(), clock.millis());
@@ -225,7 +229,8 @@ public final class Site implements SiteCore {
         if (epoch > 0) {
             effects.messages()
                     .replaceAll(each -> new Effects.Envelope(
-                            each.to(), each.message().toBuilder().setEpoch(epoch).build()));
+                            each.to(),
+                            each.message().toBuilder().setEpoch(epoch).build()));
         }
         audit.check(effects, started);
         return effects;

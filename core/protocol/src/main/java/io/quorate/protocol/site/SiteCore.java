@@ -2,6 +2,7 @@ package io.quorate.protocol.site;
 
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Effects;
+import io.quorate.protocol.evidence.EpochEnd;
 import io.quorate.protocol.model.Corrections;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.JobChart;
@@ -12,7 +13,6 @@ import io.quorate.protocol.wire.Specification;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import io.quorate.protocol.evidence.EpochEnd;
 
 /**
  * Everything that one site decides. Not thread-safe; reads no clock or socket, and of the disk only its

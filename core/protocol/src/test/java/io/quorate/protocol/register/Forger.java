@@ -48,8 +48,7 @@ final class Forger {
             overheard.add(message);
         }
         if (standing.hasPrevote() && seen.add(standing.getPrevote())) {
-            Vote.open(verifier, Vote.Step.PREVOTE, standing.getPrevote())
-                    .ifPresent(prevotes::add);
+            Vote.open(verifier, Vote.Step.PREVOTE, standing.getPrevote()).ifPresent(prevotes::add);
         }
         if (message.hasClosing() && seen.add(message.getClosing().getStatement())) {
             closings.add(message.getClosing().getStatement());
@@ -151,7 +150,14 @@ final class Forger {
     }
 
     private Signed sign(String liar, Vote.Step step, String name, int round, ByteString digest) {
-        return Vote.sign(network.signer(liar), verifier.federation().epoch(), step, name, round, digest, network.random.nextInt(1_000))
+        return Vote.sign(
+                        network.signer(liar),
+                        verifier.federation().epoch(),
+                        step,
+                        name,
+                        round,
+                        digest,
+                        network.random.nextInt(1_000))
                 .signed();
     }
 

@@ -60,8 +60,9 @@ final class HandoverChaos {
         forgers.add(new Forger(network));
         List<String> everyone = Stream.concat(
                         network.federation.sites().stream(),
-                        plans.stream().filter(EpochPlan::hasJoining).map(plan -> plan.getJoining()
-                                .getName()))
+                        plans.stream()
+                                .filter(EpochPlan::hasJoining)
+                                .map(plan -> plan.getJoining().getName()))
                 .toList();
         int fewestFaults = plans.stream().mapToInt(EpochPlan::getFaults).reduce(faults, Math::min);
         for (int count = random.nextInt(3) == 0 ? 0 : fewestFaults; liars.size() < count; ) {
@@ -98,8 +99,9 @@ final class HandoverChaos {
                 () -> epochs.size() > plans.size()
                         && members().allMatch(node -> node.epoch() == plans.size() && node.isCaughtUp()));
         names.forEach(name -> pick(members().toList()).offer(name, "last"));
-        demand("decide every name", () -> members()
-                .allMatch(node -> names.stream().allMatch(node.register()::isDecided)));
+        demand(
+                "decide every name",
+                () -> members().allMatch(node -> names.stream().allMatch(node.register()::isDecided)));
         for (Node node : members().toList()) {
             for (Decision decision : node.decisions()) {
                 assertThat(Decisions.open(network.verifierOf(present()), decision))
@@ -238,8 +240,10 @@ final class HandoverChaos {
     private void check() {
         Map<String, ByteString> bound = new HashMap<>();
         for (int epoch = 0; epoch < epochs.size(); epoch++) {
-            for (Map.Entry<String, ByteString> each : referees.get(epoch).decidable().entrySet()) {
-                if (!bound.computeIfAbsent(each.getKey(), name -> each.getValue()).equals(each.getValue())) {
+            for (Map.Entry<String, ByteString> each :
+                    referees.get(epoch).decidable().entrySet()) {
+                if (!bound.computeIfAbsent(each.getKey(), name -> each.getValue())
+                        .equals(each.getValue())) {
                     throw new AssertionError(each.getKey() + " has a second value in epoch " + epoch);
                 }
                 if (present().epochOf(each.getValue()) > epoch) {
@@ -282,7 +286,8 @@ final class HandoverChaos {
     }
 
     private Stream<Node> members() {
-        return network.nodes.stream().filter(node -> !isLiar(node) && isMember(node, present().epoch()));
+        return network.nodes.stream()
+                .filter(node -> !isLiar(node) && isMember(node, present().epoch()));
     }
 
     private boolean isMember(Node node, int epoch) {

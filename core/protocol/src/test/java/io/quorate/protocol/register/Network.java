@@ -2,9 +2,9 @@ package io.quorate.protocol.register;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.protobuf.ByteString;
-import com.google.common.base.Strings;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Names;

@@ -16,7 +16,10 @@ public final class Plans {
         for (String change : Splitter.on(' ').split(changes)) {
             EpochPlan.Builder plan = EpochPlan.newBuilder()
                     .setEpoch(plans.size() + 1)
-                    .setFaults(plans.isEmpty() ? faults : plans.get(plans.size() - 1).getFaults());
+                    .setFaults(
+                            plans.isEmpty()
+                                    ? faults
+                                    : plans.get(plans.size() - 1).getFaults());
             for (int at = 0; at < change.length(); at++) {
                 char sign = change.charAt(at);
                 if (sign == '+') {

@@ -49,7 +49,9 @@ public final class Decisions {
                     "a signature is not that of a site of this federation");
             require(precommit.getProposalSha256().equals(digest), "site %s signed something else", signed.getSigner());
             if (precommit.getEpoch() != notary.federation().epoch()) {
-                throw new Flaw("it is of epoch " + precommit.getEpoch() + ", for which the federation's file does not have it", true);
+                throw new Flaw(
+                        "it is of epoch " + precommit.getEpoch() + ", for which the federation's file does not have it",
+                        true);
             }
             precommits.add(precommit);
         }

@@ -32,6 +32,7 @@ public record EpochEnd(Decision handover, ImmutableSet<ByteString> decided) {
     /** The next epoch, if this is the end of the verifier's. */
     public Optional<Federation> follow(SignatureVerifier verifier) {
         return open(verifier)
-                .map(plan -> Epochs.after(verifier.federation(), plan, decided, Digests.sha256(handover.getProposal())));
+                .map(plan ->
+                        Epochs.after(verifier.federation(), plan, decided, Digests.sha256(handover.getProposal())));
     }
 }

@@ -117,7 +117,8 @@ public final class Receipts {
     }
 
     private static Proven openWhole(SignatureVerifier verifier, Receipt receipt) throws Flaw {
-        SubmitJob job = Evidence.openJob(notaryFor(receipt.getBinding(), verifier), open(verifier, receipt.getBinding(), "the job's ID"));
+        SubmitJob job = Evidence.openJob(
+                notaryFor(receipt.getBinding(), verifier), open(verifier, receipt.getBinding(), "the job's ID"));
         Proposal outcome = open(verifier, receipt.getOutcome(), "the job's outcome");
         // The register's q signatures imply the evidence. Checking it too means that a result is
         // never believed on the word of sites that did not compute it.

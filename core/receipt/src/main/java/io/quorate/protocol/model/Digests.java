@@ -2,13 +2,13 @@ package io.quorate.protocol.model;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
-import java.util.Collection;
 import io.quorate.protocol.wire.Counter;
 import io.quorate.protocol.wire.JobOutline;
 import io.quorate.protocol.wire.JobResult;
 import io.quorate.protocol.wire.Part;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.TaskResult;
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 

@@ -26,8 +26,8 @@ public final class Epochs {
     /** Why no site may approve the plan. */
     public static Optional<String> objectionTo(EpochPlan plan, Federation present) {
         if (plan.getEpoch() != present.epoch() + 1 || plan.getEpoch() > MAX) {
-            return Optional.of("it is a plan for epoch %d, and epoch %d is in force"
-                    .formatted(plan.getEpoch(), present.epoch()));
+            return Optional.of(
+                    "it is a plan for epoch %d, and epoch %d is in force".formatted(plan.getEpoch(), present.epoch()));
         }
         if (!plan.hasJoining() && plan.getLeaving().isEmpty() && plan.getFaults() == present.faults()) {
             return Optional.of("it changes nothing");
@@ -80,7 +80,11 @@ public final class Epochs {
             keys.put(plan.getJoining().getName(), plan.getJoining().getSigningKey());
         }
         PastEpoch ended = new PastEpoch(
-                present.faults(), present.siteKeys(), present.retired().bySite(), Digests.sorted(decided), handoverSha256);
+                present.faults(),
+                present.siteKeys(),
+                present.retired().bySite(),
+                Digests.sorted(decided),
+                handoverSha256);
         return new Federation(
                 present.id(),
                 plan.getFaults(),

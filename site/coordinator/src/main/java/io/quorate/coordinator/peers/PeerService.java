@@ -1,5 +1,6 @@
 package io.quorate.coordinator.peers;
 
+import com.google.common.util.concurrent.RateLimiter;
 import io.grpc.BindableService;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerServiceDefinition;
@@ -10,9 +11,14 @@ import io.grpc.stub.StreamObserver;
 import io.quorate.protocol.site.Event;
 import io.quorate.protocol.wire.PeerMessage;
 import io.quorate.transport.Caller;
+import io.quorate.transport.EpochPages;
+import io.quorate.transport.FederationFile;
 import io.quorate.transport.GuardedParser;
+import io.quorate.transport.wire.EpochEndPage;
+import io.quorate.transport.wire.EpochEndRequest;
 import io.quorate.transport.wire.Nothing;
 import io.quorate.transport.wire.PeerServiceGrpc;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -35,13 +41,24 @@ final class PeerService implements BindableService {
     static final int MAX_FIELDS = 250_000;
     static final GuardedParser<PeerMessage> PARSER = new GuardedParser<>(PeerMessage.getDefaultInstance(), MAX_FIELDS);
 
+    // Each takes up to 280 KB.
+    private static final int PAGES_PER_SECOND = 8;
+    private static final Duration PAGE_PATIENCE = Duration.ofMillis(500);
+
+    private final FederationFile file;
+    private final Map<String, RateLimiter> pages = new ConcurrentHashMap<>();
     private final List<Incoming> streams = new ArrayList<>();
     private final Map<String, CompletableFuture<Void>> room = new ConcurrentHashMap<>();
     private final Function<Event, CompletableFuture<Void>> core;
     private final Map<String, PeerLink> links;
     private final PeerTraffic traffic;
 
-    PeerService(Function<Event, CompletableFuture<Void>> core, Map<String, PeerLink> links, PeerTraffic traffic) {
+    PeerService(
+            FederationFile file,
+            Function<Event, CompletableFuture<Void>> core,
+            Map<String, PeerLink> links,
+            PeerTraffic traffic) {
+        this.file = file;
         this.core = core;
         this.links = links;
         this.traffic = traffic;
@@ -55,7 +72,18 @@ final class PeerService implements BindableService {
                         deliver.toBuilder(PARSER, deliver.getResponseMarshaller())
                                 .build(),
                         ServerCalls.asyncBidiStreamingCall(this::deliver))
+                .addMethod(PeerServiceGrpc.getShowEpochEndMethod(), ServerCalls.asyncUnaryCall(this::showEpochEnd))
                 .build();
+    }
+
+    /** A correct peer asks for one page at a time, and so is never refused. */
+    private void showEpochEnd(EpochEndRequest request, StreamObserver<EpochEndPage> reply) {
+        if (pages.computeIfAbsent(Caller.current().name(), peer -> RateLimiter.create(PAGES_PER_SECOND))
+                .tryAcquire(PAGE_PATIENCE)) {
+            EpochPages.answer(file, request, reply);
+        } else {
+            reply.onError(Status.RESOURCE_EXHAUSTED.asException());
+        }
     }
 
     private StreamObserver<Optional<PeerMessage>> deliver(StreamObserver<Nothing> pulses) {

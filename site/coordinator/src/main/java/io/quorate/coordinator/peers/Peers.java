@@ -10,6 +10,7 @@ import io.quorate.coordinator.core.Threads;
 import io.quorate.protocol.core.Effects;
 import io.quorate.protocol.site.Event;
 import io.quorate.transport.Channels;
+import io.quorate.transport.FederationFile;
 import io.quorate.transport.Identity;
 import io.quorate.transport.SiteEntry;
 import java.util.List;
@@ -32,6 +33,7 @@ public final class Peers implements AutoCloseable {
     /** @param core takes an event, and says when it has room for the sender's next */
     public Peers(
             Identity self,
+            FederationFile file,
             List<SiteEntry> peers,
             Function<Event, CompletableFuture<Void>> core,
             MeterRegistry metrics) {
@@ -49,7 +51,7 @@ public final class Peers implements AutoCloseable {
                     .tags(tags)
                     .register(metrics);
         }
-        service = new PeerService(core, links, traffic);
+        service = new PeerService(file, core, links, traffic);
     }
 
     public BindableService service() {

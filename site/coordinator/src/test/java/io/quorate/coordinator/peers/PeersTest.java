@@ -52,7 +52,12 @@ class PeersTest {
         List<SiteEntry> sites = identities.values().stream()
                 .map(identity -> new SiteEntry(identity.member(), ANY_PORT))
                 .toList();
-        Peers a = new Peers(identities.get("a"), sites.subList(1, 3), this::receive, new SimpleMeterRegistry());
+        Peers a = new Peers(
+                identities.get("a"),
+                FederationFile.create(0, sites, List.of()),
+                sites.subList(1, 3),
+                this::receive,
+                new SimpleMeterRegistry());
         Server server = Servers.builder(identities.get("a"), FederationFile.create(0, sites, List.of()), ANY_PORT)
                 .addService(a.service())
                 .build()
@@ -127,7 +132,12 @@ class PeersTest {
     void tinyMessagesForAPeerThatDoesNotReadFillItsQueueToo() {
         SiteEntry a = new SiteEntry(identities.get("a").member(), ANY_PORT);
         MeterRegistry metrics = new SimpleMeterRegistry();
-        Peers neverConnected = new Peers(identities.get("b"), List.of(a), this::receive, metrics);
+        Peers neverConnected = new Peers(
+                identities.get("b"),
+                FederationFile.create(0, List.of(a), List.of()),
+                List.of(a),
+                this::receive,
+                metrics);
         started.add(neverConnected);
         for (int i = 0; i < 600_000; i++) {
             neverConnected.send(toA(""));
@@ -144,7 +154,12 @@ class PeersTest {
     private Peers sender(String name, int port) throws InterruptedException {
         SiteEntry a = new SiteEntry(identities.get("a").member(), HostAndPort.fromParts("127.0.0.1", port));
         metricsOf.put(name, new SimpleMeterRegistry());
-        Peers peers = new Peers(identities.get(name), List.of(a), this::receive, metricsOf.get(name));
+        Peers peers = new Peers(
+                identities.get(name),
+                FederationFile.create(0, List.of(a), List.of()),
+                List.of(a),
+                this::receive,
+                metricsOf.get(name));
         started.add(peers);
         peers.start();
         await(() -> isUp(name));

@@ -6,6 +6,7 @@ import io.quorate.faults.control.FaultFolder.Order;
 import io.quorate.faults.control.Node;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Effects;
+import io.quorate.protocol.evidence.EpochEnd;
 import io.quorate.protocol.model.Corrections;
 import io.quorate.protocol.site.Event;
 import io.quorate.protocol.site.SiteCore;
@@ -21,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import io.quorate.protocol.evidence.EpochEnd;
 
 /** A site's honest core, with the deceits that the lab has ordered laid around it. */
 final class Liar implements SiteCore {

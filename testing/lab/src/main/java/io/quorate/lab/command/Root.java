@@ -49,6 +49,7 @@ public final class Root {
         CommandLine lab = new CommandLine(new LabGroup());
         CommandLine all = new CommandLine(new Root()).addSubcommand("lab", lab);
         addMethodsOf(LifeCommands.class, lab);
+        addMethodsOf(ReshapeCommands.class, lab);
         addMethodsOf(DataCommands.class, lab);
         addMethodsOf(OutageCommands.class, lab);
         addMethodsOf(InjectionCommands.class, lab);

@@ -33,6 +33,10 @@ public record LabPlan(
                         "there is no site '%s'; this lab has %s", name, String.join(", ", siteNames())));
     }
 
+    public LabPlan with(List<SitePlan> others, int tolerated) {
+        return new LabPlan(token, addresses, tolerated, roundTripMillis, bitsPerSecond, pin, tap, List.copyOf(others));
+    }
+
     public LabPlan at(Addresses others) {
         return new LabPlan(token, others, faults, roundTripMillis, bitsPerSecond, pin, tap, sites);
     }

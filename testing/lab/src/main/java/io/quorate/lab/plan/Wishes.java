@@ -95,8 +95,11 @@ public final class Wishes {
         boolean pinned = pin.or(() -> last.map(LabPlan::pin)).orElse(false);
         // With one core, a single task that hangs would stop every job at the site.
         int defaultCores = Math.max(pinned ? 1 : 2, host.cores() / siteCount);
-        List<SitePlan> sitePlans = IntStream.range(0, siteCount)
-                .mapToObj(index -> Character.toString('a' + index))
+        List<String> names = last.map(LabPlan::siteNames)
+                .orElseGet(() -> IntStream.range(0, siteCount)
+                        .mapToObj(index -> Character.toString('a' + index))
+                        .toList());
+        List<SitePlan> sitePlans = names.stream()
                 .map(name -> applyTo(last.map(plan -> plan.site(name))
                         .orElse(new SitePlan(name, 0, defaultCores, 0, StoreKind.FILE, Map.of()))))
                 .toList();
@@ -208,7 +211,7 @@ public final class Wishes {
     private static void checkSameFederation(LabPlan last, int sites, int faults) {
         if (sites != last.sites().size() || faults != last.faults()) {
             throw LabException.usage(
-                    "this home holds a federation of %d sites with f=%d, which cannot change; use another home",
+                    "this home holds a federation of %d sites with f=%d, which cannot change here; use another home, or `lab add-site`, `retire-site` and `tolerate`",
                     last.sites().size(), last.faults());
         }
     }

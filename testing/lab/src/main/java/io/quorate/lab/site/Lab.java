@@ -154,7 +154,7 @@ public final class Lab {
         throw LabException.failed("other programs hold every block of ports that a lab can use");
     }
 
-    private boolean tryLinks(LabPlan plan) throws IOException, InterruptedException {
+    boolean tryLinks(LabPlan plan) throws IOException, InterruptedException {
         List<String> command = Checkout.lightJava("1g", checkout.classpath("lab", List.of()));
         command.addAll(List.of(LinksMain.class.getName(), home.root().toString()));
         LabProcess links =
@@ -193,7 +193,7 @@ public final class Lab {
         }
     }
 
-    private static void resetFaults(FaultFolder faults, boolean tap) throws IOException {
+    static void resetFaults(FaultFolder faults, boolean tap) throws IOException {
         faults.heal();
         Files.createDirectories(faults.tap().getParent());
         if (!tap) {

@@ -3,6 +3,7 @@ package io.quorate.lab.site;
 import com.google.common.base.Splitter;
 import io.quorate.faults.control.FaultFolder;
 import io.quorate.faults.control.Node;
+import io.quorate.lab.LabException;
 import io.quorate.lab.plan.Addresses;
 import io.quorate.lab.plan.Host;
 import io.quorate.lab.plan.LabHome;
@@ -172,6 +173,22 @@ public record SiteSetup(LabHome home, LabPlan plan, SitePlan site, Checkout chec
         command.addAll(List.of(
                 "io.quorate.coordinator.Main", "run", folder().configuration().toString()));
         return launch(Role.COORDINATOR, name(), command, Map.of());
+    }
+
+    /** Runs one of the operator's commands of {@code quorate site} to its end. */
+    void operate(String verb, List<String> options) throws IOException, InterruptedException {
+        List<String> command = Checkout.lightJava("256m", checkout.classpath("coordinator", List.of()));
+        command.addAll(List.of(
+                "io.quorate.coordinator.Main", verb, folder().configuration().toString()));
+        command.addAll(options);
+        Path log = home.log(verb + "-" + name());
+        Process process = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(log.toFile())
+                .start();
+        if (process.waitFor() != 0) {
+            throw LabException.failed("`site %s` has failed at %s: %s", verb, name(), Waiting.tail(log));
+        }
     }
 
     /** Writes its file too, in the machine's own folder. */

@@ -1,0 +1,116 @@
+package io.quorate.coordinator;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.grpc.ManagedChannel;
+import io.grpc.StatusRuntimeException;
+import io.quorate.coordinator.core.CoreLoop;
+import io.quorate.protocol.evidence.EpochEnd;
+import io.quorate.protocol.site.Event;
+import io.quorate.protocol.wire.EpochPlan;
+import io.quorate.transport.Channels;
+import io.quorate.transport.EpochPages;
+import io.quorate.transport.FederationFile;
+import io.quorate.transport.SiteEntry;
+import io.quorate.transport.wire.PeerServiceGrpc;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Brings the operator's approval to the core, and finds out when the epoch has ended: from the core, or from a peer that has gone ahead. */
+final class EpochWatch {
+    private static final Logger LOG = LoggerFactory.getLogger(EpochWatch.class);
+    private static final long ANSWER_SECONDS = 15;
+
+    private record News(Optional<EpochEnd> end, Set<String> peersAhead) {}
+
+    private final SiteConfiguration site;
+    private final CoreLoop loop;
+    private final Supplier<FederationFile> inForce;
+    private final Executor threads;
+    private final Consumer<FederationFile> enter;
+
+    /** One question at a time for each peer, so that a liar holds up only its own. */
+    private final Set<String> asked = ConcurrentHashMap.newKeySet();
+
+    private boolean hasLeft;
+    private String loggedProblem = "";
+
+    /** @param enter is given the next epoch's file, if that lists this site */
+    EpochWatch(
+            SiteConfiguration site,
+            CoreLoop loop,
+            Supplier<FederationFile> inForce,
+            Executor threads,
+            Consumer<FederationFile> enter) {
+        this.site = site;
+        this.loop = loop;
+        this.inForce = inForce;
+        this.threads = threads;
+        this.enter = enter;
+    }
+
+    /** Does not block. */
+    void look() {
+        Event.FromOperator approval = new Event.FromOperator(readApproval());
+        var unused = loop.call(core -> {
+                    core.handle(approval, CoreLoop.nowMillis());
+                    return new News(core.epochEnd(), core.takePeersAhead());
+                })
+                .thenAccept(news -> {
+                    news.end()
+                            .ifPresent(end -> threads.execute(
+                                    () -> inForce.get().after(end).ifPresent(this::ended)));
+                    site.peers().stream()
+                            .filter(peer -> news.peersAhead().contains(peer.name()) && asked.add(peer.name()))
+                            .forEach(peer -> threads.execute(() -> ask(peer)));
+                });
+    }
+
+    private Optional<EpochPlan> readApproval() {
+        try {
+            return ApprovedPlan.read(site.state());
+        } catch (IOException problem) {
+            if (!loggedProblem.equals(problem.toString())) {
+                loggedProblem = problem.toString();
+                LOG.warn("the operator's approval cannot be read, and counts as none: {}", loggedProblem);
+            }
+            return Optional.empty();
+        }
+    }
+
+    private void ask(SiteEntry peer) {
+        ManagedChannel channel = Channels.toSite(site.identity(), peer);
+        try {
+            EpochPages.follow(
+                            inForce.get(),
+                            request -> PeerServiceGrpc.newBlockingStub(channel)
+                                    .withDeadlineAfter(ANSWER_SECONDS, SECONDS)
+                                    .showEpochEnd(request))
+                    .ifPresent(this::ended);
+        } catch (StatusRuntimeException trouble) {
+            LOG.debug("site {} has not shown how the epoch ended: {}", peer.name(), trouble.getStatus());
+        } finally {
+            channel.shutdownNow();
+            asked.remove(peer.name());
+        }
+    }
+
+    /** A site that has left runs on, since its peers may still need the last decisions from it. */
+    private synchronized void ended(FederationFile next) {
+        if (next.federation().siteKeys().containsKey(site.name())) {
+            enter.accept(next);
+        } else if (!hasLeft) {
+            hasLeft = true;
+            LOG.info(
+                    "site {} has left the federation; stop it once `quorate sites` shows the others ready",
+                    site.name());
+        }
+    }
+}
