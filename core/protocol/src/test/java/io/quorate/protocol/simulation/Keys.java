@@ -1,5 +1,6 @@
 package io.quorate.protocol.simulation;
 
+import io.quorate.protocol.evidence.EpochEnd;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
@@ -29,7 +30,7 @@ final class Keys {
         }
     }
 
-    private final SignatureVerifier verifier;
+    private SignatureVerifier verifier;
     private final Map<Signed, Message> signed = new HashMap<>();
 
     Keys(int sites, int faults) {
@@ -44,14 +45,21 @@ final class Keys {
                 new PlainScheme());
     }
 
+    /** Of the latest epoch. */
     SignatureVerifier verifier() {
         return verifier;
     }
 
+    SignatureVerifier verifierOf(int epoch) {
+        return new SignatureVerifier(verifier.federation().asOf(epoch), verifier.scheme());
+    }
+
+    void follow(EpochEnd end) {
+        verifier = new SignatureVerifier(end.follow(verifier).orElseThrow(), verifier.scheme());
+    }
+
     Signed sign(String signer, Message message) {
-        Federation federation = verifier.federation();
-        ByteString key = (signer.equals(CLIENT) ? federation.clientKeys() : federation.siteKeys()).get(signer);
-        Signed result = verifier.signer(signer, key).sign(message);
+        Signed result = verifier.signer(signer, keyOf(signer)).sign(message);
         signed.put(result, message);
         return result;
     }
@@ -65,7 +73,7 @@ final class Keys {
         return contentOf(candidate).filter(type::isInstance).map(type::cast);
     }
 
-    private static ByteString keyOf(String name) {
+    static ByteString keyOf(String name) {
         return new Hasher("simulated key").add(name).finish();
     }
 }

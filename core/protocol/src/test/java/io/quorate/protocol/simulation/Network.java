@@ -38,7 +38,11 @@ final class Network {
         this.world = world;
     }
 
-    void send(Node from, String site, PeerMessage message) {
+    void send(Node from, String site, PeerMessage sent) {
+        // What a liar has made up would be dropped unread.
+        PeerMessage message = from.isByzantine() && from.epoch > 0
+                ? sent.toBuilder().setEpoch(from.epoch).build()
+                : sent;
         for (Node to : world.nodesOf(site)) {
             Dice dice = world.dice();
             if (!isOpen(from, to)

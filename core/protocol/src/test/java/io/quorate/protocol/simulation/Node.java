@@ -57,6 +57,7 @@ final class Node {
     Levels release = Levels.CURRENT;
 
     boolean approvesNewestLevel;
+    int epoch;
 
     /** How long the journal takes to sync. */
     int syncMillis = 2;
@@ -73,6 +74,7 @@ final class Node {
         this.index = index;
         this.site = site;
         this.label = label;
+        epoch = world.federation().epoch();
         engine = new FakeEngine(world, this, machines);
         store = new FakeStore(world, this);
         journal = new TreeMap<>(Register.firstJournal(world.federation(), site));
@@ -113,6 +115,11 @@ final class Node {
         return isCaughtUp() && core.view().getCustody().getRestoring().isEmpty();
     }
 
+    /** All that its core knows is synced. */
+    boolean isIdle() {
+        return !busy;
+    }
+
     boolean isCaughtUp() {
         return isUp() && core.isCaughtUp();
     }
@@ -148,7 +155,7 @@ final class Node {
         Context context = new Context(
                         site,
                         world.dice().anyLong(),
-                        world.keys().verifier(),
+                        world.keys().verifierOf(epoch),
                         this::sign,
                         world.timing(),
                         new Outbox(new Level(release, world.foundingLevel, approvesNewestLevel)),
@@ -317,7 +324,7 @@ final class Node {
         return world.keys().sign(site, message);
     }
 
-    private void deliver(Event event) {
+    void deliver(Event event) {
         submit(() -> core.handle(event, nowMillis()));
     }
 

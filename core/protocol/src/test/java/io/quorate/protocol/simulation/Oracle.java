@@ -286,7 +286,7 @@ final class Oracle {
                                 .map(Node::site)
                                 .distinct()
                                 .count()
-                        >= world.federation().quorum();
+                        >= world.federation().asOf(node.epoch).quorum();
         };
         require(isTrue, ONE_VALUE_PER_NAME, "%s wrongly says %s of %s", node, said, name);
     }

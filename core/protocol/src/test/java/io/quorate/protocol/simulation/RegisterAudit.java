@@ -1,5 +1,6 @@
 package io.quorate.protocol.simulation;
 
+import io.quorate.protocol.model.Federation;
 import static io.quorate.protocol.simulation.Violation.Promise.NO_SELF_CONTRADICTION;
 import static io.quorate.protocol.simulation.Violation.Promise.ONE_VALUE_PER_NAME;
 import static io.quorate.protocol.simulation.Violation.require;
@@ -20,33 +21,36 @@ import java.util.Set;
  * <em>could</em> complete its quorum, so a hole shows even when no liar in this run was clever enough to use it.
  */
 final class RegisterAudit {
-    private record Slot(Node node, String step, String name, int round) {}
+    private record Slot(Node node, String step, String name, int epoch, int round) {}
 
-    private record Support(String name, int round, ByteString value) {}
+    private record Support(String name, int epoch, int round, ByteString value) {}
 
     private final World world;
-    private final int quorum;
     private final Map<Slot, ByteString> votes = new HashMap<>();
     private final Map<Support, Set<String>> precommitters = new HashMap<>();
     private final Map<String, ByteString> bound = new HashMap<>();
 
     RegisterAudit(World world) {
         this.world = world;
-        quorum = (int) Math.ceil((world.federation().size() + world.federation().faults() + 1) / 2.0);
+    }
+
+    private int quorumIn(int epoch) {
+        Federation then = world.federation().asOf(epoch);
+        return (int) Math.ceil((then.size() + then.faults() + 1) / 2.0);
     }
 
     void prevoted(Node node, Prevote vote) {
-        once(new Slot(node, "prevote", vote.getName(), vote.getRound()), vote.getProposalSha256());
+        once(new Slot(node, "prevote", vote.getName(), vote.getEpoch(), vote.getRound()), vote.getProposalSha256());
     }
 
     void precommitted(Node node, Precommit vote) {
         ByteString value = vote.getProposalSha256();
-        once(new Slot(node, "precommit", vote.getName(), vote.getRound()), value);
+        once(new Slot(node, "precommit", vote.getName(), vote.getEpoch(), vote.getRound()), value);
         if (!value.isEmpty()) {
             Set<String> sites = precommitters.computeIfAbsent(
-                    new Support(vote.getName(), vote.getRound(), value), any -> new HashSet<>(world.byzantineSites()));
+                    new Support(vote.getName(), vote.getEpoch(), vote.getRound(), value), any -> new HashSet<>(world.byzantineSites()));
             sites.add(node.site());
-            if (sites.size() >= quorum) {
+            if (sites.size() >= quorumIn(vote.getEpoch())) {
                 bind(vote.getName(), value);
             }
         }
@@ -65,11 +69,13 @@ final class RegisterAudit {
     void decided(Node node, String name, Decision decision) {
         ByteString value = Digests.sha256(decision.getProposal());
         bind(name, value);
+        int epoch = world.federation().epochOf(value);
+        int quorum = quorumIn(epoch);
         Map<Integer, Set<String>> signersByRound = new HashMap<>();
         for (Signed signed : decision.getPrecommitsList()) {
             world.keys()
                     .contentOf(signed, Precommit.class)
-                    .filter(vote -> vote.getName().equals(name)
+                    .filter(vote -> vote.getEpoch() == epoch && vote.getName().equals(name)
                             && vote.getProposalSha256().equals(value))
                     .ifPresent(vote -> signersByRound
                             .computeIfAbsent(vote.getRound(), round -> new HashSet<>())

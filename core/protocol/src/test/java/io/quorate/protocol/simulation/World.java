@@ -174,7 +174,7 @@ final class World {
         return client;
     }
 
-    private Node addNode(String site, String label) {
+    Node addNode(String site, String label) {
         Node node = new Node(this, nodes.size(), site, label, shape.machines());
         nodes.add(node);
         nodesBySite.computeIfAbsent(site, any -> new ArrayList<>()).add(node);

@@ -52,13 +52,14 @@ record Receipt(
     /** The job that a receipt is of, by its binding or its outline. */
     private record Subject(String id, Wire specification, ByteString digest, List<String> supersedes) {}
 
-    static Receipt verify(ByteString bytes, Federation federation) {
+    static Receipt verify(ByteString bytes, Federation file) {
         Wire receipt = Wire.parse(bytes);
+        Federation federation = file.epochOf(Digest.plain(receipt.message(3).bytes(1)));
         require(receipt.number(1) == 1 || receipt.number(1) == 2, "its version is not 1 or 2");
         boolean inFolders = receipt.number(1) == 2;
         String folder = receipt.text(5);
         Wire outcome = decided(receipt.message(3), federation);
-        Subject subject = folder.isEmpty() ? bound(receipt.message(2), federation) : outlined(receipt, outcome);
+        Subject subject = folder.isEmpty() ? bound(receipt.message(2), file) : outlined(receipt, outcome);
         require(inFolders == (!folder.isEmpty() || subject.specification.has(50)), "its version does not suit the job");
         String id = subject.id;
         Wire specification = subject.specification;
@@ -110,7 +111,8 @@ record Receipt(
                 results.size() * (specification.number(8) + reduces));
     }
 
-    private static Subject bound(Wire decision, Federation federation) {
+    private static Subject bound(Wire decision, Federation file) {
+        Federation federation = file.epochOf(Digest.plain(decision.bytes(1)));
         Wire binding = decided(decision, federation);
         Wire submission = binding.message(4).message(1);
         List<ByteString> clientKeys =
@@ -316,10 +318,10 @@ record Receipt(
         require(precommits.size() >= federation.quorum(), "a decision lacks a quorum");
         for (Wire precommit : precommits) {
             require(
-                    precommit.number(2) == precommits.get(0).number(2)
+                    precommit.number(5) == federation.past().size() && precommit.number(2) == precommits.get(0).number(2)
                             && precommit.bytes(3).equals(Digest.plain(decision.bytes(1)))
                             && precommit.text(1).equals(proposal.text(1)),
-                    "a precommit is for another round, value or name");
+                    "a precommit is for another epoch, round, value or name");
         }
         return proposal;
     }

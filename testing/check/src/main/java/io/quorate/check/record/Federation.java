@@ -20,18 +20,36 @@ public record Federation(
         SortedMap<String, ByteString> clients,
         Map<String, List<ByteString>> retiredKeys,
         Set<ByteString> decided,
-        Map<String, String> addresses) {
+        Map<String, String> addresses,
+        List<Federation> past) {
     public static Federation parse(String toml) {
         TomlTable file = Toml.parse(toml);
-        TomlTable sites = file.getTable("sites");
+        List<Federation> past = new ArrayList<>();
+        while (file.isTable("epochs." + past.size())) {
+            TomlTable epoch = file.getTable("epochs." + past.size());
+            past.add(of(file, epoch, decodeAll(epoch, "decided"), past));
+        }
+        return of(file, file, decodeAll(file, "history", "decided"), past);
+    }
+
+    private static Federation of(TomlTable file, TomlTable epoch, List<ByteString> decided, List<Federation> past) {
+        TomlTable sites = epoch.getTable("sites");
         return new Federation(
                 decode(file.getString("id")),
-                Math.toIntExact(file.getLong("faults")),
+                Math.toIntExact(epoch.getLong("faults")),
                 keys(sites),
                 keys(file.getTable("clients")),
                 Maps.toMap(sites.keySet(), name -> decodeAll(sites, name, "retired_keys")),
-                Set.copyOf(decodeAll(file, "history", "decided")),
-                Maps.toMap(sites.keySet(), name -> sites.getString(List.of(name, "address"))));
+                Set.copyOf(decided),
+                Maps.toMap(sites.keySet(), name -> sites.getString(List.of(name, "address"), () -> "")), List.copyOf(past));
+    }
+
+    /** The epoch under whose sites the proposal with this digest is checked. */
+    public Federation epochOf(ByteString proposalSha256) {
+        return past.stream()
+                .filter(epoch -> epoch.decided.contains(proposalSha256))
+                .findFirst()
+                .orElse(this);
     }
 
     public int quorum() {

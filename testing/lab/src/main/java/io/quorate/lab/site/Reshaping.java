@@ -47,7 +47,7 @@ public final class Reshaping {
                     running.add(site);
                 }
             }
-            if (!hasBecome(after) || after.equals(before)) {
+            if (whyNotYet(before, after).isPresent() || after.equals(before)) {
                 approveEverywhere(before, joining, leaving, after.faults());
                 new Waiting().whileThereIs(() -> whyNotYet(before, after));
             }
