@@ -1,13 +1,14 @@
 /*
- * The handover of one name from a federation to the next, which differs in one site. No code does this yet:
- * journal/handover-between-epochs.md has the rules. There are five sites, one of which lies in both epochs, and f is 1.
+ * The handover of one name from an epoch to the next, which differs in one site. docs/internals/epochs.md has the rules.
+ * There are five sites, one of which lies in both epochs, and f is 1.
  *
  * As in register.pml, the state holds only what each site has signed, and the liar has signed everything. Two things
- * are taken from that model: a name such as the handover's is bound once, and a site that has lost its disk gets its lock
- * back. So the new epoch has one round here. A statement with a decision says more than one with a lock, and is left out.
+ * are taken from that model: each attempt's name is bound once, and a site that has lost its disk gets its lock back.
+ * So the new epoch has one round here.
  *
  * -DADD, -DREPLACE, -DRETIRE   four sites become five, stay four, or five become four
- * -DROUNDS=2..3                rounds explored in the old epoch
+ * -DROUNDS=1..2                rounds explored in the old epoch
+ * -DATTEMPTS=1..2              attempts at the handover
  * -DLOSSES                     sites of the old epoch lose their disks, one after another
  * -DLEAKS                      the departed site's key signs anything once the handover is bound
  * -DBUG_...                    a planted bug: see testing/model/check
@@ -39,12 +40,6 @@
 #define PREVOTED 1
 #define PRECOMMITTED 2
 
-/* What a site knows of the name that announces the next epoch. */
-#define UNAWARE 0
-#define SEEN_OPEN 1
-#define ABSTAINING 2
-#define FROZEN 3
-
 /* Polkas are numbered in the order of their rounds, from 1. Zero is none. */
 #define POLKA_OF(r, v) (1 + 2 * (r) + (v))
 #define VALUE_OF(p) (((p) - 1) % 2)
@@ -55,16 +50,19 @@ typedef Site {
     byte round;
     byte step;
     byte lock;
-    byte prevotes;      /* like the next two, a set of polkas' numbers */
+    byte prevotes;      /* like the next, a set of polkas' numbers */
     byte precommits;
-    byte statements;    /* the locks that it has ever stated */
-    byte epoch;
+    byte attempt;       /* the first that it does not know to have failed. Attempt 0 binds the plan */
+    byte seen;          /* so many attempts' names it has seen, open or decided */
+    byte through;       /* it is frozen through this attempt, unless that is 0 */
+    byte statements;    /* of the present attempt: a set of lists, each 0 for the empty one, or a value + 1 */
     byte newVote;       /* its value + 1 in the new epoch, or 0 */
 };
 
 Site site[4];
-bit isEpochBound, isHandoverBound;
-byte carried;           /* the polka that the handover has chosen */
+byte attempt;           /* the first that has not failed */
+bit hasEnded;
+byte listed;
 hidden byte best;
 
 #define me site[self]
@@ -72,35 +70,26 @@ hidden byte best;
 #define COUNT(field, p) (HAS(site[0].field, p) + HAS(site[1].field, p) + HAS(site[2].field, p) + HAS(site[3].field, p))
 
 #ifdef LEAKS
-#define LEAKED(field, p) (isHandoverBound && !HAS(site[0].field, p))
+#define LEAKED(field, p) (hasEnded && !HAS(site[0].field, p))
 #else
 #define LEAKED(field, p) 0
 #endif
 #define POLKA(p) (COUNT(prevotes, p) + LEAKED(prevotes, p) + 1 >= OLD_QUORUM)
 #define PROVEN_IN(p) (COUNT(precommits, p) + LEAKED(precommits, p) + 1 >= OLD_QUORUM)
-#define OLD_PROOF(v) (PROVEN_IN(POLKA_OF(0, v)) || PROVEN_IN(POLKA_OF(1, v)) || PROVEN_IN(POLKA_OF(2, v)))
+#define OLD_PROOF(v) (PROVEN_IN(POLKA_OF(0, v)) || PROVEN_IN(POLKA_OF(1, v)))
 
-#define IS_CARRIED(v) (carried != 0 && VALUE_OF(carried) == (v))
 #define NEW_VOTE(s, v) (site[s].newVote == (v) + 1)
 #define NEW_PROOF(v) (NEW_VOTE(0, v) + NEW_VOTE(1, v) + NEW_VOTE(2, v) + NEW_VOTE(3, v) + 1 >= NEW_QUORUM)
-
-/* The handover binds the carried value itself, and lists it. The sketch only kept it as a lock. */
-#ifdef BUG_LOCK_IS_NOT_LISTED
-#define IS_LISTED(v) false
-#define MAY_SUPPORT(v) (carried == 0 || IS_CARRIED(v))
-#else
-#define IS_LISTED(v) IS_CARRIED(v)
-#define MAY_SUPPORT(v) (carried == 0)
-#endif
+#define IS_LISTED(v) (listed == (v) + 1)
 
 /* What a client with the new federation's file believes, and what any client does. */
 #define NOW_BOUND(v) (IS_LISTED(v) || NEW_PROOF(v))
 #if defined(LEAKS) && !defined(BUG_OLD_FILE_IS_TRUSTED)
-#define BOUND(v) (NOW_BOUND(v) || (!isHandoverBound && OLD_PROOF(v)))
+#define BOUND(v) (NOW_BOUND(v) || (!hasEnded && OLD_PROOF(v)))
 #define OUTLIVES(v) true
 #else
 #define BOUND(v) (NOW_BOUND(v) || OLD_PROOF(v))
-#define OUTLIVES(v) (!isHandoverBound || !OLD_PROOF(v) || IS_LISTED(v))
+#define OUTLIVES(v) (!hasEnded || !OLD_PROOF(v) || IS_LISTED(v))
 #endif
 
 inline check() {
@@ -112,10 +101,10 @@ inline check() {
 #ifdef BUG_VOTES_AFTER_STATEMENT
 #define MAY_VOTE IS_OLD
 #else
-#define MAY_VOTE (IS_OLD && me.epoch < ABSTAINING)
+#define MAY_VOTE (IS_OLD && (me.through == 0 || me.attempt > me.through))
 #endif
 #define UNLOCKS(r, v) ((r) >= ROUND_AFTER(me.lock) && POLKA(POLKA_OF(r, v)))
-#define LOCK_PERMITS(v) (me.lock == 0 || VALUE_OF(me.lock) == (v) || UNLOCKS(1, v) || UNLOCKS(2, v))
+#define LOCK_PERMITS(v) (me.lock == 0 || VALUE_OF(me.lock) == (v) || UNLOCKS(1, v))
 
 inline prevote(v) {
     d_step {
@@ -137,61 +126,70 @@ inline precommit(v) {
 }
 
 inline nextRound() {
-    d_step { MAY_VOTE && me.round < ROUNDS - 1 -> me.round++; me.step = WAITING }
+    d_step { IS_OLD && me.round < ROUNDS - 1 -> me.round++; me.step = WAITING }
+}
+
+inline learnOfFailure() {
+    d_step {
+        IS_OLD && me.attempt < attempt ->
+        me.attempt++;
+#ifdef LOSSES
+        me.seen = (me.seen > me.attempt -> me.seen : me.attempt)
+#endif
+    }
+}
+
+/* A site has the value in its list if it has the decision, and else must hold no lock. */
+#ifdef BUG_STATES_WITH_A_LOCK
+#define MAY_STATE(list) (list == 0 || OLD_PROOF(list - 1))
+#else
+#define MAY_STATE(list) (list == 0 -> me.lock == 0 : OLD_PROOF(list - 1))
+#endif
+
+inline state(list) {
+    d_step {
+        IS_OLD && !hasEnded && attempt > 0 && me.attempt == attempt && MAY_STATE(list) ->
+        me.through = (me.through > attempt -> me.through : attempt);
+        me.statements = me.statements | (1 << list)
+    }
 }
 
 #ifdef LOSSES
-#define AWARE(s) (site[s].epoch != UNAWARE)
+#define HAS_SEEN(s) (site[s].seen > attempt)
+#define MAY_BE_BOUND (HAS_SEEN(0) + HAS_SEEN(1) + HAS_SEEN(2) + HAS_SEEN(3) + 1 >= OLD_QUORUM)
 
-inline seeEpochOpen() {
-    d_step { IS_OLD && me.epoch == UNAWARE -> me.epoch = SEEN_OPEN }
-}
-
-/* Its polka takes a quorum that knows of it. */
-inline bindEpoch() {
-    d_step { !isEpochBound && AWARE(0) + AWARE(1) + AWARE(2) + AWARE(3) + 1 >= OLD_QUORUM -> isEpochBound = true }
+inline seeAttemptOpen() {
+    d_step { IS_OLD && me.seen <= attempt -> me.seen = attempt + 1 }
 }
 
 /* It hears the liar, which shows nothing, and two correct peers. They can only come to know more, so they answer at once. */
 inline loseDisk(first, second) {
     d_step {
         IS_OLD && first != self && second != self && second < OLD_SITES ->
-#ifdef BUG_STATES_BEFORE_CATCH_UP
-        me.statements = me.statements | isEpochBound;
-#endif
-        best = (site[first].epoch > site[second].epoch -> site[first].epoch : site[second].epoch);
-#ifdef BUG_VOTES_BESIDE_OPEN_EPOCH
-        me.epoch = best
+        best = (site[first].seen > site[second].seen -> site[first].seen : site[second].seen);
+        me.seen = best;
+        me.attempt = 0;
+#if defined(BUG_LOSS_THAWS)
+        me.through = 0
+#elif defined(BUG_FROZEN_ONLY_THROUGH_WHAT_IT_SAW)
+        me.through = (best == 0 -> 0 : best - 1)
 #else
-        me.epoch = (best == SEEN_OPEN -> ABSTAINING : best)
+        me.through = best
 #endif
     }
 }
 #else
-inline bindEpoch() {
-    d_step { !isEpochBound -> isEpochBound = true }
-}
+#define MAY_BE_BOUND true
 #endif
 
-inline state() {
-    d_step {
-        IS_OLD && isEpochBound && (me.epoch != FROZEN || !HAS(me.statements, me.lock)) ->
-        me.epoch = FROZEN;
-        me.statements = me.statements | (1 << me.lock);
-#if !defined(LOSSES) && !defined(BUG_VOTES_AFTER_STATEMENT)
-        me.round = 0; me.step = WAITING
-#endif
-    }
-}
-
-#ifdef BUG_VOTES_BEFORE_HANDOVER
-#define MAY_VOTE_ANEW isEpochBound
+#ifdef BUG_VOTES_BEFORE_INHERITING
+#define MAY_VOTE_ANEW hasEnded
 #else
-#define MAY_VOTE_ANEW isHandoverBound
+#define MAY_VOTE_ANEW (hasEnded && listed == 0)
 #endif
 
 inline voteAnew(v) {
-    d_step { self >= FIRST_NEW_SITE && MAY_VOTE_ANEW && me.newVote == 0 && MAY_SUPPORT(v) -> me.newVote = v + 1; check() }
+    d_step { self >= FIRST_NEW_SITE && MAY_VOTE_ANEW && me.newVote == 0 -> me.newVote = v + 1; check() }
 }
 
 proctype act(byte self) {
@@ -202,12 +200,14 @@ end:
     :: precommit(0)
     :: precommit(1)
     :: nextRound()
-    :: bindEpoch()
-    :: state()
+    :: learnOfFailure()
+    :: state(0)
+    :: state(1)
+    :: state(2)
     :: voteAnew(0)
     :: voteAnew(1)
 #ifdef LOSSES
-    :: seeEpochOpen()
+    :: seeAttemptOpen()
     :: loseDisk(0, 1)
     :: loseDisk(0, 2)
     :: loseDisk(1, 2)
@@ -218,25 +218,24 @@ end:
     od
 }
 
-/*
- * Any statements that were ever signed may be chosen, at any time. So a handover can have polka p if the liar can show
- * p, and enough correct sites have stated no later one. Whatever else a choice can give is among these.
- */
-#define STATED_UP_TO(s, p) ((site[s].statements & ((2 << (p)) - 1)) != 0)
-#define STATEMENTS_UP_TO(p) (STATED_UP_TO(0, p) + STATED_UP_TO(1, p) + STATED_UP_TO(2, p) + STATED_UP_TO(3, p) + 1)
-#ifdef BUG_ANY_POLKA
-#define LATEST(p) (p == 0 -> 0 : 6)
-#else
-#define LATEST(p) p
-#endif
-
-inline bindHandover(p) {
+/* Binds the plan, or puts an attempt off. */
+inline beginAttempt() {
     d_step {
-        isEpochBound && (p == 0 || POLKA(p)) && STATEMENTS_UP_TO(LATEST(p)) >= STATEMENTS ->
+        !hasEnded && attempt < ATTEMPTS && MAY_BE_BOUND ->
+        attempt++;
+#ifndef BUG_STATEMENTS_OUTLIVE_THEIR_ATTEMPT
+        site[0].statements = 0; site[1].statements = 0; site[2].statements = 0; site[3].statements = 0
+#endif
+    }
+}
+
+inline handOver(list) {
+    d_step {
+        !hasEnded && attempt > 0 && MAY_BE_BOUND && COUNT(statements, list) + 1 >= STATEMENTS ->
         /* With a leak, what was proven until now must be listed. */
-        assert((!OLD_PROOF(0) || (p != 0 && VALUE_OF(p) == 0)) && (!OLD_PROOF(1) || (p != 0 && VALUE_OF(p) == 1)));
-        isHandoverBound = true;
-        carried = p;
+        assert((!OLD_PROOF(0) || list == 1) && (!OLD_PROOF(1) || list == 2));
+        hasEnded = true;
+        listed = list;
         check()
     }
 }
@@ -244,13 +243,10 @@ inline bindHandover(p) {
 init {
     atomic { run act(0); run act(1); run act(2); run act(3) };
 end:
-    if
-    :: bindHandover(0)
-    :: bindHandover(1)
-    :: bindHandover(2)
-    :: bindHandover(3)
-    :: bindHandover(4)
-    :: bindHandover(5)
-    :: bindHandover(6)
-    fi
+    do
+    :: beginAttempt()
+    :: handOver(0)
+    :: handOver(1)
+    :: handOver(2)
+    od
 }

@@ -3,8 +3,8 @@ package io.quorate.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonElement;
-import io.quorate.acceptance.harness.Finished;
 import io.quorate.acceptance.harness.Command;
+import io.quorate.acceptance.harness.Finished;
 import io.quorate.acceptance.harness.Lab;
 import io.quorate.transport.FederationFile;
 import io.quorate.transport.Identity;
@@ -57,8 +57,8 @@ class ChangeOfSitesIT {
             assertThat(sitesSeenFrom(sleepy)).containsExactly("a", "b", "c", "d", "e", "f", "g");
             lab.commit("seven", COUNT);
             lab.run("lab tolerate 1").expect(0);
-            List.of("b", "a", "c").forEach(site -> lab.run("lab retire-site " + site)
-                    .expect(0));
+            List.of("b", "a", "c")
+                    .forEach(site -> lab.run("lab retire-site " + site).expect(0));
             lab.run("lab kill d").expect(0);
             add("h", " --replacing d");
         } finally {
@@ -94,7 +94,8 @@ class ChangeOfSitesIT {
                         "until [ -e " + gate + " ]; do sleep 0.2; done; cat")
                 .expect(0);
         assertThat(site("approve", "a", "--retire z").expect(2).err()).contains("no site 'z'");
-        List.of("a", "b", "c").forEach(name -> site("approve", name, "--retire e").expect(0));
+        List.of("a", "b", "c")
+                .forEach(name -> site("approve", name, "--retire e").expect(0));
         site("approve", "d", "--retire a").expect(0);
         awaitRemark("a: is about to retire site e: approved by a, b, c; it takes 4");
         lab.commit("before", COUNT + " --prefer b,c");
@@ -107,9 +108,11 @@ class ChangeOfSitesIT {
         awaitRemark("e: is about to retire site e: the epoch has ended");
         // Each has followed by itself, and has ended. The lab's file is still that of the first epoch.
         for (String name : List.of("a", "b", "c", "d")) {
-            Lab.awaitUntil("site " + name + " has ended", () -> lab.processes().stream()
-                    .map(Lab::commandLine)
-                    .noneMatch(line -> line.contains("coordinator.Main run " + configurationOf(name))));
+            Lab.awaitUntil(
+                    "site " + name + " has ended",
+                    () -> lab.processes().stream()
+                            .map(Lab::commandLine)
+                            .noneMatch(line -> line.contains("coordinator.Main run " + configurationOf(name))));
         }
         assertThat(FederationFile.read(lab.home().resolve(FederationFile.NAME))
                         .federation()
@@ -123,6 +126,7 @@ class ChangeOfSitesIT {
         assertThat(site("run", "e", "").expect(2).err()).contains("has left the federation");
         assertThat(site("init", "a", "").expect(2).err()).contains("is not new");
         lab.run("lab wipe a").expect(0);
+        lab.run("dataset refill a").expect(0);
         lab.run("doctor --wait 120s").expect(0);
     }
 

@@ -66,6 +66,7 @@ class ChangeOfSitesScenarioTest {
     void aSiteLeavesOnlyOnceTheOthersHoldEachPartTwice(boolean isInputRemoved) {
         scenario.run(largeOutput("before"));
         if (isInputRemoved) {
+            world.oracle().traffic().someInputIsMissing = true;
             world.client().remove(scenario.dataset);
         }
         scenario.pass(MINUTE_MILLIS);
@@ -128,7 +129,8 @@ class ChangeOfSitesScenarioTest {
         scenario.await(new Operators(world, "-a+e", scenario.dataset)::haveFinished);
         scenario.pass(MINUTE_MILLIS);
 
-        List<Node> members = world.federation().sites().stream().map(world::node).toList();
+        List<Node> members =
+                world.federation().sites().stream().map(world::node).toList();
         members.forEach(Node::crash);
         for (Node node : members) {
             node.replaceJournal(new TreeMap<>());
@@ -163,7 +165,8 @@ class ChangeOfSitesScenarioTest {
             Node victim = world.node(dice.pick(world.federation().sites()));
             boolean areAllReady = world.federation().sites().stream()
                     .map(world::node)
-                    .allMatch(node -> node.isReady() && node.epoch == world.federation().epoch());
+                    .allMatch(node ->
+                            node.isReady() && node.epoch == world.federation().epoch());
             victim.crash();
             if (!hasLiar && areAllReady && dice.chance(0.5)) {
                 victim.replaceJournal(new TreeMap<>());

@@ -1,9 +1,9 @@
 package io.quorate.protocol.simulation;
 
-import io.quorate.protocol.evidence.EpochEnd;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import io.quorate.protocol.evidence.EpochEnd;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.model.SignatureScheme;

@@ -39,11 +39,11 @@ final class Operators {
     private void look() {
         world.timeline().after(LOOK_MILLIS, this::look);
         for (Node node : List.copyOf(world.nodes())) {
-            if (node.isCaughtUp() && node.epoch < plans.size() && approves.test(node.site())) {
-                node.deliver(new Event.FromOperator(Optional.of(plans.get(node.epoch))));
-            }
             if (node.isUp()) {
                 follow(node);
+            }
+            if (node.isCaughtUp() && node.epoch < plans.size() && approves.test(node.site())) {
+                node.deliver(new Event.FromOperator(Optional.of(plans.get(node.epoch))));
             }
         }
     }
@@ -72,8 +72,8 @@ final class Operators {
 
     private void admit(EpochPlan plan) {
         if (plan.hasJoining()) {
-            Node newcomer = world.addNode(
-                    plan.getJoining().getName(), plan.getJoining().getName());
+            Node newcomer =
+                    world.addNode(plan.getJoining().getName(), plan.getJoining().getName());
             newcomer.start();
             refillOnceUp(newcomer);
         }

@@ -1,12 +1,12 @@
 package io.quorate.protocol.simulation;
 
-import io.quorate.protocol.model.Federation;
 import static io.quorate.protocol.simulation.Violation.Promise.NO_SELF_CONTRADICTION;
 import static io.quorate.protocol.simulation.Violation.Promise.ONE_VALUE_PER_NAME;
 import static io.quorate.protocol.simulation.Violation.require;
 
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.Precommit;
 import io.quorate.protocol.wire.Prevote;
@@ -48,7 +48,8 @@ final class RegisterAudit {
         once(new Slot(node, "precommit", vote.getName(), vote.getEpoch(), vote.getRound()), value);
         if (!value.isEmpty()) {
             Set<String> sites = precommitters.computeIfAbsent(
-                    new Support(vote.getName(), vote.getEpoch(), vote.getRound(), value), any -> new HashSet<>(world.byzantineSites()));
+                    new Support(vote.getName(), vote.getEpoch(), vote.getRound(), value),
+                    any -> new HashSet<>(world.byzantineSites()));
             sites.add(node.site());
             if (sites.size() >= quorumIn(vote.getEpoch())) {
                 bind(vote.getName(), value);
@@ -75,7 +76,8 @@ final class RegisterAudit {
         for (Signed signed : decision.getPrecommitsList()) {
             world.keys()
                     .contentOf(signed, Precommit.class)
-                    .filter(vote -> vote.getEpoch() == epoch && vote.getName().equals(name)
+                    .filter(vote -> vote.getEpoch() == epoch
+                            && vote.getName().equals(name)
                             && vote.getProposalSha256().equals(value))
                     .ifPresent(vote -> signersByRound
                             .computeIfAbsent(vote.getRound(), round -> new HashSet<>())

@@ -318,7 +318,8 @@ record Receipt(
         require(precommits.size() >= federation.quorum(), "a decision lacks a quorum");
         for (Wire precommit : precommits) {
             require(
-                    precommit.number(5) == federation.past().size() && precommit.number(2) == precommits.get(0).number(2)
+                    precommit.number(5) == federation.past().size()
+                            && precommit.number(2) == precommits.get(0).number(2)
                             && precommit.bytes(3).equals(Digest.plain(decision.bytes(1)))
                             && precommit.text(1).equals(proposal.text(1)),
                     "a precommit is for another epoch, round, value or name");

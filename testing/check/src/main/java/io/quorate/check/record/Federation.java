@@ -41,7 +41,8 @@ public record Federation(
                 keys(file.getTable("clients")),
                 Maps.toMap(sites.keySet(), name -> decodeAll(sites, name, "retired_keys")),
                 Set.copyOf(decided),
-                Maps.toMap(sites.keySet(), name -> sites.getString(List.of(name, "address"), () -> "")), List.copyOf(past));
+                Maps.toMap(sites.keySet(), name -> sites.getString(List.of(name, "address"), () -> "")),
+                List.copyOf(past));
     }
 
     /** The epoch under whose sites the proposal with this digest is checked. */
