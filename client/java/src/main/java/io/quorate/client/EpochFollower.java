@@ -90,7 +90,12 @@ final class EpochFollower {
         Path path = home.resolve(FederationFile.NAME);
         try (FolderLock lock = FolderLock.takeAmongUsers(home, Patience.after(Duration.ofSeconds(2)))) {
             FederationFile saved = FederationFile.read(path);
-            saved.following(reached).filter(next -> !next.equals(saved)).ifPresent(next -> next.write(path));
+            int epoch = saved.federation().epoch();
+            saved.following(reached).filter(next -> next.federation().epoch() > epoch).ifPresent(next -> {
+                // An acknowledgement of that time may bear the signatures of sites that have left.
+                saved.write(home.resolve("epochs/" + epoch).resolve(FederationFile.NAME));
+                next.write(path);
+            });
         } catch (IOException | ConfigurationException | QuorateException unsaved) {
             // The client goes on with the file in its memory.
         }

@@ -126,7 +126,7 @@ final class PartFetcher {
     /** Holders first. The others come next, since copies are restored and spread after the receipt is made. */
     private List<String> order(int index) {
         List<String> holders = new ArrayList<>(stored.keySet());
-        holders.removeIf(site -> !stored.get(site).get(index));
+        holders.removeIf(site -> !stored.get(site).get(index) || !sites.federation().siteKeys().containsKey(site));
         Collections.rotate(holders, index);
         List<String> order = new ArrayList<>(holders);
         sites.federation().sites().stream()

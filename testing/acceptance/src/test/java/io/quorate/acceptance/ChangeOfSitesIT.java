@@ -72,6 +72,7 @@ class ChangeOfSitesIT {
         assertThat(lab.run("lab add-site a --replacing e").expect(2).err()).contains("has had, a site a");
 
         lab.runAs(founding, "verify %s", early).expect(0);
+        lab.runAs(sleepy.resolve("epochs/0"), "verify %s", early).expect(0);
         lab.run("verify %s", early).expect(0);
         assertThat(lab.result("founders").lines()).containsExactlyInAnyOrder("once\t1", "upon\t1", "a\t1", "time\t1");
         assertThat(lab.result("seven").lines()).containsExactlyInAnyOrderElementsOf(COUNTS);
