@@ -98,9 +98,11 @@ class ChainOfEpochsTest {
         assertThat(EpochPages.follow(first, request -> page)).isEmpty();
         assertThat(EpochPages.follow(first, request -> EpochEndPage.getDefaultInstance()))
                 .isEmpty();
-        assertThat(EpochPages.follow(first, request -> pageOf(second, request).toBuilder()
-                        .setDecided(0, Identity.randomKey())
-                        .build()))
+        assertThat(EpochPages.follow(
+                        first,
+                        request -> pageOf(second, request).toBuilder()
+                                .setDecided(0, Identity.randomKey())
+                                .build()))
                 .isEmpty();
     }
 

@@ -9,7 +9,7 @@ import java.util.Optional;
 
 /** Times the sites' runs of one job. Each site has a clock of its own, which the {@link Watchdog} advances. */
 final class RunTimer {
-    private static final long NEVER = Long.MAX_VALUE >> 16;
+    static final long NEVER = Long.MAX_VALUE >> 16;
 
     private static final class Times {
         double workedMillis;
@@ -60,6 +60,28 @@ final class RunTimer {
             longest = Math.max(longest, millis.orElse(0L));
         }
         return longest;
+    }
+
+    /**
+     * The time by which f+1 sites have run their shares, and every stripe has one that has. Stripes that have ended count too, since a
+     * heavy one delays its sites' other stripes.
+     */
+    long attestedMillis(int witnesses) {
+        Map<String, Long> shares = new HashMap<>();
+        long longest = 0;
+        for (Standby stripe : stripes) {
+            List<String> active = stripe.job().active();
+            longest = Math.max(longest, runMillisOf(stripe, active, 1).orElse(NEVER));
+            active.forEach(site ->
+                    runMillisOf(stripe, List.of(site), 1).ifPresent(millis -> shares.merge(site, millis, Math::max)));
+        }
+        return Math.max(
+                longest,
+                shares.values().stream()
+                        .sorted()
+                        .skip(witnesses - 1L)
+                        .findFirst()
+                        .orElse(NEVER));
     }
 
     /** The same, but at least the time in which so many of these sites have run the stripe. */

@@ -68,7 +68,9 @@ class HandoverTest {
 
         network.takeHeld();
         network.hold(packet -> packet.message().getStanding().hasPrecommit()
-                || (packet.to() == d && !packet.message().hasSurvey() && !packet.message().hasPoll()));
+                || (packet.to() == d
+                        && !packet.message().hasSurvey()
+                        && !packet.message().hasPoll()));
         a.crash();
         network.run(Network.ONE_WAY_MILLIS);
         d.claimsToBeCaughtUp = true;
@@ -82,7 +84,10 @@ class HandoverTest {
 
         assertThat(sent.stream()
                         .flatMap(message ->
-                                Vote.open(network.verifier, Vote.Step.PREVOTE, message.getStanding().getPrevote())
+                                Vote.open(
+                                        network.verifier,
+                                        Vote.Step.PREVOTE,
+                                        message.getStanding().getPrevote())
                                         .stream())
                         .filter(vote -> vote.name().equals(name)))
                 .isNotEmpty()
@@ -168,7 +173,13 @@ class HandoverTest {
         network.federation
                 .sites()
                 .forEach(site -> decision.addPrecommits(Vote.sign(
-                                network.signer(site), 0, Vote.Step.PRECOMMIT, value.getName(), 0, Digests.sha256(bytes), 1)
+                                network.signer(site),
+                                0,
+                                Vote.Step.PRECOMMIT,
+                                value.getName(),
+                                0,
+                                Digests.sha256(bytes),
+                                1)
                         .signed()));
         return decision.build();
     }

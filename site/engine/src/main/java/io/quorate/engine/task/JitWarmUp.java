@@ -1,5 +1,7 @@
 package io.quorate.engine.task;
 
+import com.google.protobuf.ByteString;
+import io.quorate.api.BytesBuilder;
 import io.quorate.api.simd.LoopChoice;
 import io.quorate.engine.model.MachineInfo;
 import io.quorate.protocol.wire.Parameter;
@@ -12,6 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,10 +30,18 @@ final class JitWarmUp {
     private static final int LONGEST_LINE_BYTES = 200;
     private static final int MAPS = 12;
     private static final int STRIPES = 3;
+    // With so many a striped job has segments of about 15 records, as a large site has.
+    private static final int MANY_PARTITIONS = 200;
     // More segments than the kernel merges, so that it sorts in slices. Only for one partition, where they cost least.
     private static final int MANY_MAPS = 72;
     // From segments of several pieces down to many small ones.
     private static final List<Integer> PARTITIONS = List.of(2, 64, 1, 8);
+
+    /** Every fourth job follows a preparation in a large site's shape: long maps of a new file, with a few records in each segment. */
+    private static final int JOBS_PER_PREPARATION = 4;
+
+    private static final int PREPARED_MAPS = 4;
+    private static final int PREPARED_PARTITIONS = 700;
 
     private final Path folder;
     private BuiltInJob job;
@@ -51,8 +62,12 @@ final class JitWarmUp {
                 LoopChoice.chooseSoon();
                 job = new BuiltInJob(folder, WarmUpJob.class, JitWarmUp::writeLines);
             }
+            if ((number + 1) % JOBS_PER_PREPARATION == 0) {
+                job.prepare(preparation(), machine, mustGiveWay);
+            }
             job.run(specificationOf(number), machine, mustGiveWay);
             if (isLast) {
+
                 clearAway();
                 LOG.info("The warm-up is over");
             }
@@ -64,11 +79,27 @@ final class JitWarmUp {
         }
     }
 
+    private Specification.Builder preparation() {
+        return job.specification(PREPARED_MAPS)
+                .setStripes(STRIPES)
+                .addAllStripeStarts(IntStream.range(1, STRIPES)
+                        .mapToObj(stripe -> ByteString.copyFrom(new BytesBuilder()
+                                .appendLong(0)
+                                .appendLong(WarmUpJob.SETS * stripe / STRIPES)
+                                .toArray()))
+                        .toList())
+                .addPartitions(PREPARED_PARTITIONS)
+                .addPartitions(1);
+    }
+
     private Specification specificationOf(int number) {
         int partitions = PARTITIONS.get(number % PARTITIONS.size());
         int maps = partitions == 1 ? MANY_MAPS : MAPS;
         // Only the first shape declares stripes, so that the compiler can still inline a real job's stripe key.
         boolean striped = number % WarmUpJob.SHAPES == 0 && partitions != PARTITIONS.get(1);
+        if (striped && partitions == PARTITIONS.get(3)) {
+            partitions = MANY_PARTITIONS;
+        }
         return job.specification(maps)
                 .setStripes(striped ? STRIPES : 0)
                 .addParameters(Parameter.newBuilder()
