@@ -63,7 +63,7 @@ public final class Dialer implements AutoCloseable {
         return toSite(site, epoch -> {});
     }
 
-    /** @param claimedEpoch is told of each answer that names one */
+    /** The listener is told of each answer that names an epoch. */
     public ManagedChannel toSite(SiteEntry site, IntConsumer claimedEpoch) {
         ManagedChannel channel = Channels.builder(self, site)
                 .intercept(EpochHeader.hearing(claimedEpoch))
