@@ -7,13 +7,16 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
+import io.quorate.acceptance.harness.Browser;
 import io.quorate.acceptance.harness.Command;
+import io.quorate.acceptance.harness.CronScript;
 import io.quorate.acceptance.harness.Finished;
 import io.quorate.acceptance.harness.Lab;
 import io.quorate.client.Client;
 import io.quorate.client.Delivered;
 import io.quorate.client.DeliveryClient;
 import io.quorate.client.DeliveryRequest;
+import io.quorate.client.Refilled;
 import io.quorate.client.SmallParts;
 import io.quorate.transport.FederationFile;
 import io.quorate.transport.Identity;
@@ -26,6 +29,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -70,10 +74,10 @@ class SealedNightIT {
 
     @Test
     void fortyBanksDeliverThroughKillsAndALossAndTheNightIsTheGenerators() throws Exception {
-        Command killed = lab.start("--home %s deliver full %s --close", home(A), night.get(0));
-        Lab.awaitUntil("the first file is admitted", () -> Files.exists(stored("a", "full/parts/" + A)));
+        Command killed = lab.start("--home %s deliver 2027-01-04 %s --close", home(A), night.get(0));
+        Lab.awaitUntil("the first file is admitted", () -> Files.exists(stored("a", "2027-01-04/parts/" + A)));
         killed.process().destroyForcibly().waitFor();
-        lab.runAs(home(A), "deliver full %s --close", night.get(0)).expect(0);
+        lab.runAs(home(A), "deliver 2027-01-04 %s --close", night.get(0)).expect(0);
 
         lab.run("lab kill a:coordinator").expect(0);
         assertThat(deliverAll(night.subList(1, 5)))
@@ -83,7 +87,7 @@ class SealedNightIT {
         assertThat(deliverAll(night.subList(5, 9)))
                 .allMatch(file -> file.missed().keySet().equals(Set.of("b")));
         lab.run("lab heal").expect(0);
-        assertRefused(lab.run("dataset adopt full --delivered full"), 2, bankOf(night.get(39)));
+        assertRefused(lab.run("dataset adopt night-2027-01-04 --delivered 2027-01-04"), 2, bankOf(night.get(39)));
 
         Command outage = lab.start("lab kill d:coordinator");
         deliverAll(night.subList(9, 40));
@@ -91,19 +95,25 @@ class SealedNightIT {
         lab.run("lab restart d").expect(0);
         // Site c has signed for what it no longer has.
         String lost = A;
-        MoreFiles.deleteRecursively(stored("c", "full/parts/" + lost), RecursiveDeleteOption.ALLOW_INSECURE);
-        assertThat(bankIn(lab.run("deliveries full --json"), lost)
+        MoreFiles.deleteRecursively(stored("c", "2027-01-04/parts/" + lost), RecursiveDeleteOption.ALLOW_INSECURE);
+        assertThat(bankIn(lab.run("deliveries 2027-01-04 --json"), lost)
                         .getAsJsonObject("lacking")
                         .keySet())
                 .containsExactly("c");
 
-        lab.run("dataset adopt full --delivered full").expect(0);
-        assertThat(lab.run("deliveries full").expect(0).out())
+        lab.run("dataset adopt night-2027-01-04 --delivered 2027-01-04").expect(0);
+        assertThat(lab.run("deliveries 2027-01-04").expect(0).out())
                 .doesNotContain("open", "site a lacks", "site b lacks", "site c lacks");
         lab.run("lab lie c --how forge").expect(0);
-        lab.commit("full", "--input full --job settlement --prefer d,c --split-size 300K");
+        lab.commit("full", "--input night-2027-01-04 --job settlement --prefer d,c --split-size 300K");
         lab.run("lab heal").expect(0);
         assertThat(lab.result("full")).isEqualTo(Files.readString(lab.file("expected")));
+
+        CronScript.run(lab, 0, "prepare", "2027-01-04");
+        lab.runAs(home(A), "deliver 2027-01-04 %s --correction", file("late/empty.csv", ""))
+                .expect(0);
+        CronScript.run(lab, 0, "correct", lab.file("results"), "2027-01-04", 1, A + "/empty.csv");
+        assertThat(Lab.joinParts(lab.file("results/2027-01-04-c1"))).isEqualTo(Files.readString(lab.file("expected")));
     }
 
     @Test
@@ -178,6 +188,7 @@ class SealedNightIT {
         assertRefused(lab.run("dataset derive slipped --from small --put %s", late.getParent()), 2, "no unsealed file");
         assertRefused(lab.run("dataset adopt slipped quorate-deliveries/small"), 2, "--delivered");
         lab.runAs(home(B), "deliver small %s --correction --replace", late).expect(0);
+        assertRefused(lab.run("deliveries small --remove"), 2, "dataset small");
         lab.run("dataset derive small-c1 --from small --correction %s", B + "/day.csv")
                 .expect(0);
         lab.commit("stated", "--input small-c1 --job statements");
@@ -231,6 +242,58 @@ class SealedNightIT {
         lab.run("lab restart d").expect(0);
     }
 
+    @Test
+    void anAcknowledgedFileOutlastsTheLossOfItsSitesInTurnAndGoesWithItsNight() throws IOException {
+        Path first = file("turns/day.csv", lines(A, 200_000, 5_000));
+        lab.run("lab cut d").expect(0);
+        assertThat(deliver(A, "turns", List.of(first)).get(0).missed()).containsOnlyKeys("d");
+        lab.run("lab heal").expect(0);
+        for (String site : List.of("a", "b", "c")) {
+            MoreFiles.deleteRecursively(stored(site, "turns"), RecursiveDeleteOption.ALLOW_INSECURE);
+            Lab.awaitUntil(
+                    "site " + site + " misses the file",
+                    () -> lab.run("sites").out().contains("dataset refill " + site));
+            try (DeliveryClient house = DeliveryClient.open(lab.home())) {
+                assertThat(house.refill("turns", site, Client.FOREVER)).isEqualTo(new Refilled(true, Optional.empty()));
+            }
+        }
+        Lab.awaitUntil("no site misses it", () -> !lab.run("sites").out().contains("sealed file"));
+        lab.run("prepare --delivered turns --job settlement --stripes 1").expect(0);
+        assertThat(lab.run("deliveries turns").expect(0).out()).doesNotContain("lacks");
+
+        // The payments that a close has listed stay sent, whatever becomes of their file.
+        lab.runAs(home(A), "deliver turns --close").expect(0);
+        lab.runAs(home(A), "deliver turns %s --correction --replace", file("turns-2/day.csv", lines(A, 210_000, 1)))
+                .expect(0);
+        assertRefused(lab.runAs(home(A), "deliver after-turns %s", first), 2, "duplicate");
+        assertRefused(lab.run("deliveries turn --remove"), 2, "there is no night");
+        lab.run("deliveries turns --remove").expect(0);
+        Lab.awaitUntil(
+                "the files are deleted",
+                () -> Stream.of("a", "b", "c").noneMatch(site -> Files.exists(stored(site, "turns"))));
+        assertRefused(lab.runAs(home(A), "deliver after-turns %s", first), 2, "duplicate");
+        assertRefused(lab.runAs(home(B), "deliver turns %s", file("turns-3/b.csv", lines(B, 0, 1))), 2, "was removed");
+        assertRefused(lab.run("dataset adopt turns --delivered turns"), 2, "was removed");
+    }
+
+    @Test
+    void aConsoleShowsWhoHasClosedWhoIsLateAndWhichSiteLacksWhichFile() throws IOException {
+        try (Browser browser = new Browser();
+                DeliveryClient bank = DeliveryClient.open(home(B))) {
+            deliver(B, "shown", List.of(file("shown/day.csv", lines(B, 300_000, 1))));
+            bank.closeNight("shown", Set.of(), Client.FOREVER);
+            MoreFiles.deleteRecursively(stored("b", "shown/parts"), RecursiveDeleteOption.ALLOW_INSECURE);
+            lab.run("expect --delivered shown").expect(0);
+            JsonObject site = lab.describe().getAsJsonArray("sites").get(0).getAsJsonObject();
+            browser.open(site.get("console").getAsString() + "/#/deliveries");
+            browser.awaitText("main", "39 late, 1 in");
+            browser.awaitText("main", "Site b lacks " + B + "/day.csv");
+            assertThat(browser.complaints()).isEmpty();
+            browser.photograph("sealed-night");
+            lab.run("deliveries shown --remove").expect(0);
+        }
+    }
+
     private static long bytesFromClients() {
         return lab.describe().getAsJsonArray("clientLinks").asList().stream()
                 .map(JsonElement::getAsJsonObject)
@@ -245,10 +308,10 @@ class SealedNightIT {
         try {
             List<Future<Delivered>> pending = files.stream()
                     .map(file -> banks.submit(() -> {
-                        Delivered delivered =
-                                deliver(bankOf(file), "full", List.of(file)).get(0);
+                        Delivered delivered = deliver(bankOf(file), "2027-01-04", List.of(file))
+                                .get(0);
                         try (DeliveryClient client = DeliveryClient.open(home(bankOf(file)))) {
-                            assertThat(client.closeNight("full", Set.of(), Client.FOREVER))
+                            assertThat(client.closeNight("2027-01-04", Set.of(), Client.FOREVER))
                                     .isEqualTo(1);
                         }
                         return delivered;

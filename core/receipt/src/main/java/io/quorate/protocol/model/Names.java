@@ -12,6 +12,9 @@ public final class Names {
     /** Its subject is a night and a bank: see {@link Nights#closeOf}. */
     public static final String CLOSE = "close/";
 
+    /** Its subject is a night. */
+    public static final String NIGHT_REMOVAL = "night-removal/";
+
     public static final String JOB = "job/";
     public static final String OUTCOME = "outcome/";
     public static final String OUTPUT_REMOVAL = "output-removal/";
@@ -46,7 +49,7 @@ public final class Names {
         if (isOfAnEpoch(name)) {
             return OF_AN_EPOCH.matcher(name).matches();
         }
-        return Stream.of(DATASET, REMOVAL, JOB, OUTCOME, OUTPUT_REMOVAL, CLOSE, EXPIRY)
+        return Stream.of(DATASET, REMOVAL, JOB, OUTCOME, OUTPUT_REMOVAL, CLOSE, NIGHT_REMOVAL, EXPIRY)
                         .anyMatch(name::startsWith)
                 && isValid(subjectOf(name));
     }

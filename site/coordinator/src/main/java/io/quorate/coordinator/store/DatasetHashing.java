@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.protocol.model.Hasher;
+import io.quorate.protocol.model.Nights;
 import io.quorate.protocol.model.Signer;
 import io.quorate.protocol.wire.HoldingStatement;
 import io.quorate.protocol.wire.SurveyFiles;
@@ -162,9 +163,9 @@ final class DatasetHashing {
                 : CompletableFuture.completedFuture(files);
     }
 
-    /** The site syncs an upload as it writes it, and a local file as it hashes it. */
+    /** The site syncs an upload or a sealed file as it writes it, and a local file as it hashes it. */
     private boolean mayBeUnsynced(String root) {
-        return worker.store().hasDataNodes() && !RequestRules.isUploadRoot(root);
+        return worker.store().hasDataNodes() && !RequestRules.isUploadRoot(root) && !Nights.isRoot(root);
     }
 
     /**

@@ -18,6 +18,7 @@ import io.grpc.Server;
 import io.grpc.Status;
 import io.grpc.StatusException;
 import io.grpc.stub.StreamObserver;
+import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.evidence.Acknowledgements;
 import io.quorate.protocol.model.BankSeal;
 import io.quorate.protocol.model.ClientRole;
@@ -41,6 +42,7 @@ import io.quorate.transport.wire.ClientServiceGrpc;
 import io.quorate.transport.wire.FramesWanted;
 import io.quorate.transport.wire.LookupReply;
 import io.quorate.transport.wire.LookupRequest;
+import io.quorate.transport.wire.NightsWanted;
 import io.quorate.transport.wire.Nothing;
 import io.quorate.transport.wire.OfferRequest;
 import io.quorate.transport.wire.PartPiece;
@@ -57,6 +59,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -79,6 +82,10 @@ class BankDeskTest {
     private final Map<String, ManagedChannel> channels = new HashMap<>();
     private final Map<String, Decision> register = new ConcurrentHashMap<>();
     private final Map<ByteString, byte[]> contents = new HashMap<>();
+    private final Set<String> datasetRoots = ConcurrentHashMap.newKeySet();
+    private final NightNames names = new NightNames(
+            name -> CompletableFuture.completedFuture(Optional.ofNullable(register.get(name))),
+            root -> CompletableFuture.completedFuture(datasetRoots.contains(root)));
     private FederationFile federation;
     private Members members;
     private Store store;
@@ -300,17 +307,52 @@ class BankDeskTest {
                 "next/");
     }
 
+    @Test
+    void aRemovedNightGoesOnceNoDatasetNeedsItWhichFreesTheQuotaAndOnlyWhatWasNeverClosed() throws IOException {
+        BankSeal settled = deliver("of-a", seal("of-a", file(A, "night", "day.csv", "settled")));
+        Proposal value = Proposal.newBuilder()
+                .setClose(CloseBinding.newBuilder()
+                        .setRequest(close("of-a", settled).signed()))
+                .build();
+        register.put(
+                "close/night." + A,
+                Decision.newBuilder().setProposal(value.toByteString()).build());
+        for (int file = 0; file < 5; file++) {
+            deliver("of-a", seal("of-a", file(A, "slip", file + ".csv", "unsettled " + file)));
+        }
+        BankSeal next = seal("of-a", file(A, "next", "day.csv", "new"));
+        assertFails(() -> deliver("of-a", next), INVALID_ARGUMENT, "quota");
+
+        datasetRoots.add("quorate-deliveries/night");
+        register.put("night-removal/night", Decision.getDefaultInstance());
+        register.put("night-removal/slip", Decision.getDefaultInstance());
+        NightSweeper sweeper = new NightSweeper(store, names, Timing.DEFAULT);
+        sweeper.sweep(0);
+        assertThat(store.seals().nights()).containsExactly("night");
+        assertFails(() -> deliver("of-a", settled), INVALID_ARGUMENT, "was removed");
+        assertFails(() -> desk("of-a").signClose(close("of-a").signed()), INVALID_ARGUMENT, "was removed");
+        deliver("operator", settled);
+        datasetRoots.clear();
+        sweeper.sweep(1);
+        assertThat(store.seals().nights()).isEmpty();
+        assertFails(() -> deliver("operator", settled), INVALID_ARGUMENT, "was removed");
+
+        deliver("of-a", next);
+        deliver("of-a", seal("of-a", file(A, "next", "0.csv", "unsettled 0")));
+        assertFails(
+                () -> deliver("of-a", seal("of-a", file(A, "next", "again.csv", "settled"))),
+                INVALID_ARGUMENT,
+                "duplicate");
+        assertFails(() -> desk("of-a").listNights(NightsWanted.getDefaultInstance()), PERMISSION_DENIED, "read");
+        assertFails(() -> desk("site").admitSeal(next.signed()), PERMISSION_DENIED, "clients");
+    }
+
     private void start() throws IOException {
         Identity site = identities.get("site");
         DeliverySettings settings = new DeliverySettings(QUOTA_BYTES, Map.of(), List.of(), true);
         server = Servers.builder(site, members, HostAndPort.fromParts("127.0.0.1", 0), 256 << 20, access -> {})
                 .addService(Servers.forClients(new BankDesk(
-                        store,
-                        0,
-                        site.signer(federation.verifier()),
-                        members::file,
-                        settings,
-                        name -> CompletableFuture.completedFuture(Optional.ofNullable(register.get(name))))))
+                        store, 0, site.signer(federation.verifier()), members::file, settings, names, listed -> {})))
                 .addService(Servers.forClients(new Receiver(store, 0, members::file)))
                 .addService(Servers.forClients(new ClientServiceGrpc.ClientServiceImplBase() {
                     @Override
