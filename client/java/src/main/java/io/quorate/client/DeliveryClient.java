@@ -68,7 +68,7 @@ public final class DeliveryClient implements AutoCloseable {
         this.signer = identity.signer(sites.verifier());
         this.register = new RegisterClient(sites);
         this.datasets = new Datasets(sites, register, signer);
-        this.nights = new SealedNights(sites, register, datasets, federation, this::lanesTo);
+        this.nights = new SealedNights(sites, register, datasets, epochs::file, this::lanesTo);
         this.upkeep = new NightUpkeep(nights);
     }
 

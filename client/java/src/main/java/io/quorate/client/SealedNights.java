@@ -1,5 +1,6 @@
 package io.quorate.client;
 
+import java.util.function.Supplier;
 import com.google.common.collect.Sets;
 import io.grpc.Deadline;
 import io.quorate.protocol.model.BankSeal;
@@ -36,7 +37,7 @@ record SealedNights(
         Sites sites,
         RegisterClient register,
         Datasets datasets,
-        FederationFile federation,
+        Supplier<FederationFile> federation,
         Function<SiteConnection, ReceiverLanes> lanes) {
 
     /** By bank. A bank may look up only its own. */
@@ -72,7 +73,7 @@ record SealedNights(
         // After the closes, so that it has all their files.
         SealCensus census = census(night, deadline);
         // The federation's file may be older than a bank.
-        SortedSet<String> banks = federation.banks();
+        SortedSet<String> banks = federation.get().banks();
         banks.addAll(closes.keySet());
         banks.addAll(census.banks());
         Set<String> unknown = Sets.difference(new TreeSet<>(withoutBanks), banks);
@@ -162,7 +163,7 @@ record SealedNights(
     }
 
     SealCensus census(String night, Deadline deadline) {
-        return SealCensus.take(sites, federation, night, List.of(), deadline);
+        return SealCensus.take(sites, federation.get(), night, List.of(), deadline);
     }
 
     private Deadline soon(Deadline deadline) {

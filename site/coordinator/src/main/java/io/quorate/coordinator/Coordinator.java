@@ -94,6 +94,7 @@ final class Coordinator implements CoreShell {
     private final StoreWatch storeWatch;
     private final SealWatch sealWatch;
     private final NightSweeper nightSweeper;
+    private final EpochWatch epochs;
     private final Server server;
     private final ScheduledExecutorService watch =
             Executors.newSingleThreadScheduledExecutor(Threads.essential("watch"));
@@ -142,6 +143,7 @@ final class Coordinator implements CoreShell {
         HeapBudget heap = site.queue().heap();
         NightNames nights = new NightNames(fileHost::decision, fileHost::hasDatasetUnder);
         NightCounts sealCounts = new NightCounts(files, nights, members::file, site.identity(), site::peers);
+        epochs = new EpochWatch(site, loop, sealCounts, members::file, handlers, this::enter);
         sealWatch = new SealWatch(
                 sealCounts,
                 context.level(),
@@ -221,7 +223,7 @@ final class Coordinator implements CoreShell {
         Threads.repeat(watch, 0, 60_000, () -> heapWatch.look(loop));
         FederationWatch clients = new FederationWatch(site.federationPath(), site.federation(), this::adopt);
         Threads.repeat(watch, 1_000, 1_000, clients::look);
-        Threads.repeat(watch, 0, 500, new EpochWatch(site, loop, members::file, handlers, this::enter)::look);
+        Threads.repeat(watch, 0, 500, epochs::look);
         LOG.info(
                 "site {} listens on {}; release {}, federation {}",
                 site.name(),

@@ -1,5 +1,9 @@
 package io.quorate.coordinator;
 
+import io.quorate.coordinator.delivery.NightCounts;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.grpc.ManagedChannel;
@@ -28,10 +32,15 @@ final class EpochWatch {
     private static final Logger LOG = LoggerFactory.getLogger(EpochWatch.class);
     private static final long ANSWER_SECONDS = 15;
 
+    private static final long COUNT_MILLIS = 5_000;
+
+    private record Count(EpochPlan plan, Optional<String> obstacle, long atMillis) {}
+
     private record News(Optional<EpochEnd> end, Set<String> peersAhead) {}
 
     private final SiteConfiguration site;
     private final CoreLoop loop;
+    private final NightCounts seals;
     private final Supplier<FederationFile> inForce;
     private final Executor threads;
     private final Consumer<FederationFile> enter;
@@ -39,6 +48,8 @@ final class EpochWatch {
     /** One question at a time for each peer, so that a liar holds up only its own. */
     private final Set<String> asked = ConcurrentHashMap.newKeySet();
 
+    private final AtomicBoolean isCounting = new AtomicBoolean();
+    private volatile Optional<Count> count = Optional.empty();
     private boolean hasLeft;
     private String loggedProblem = "";
 
@@ -46,11 +57,13 @@ final class EpochWatch {
     EpochWatch(
             SiteConfiguration site,
             CoreLoop loop,
+            NightCounts seals,
             Supplier<FederationFile> inForce,
             Executor threads,
             Consumer<FederationFile> enter) {
         this.site = site;
         this.loop = loop;
+        this.seals = seals;
         this.inForce = inForce;
         this.threads = threads;
         this.enter = enter;
@@ -58,7 +71,9 @@ final class EpochWatch {
 
     /** Does not block. */
     void look() {
-        Event.FromOperator approval = new Event.FromOperator(readApproval());
+        Optional<EpochPlan> plan = readApproval()
+                .filter(wanted -> wanted.getEpoch() > inForce.get().federation().epoch());
+        Event.FromOperator approval = new Event.FromOperator(plan, plan.flatMap(this::obstacleTo));
         var unused = loop.call(core -> {
                     core.handle(approval, CoreLoop.nowMillis());
                     return new News(core.epochEnd(), core.takePeersAhead());
@@ -71,6 +86,28 @@ final class EpochWatch {
                             .filter(peer -> news.peersAhead().contains(peer.name()) && asked.add(peer.name()))
                             .forEach(peer -> threads.execute(() -> ask(peer)));
                 });
+    }
+
+    /** By the last count for this plan. The next begins once that is old. */
+    private Optional<String> obstacleTo(EpochPlan plan) {
+        Optional<Count> last = count.filter(it -> it.plan().equals(plan));
+        if (last.filter(it -> CoreLoop.nowMillis() - it.atMillis() < COUNT_MILLIS).isEmpty()
+                && isCounting.compareAndSet(false, true)) {
+            threads.execute(() -> countFor(plan));
+        }
+        return last.isPresent() ? last.get().obstacle() : Optional.of("it is counting the sealed files");
+    }
+
+    private void countFor(EpochPlan plan) {
+        Optional<String> obstacle = Optional.of("it cannot count its sealed files");
+        try {
+            obstacle = seals.whyNotToApprove(plan);
+        } catch (IOException | UncheckedIOException | CompletionException failure) {
+            LOG.debug("could not count the sealed files: {}", failure.toString());
+        } finally {
+            count = Optional.of(new Count(plan, obstacle, CoreLoop.nowMillis()));
+            isCounting.set(false);
+        }
     }
 
     private Optional<EpochPlan> readApproval() {

@@ -1,5 +1,6 @@
 package io.quorate.acceptance;
 
+import com.google.common.io.MoreFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonElement;
@@ -39,6 +40,11 @@ class ChangeOfSitesIT {
         String digest = lab.commit("first", COUNT).resultDigest();
         Path early = lab.get("founders");
         lab.run("dataset rm gone").expect(0);
+        lab.run("lab write-night %s --size 1M", lab.file("night")).expect(0);
+        Path payments = MoreFiles.listFiles(lab.file("night")).stream().sorted().findFirst().orElseThrow();
+        Path bank = lab.file("bank");
+        lab.run("lab add-bank %s %s", payments.getFileName().toString().substring(0, 8), bank).expect(0);
+        lab.runAs(bank, "deliver sealed %s --close", payments).expect(0);
         Path founding = copyOfHome("founding");
         Path busy = copyOfHome("busy");
         Path sleepy = copyOfHome("sleepy");
@@ -55,6 +61,7 @@ class ChangeOfSitesIT {
             lab.run("lab tolerate 2").expect(0);
             lab.run("lab restart c").expect(0);
             assertThat(sitesSeenFrom(sleepy)).containsExactly("a", "b", "c", "d", "e", "f", "g");
+            lab.runAs(bank, "deliveries sealed").expect(0);
             lab.commit("seven", COUNT);
             lab.run("lab tolerate 1").expect(0);
             List.of("b", "a", "c")
@@ -81,6 +88,9 @@ class ChangeOfSitesIT {
         for (String look : List.of("jobs", "status founders", "explain seven", "logs first", "dataset show words")) {
             lab.run(look).expect(0);
         }
+        lab.run("dataset adopt sealed --delivered sealed").expect(0);
+        lab.commit("settled", "--input sealed --job settlement");
+        lab.runAs(bank, "get settled %s --only bank=%s", lab.file("statement"), payments.getFileName().toString().substring(0, 8)).expect(0);
         lab.commit("last", COUNT + " --prefer h");
         lab.runAs(founding, "verify %s", lab.get("last")).expect(5);
     }

@@ -229,7 +229,7 @@ public final class Custody {
         return inputs.scarceInNextEpoch()
                 .map(name ->
                         "it lacks dataset %s, which too few of the sites that stay have; run `quorate dataset refill %s`, or remove it"
-                                .formatted(name, name))
+                                .formatted(name, site.self()))
                 .or(outputs::whyNotToHandOver);
     }
 

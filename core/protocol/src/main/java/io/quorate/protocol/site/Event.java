@@ -21,6 +21,10 @@ public sealed interface Event {
 
     record FromStore(StoreEvent event) implements Event {}
 
-    /** What the site's operator approves for the next epoch. After a start it is nothing. */
-    record FromOperator(Optional<EpochPlan> plan) implements Event {}
+    /**
+     * What the site's operator approves for the next epoch. After a start it is nothing.
+     *
+     * @param obstacle why the files that only the shell counts are not ready for it
+     */
+    record FromOperator(Optional<EpochPlan> plan, Optional<String> obstacle) implements Event {}
 }

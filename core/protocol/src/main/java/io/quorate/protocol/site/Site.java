@@ -85,6 +85,7 @@ public final class Site implements SiteCore {
     private final Set<String> peersAhead = new HashSet<>();
 
     private Optional<String> engineAbsence = Optional.of("it is starting");
+    private Optional<String> obstacleToPlan = Optional.empty();
     private boolean started;
 
     /** @param recentJobs see {@link Custody#RECENT_JOBS} */
@@ -142,6 +143,7 @@ public final class Site implements SiteCore {
             custody.onStoreEvent(store.event(), clock.millis());
         } else if (event instanceof Event.FromOperator operator) {
             register.setWantedPlan(operator.plan());
+            obstacleToPlan = operator.obstacle();
         } else if (event instanceof Event.EngineDetached detached) {
             engineAbsence = Optional.of(detached.reason());
             trust.machinesAlive(List.of());
@@ -529,7 +531,7 @@ public final class Site implements SiteCore {
 
         @Override
         public Optional<String> whyNotToApprove() {
-            return started ? custody.whyNotToApprove() : Optional.of("it is catching up");
+            return started ? custody.whyNotToApprove().or(() -> obstacleToPlan) : Optional.of("it is catching up");
         }
 
         /** Custody knows of a job only once the queue has passed it on. */

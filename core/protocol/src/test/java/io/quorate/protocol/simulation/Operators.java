@@ -43,7 +43,7 @@ final class Operators {
                 follow(node);
             }
             if (node.isCaughtUp() && node.epoch < plans.size() && approves.test(node.site())) {
-                node.deliver(new Event.FromOperator(Optional.of(plans.get(node.epoch))));
+                node.deliver(new Event.FromOperator(Optional.of(plans.get(node.epoch)), Optional.empty()));
             }
         }
     }

@@ -1,5 +1,8 @@
 package io.quorate.coordinator.delivery;
 
+import com.google.common.collect.Sets;
+import java.util.TreeSet;
+import io.quorate.protocol.wire.EpochPlan;
 import com.google.common.collect.Maps;
 import io.quorate.protocol.model.BankSeal;
 import io.quorate.store.Store;
@@ -62,8 +65,41 @@ public record NightCounts(
 
     /** Those that this site lacks, and that too few others hold for another f sites to be lost. Empty if too few peers answer. */
     Optional<List<SealCount.Holders>> scarceIn(String night, List<SealCount.Listed> own, PeerSeals asked) {
+        return scarceIn(night, own, asked, federation.get().federation().faults(), Set.of());
+    }
+
+    /** Why this site must get sealed files before the plan may be carried out. It blocks, and throws while the site is catching up. */
+    public Optional<String> whyNotToApprove(EpochPlan plan) throws IOException {
+        if (!federation.get().mayHaveBanks() || plan.getLeaving().equals(self.name())) {
+            return Optional.empty();
+        }
+        Optional<String> unknown = Optional.of("too few peers have said which sealed files they hold");
+        int faults = Math.max(plan.getFaults(), federation.get().federation().faults());
+        try (PeerSeals asked = dial()) {
+            Optional<Set<String>> nights = nightsAt(asked);
+            if (nights.isEmpty()) {
+                return unknown;
+            }
+            for (String night : new TreeSet<>(Sets.union(nights.get(), Set.copyOf(store.seals().nights())))) {
+                Optional<List<SealCount.Holders>> scarce = names.isRemoved(night)
+                        ? Optional.of(List.of())
+                        : scarceIn(night, ownOf(night), asked, faults, Set.of(plan.getLeaving()));
+                if (scarce.isEmpty()) {
+                    return unknown;
+                }
+                if (!scarce.get().isEmpty()) {
+                    return Optional.of(
+                            "it lacks the sealed file %s of night %s, which too few of the sites that stay have; run `quorate dataset refill %s`"
+                                    .formatted(scarce.get().get(0).seal().path(), night, self.name()));
+                }
+            }
+            return Optional.empty();
+        }
+    }
+
+    private Optional<List<SealCount.Holders>> scarceIn(
+            String night, List<SealCount.Listed> own, PeerSeals asked, int faults, Set<String> leaving) {
         Map<String, List<SealCount.Listed>> atPeers = asked.sealsOf(night, own);
-        int enough = federation.get().federation().correctMajority();
         // A site gives a path to one seal for good, so one that has a file's rival never signed for that file.
         Map<String, SealCount.Listed> byPath =
                 Maps.uniqueIndex(own, listed -> listed.seal().path());
@@ -71,7 +107,7 @@ public record NightCounts(
                 ? Optional.empty()
                 : Optional.of(toKeep(night, own, atPeers).stream()
                         .filter(file ->
-                                file.whole().size() < enough && !file.whole().contains(self.name()))
+                                Sets.difference(file.whole(), leaving).size() <= 2 * faults && !file.whole().contains(self.name()))
                         .filter(file -> file.listing().contains(self.name())
                                 || !byPath.containsKey(file.seal().path()))
                         .toList());

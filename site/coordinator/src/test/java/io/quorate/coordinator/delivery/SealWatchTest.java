@@ -1,5 +1,6 @@
 package io.quorate.coordinator.delivery;
 
+import io.quorate.protocol.wire.EpochPlan;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -120,6 +121,20 @@ class SealWatchTest {
     }
 
     @Test
+    void aSiteApprovesNoPlanThatLeavesAFileWhichItLacksWithTooFewHolders() throws IOException {
+        BankSeal seal = deliver(file("day.csv", "one"), "b", "c", "d");
+        EpochPlan.Builder plan = EpochPlan.newBuilder().setFaults(1);
+
+        assertThat(counts().whyNotToApprove(plan.build())).isEmpty();
+        assertThat(counts().whyNotToApprove(plan.clone().setLeaving("a").build())).isEmpty();
+        assertThat(counts().whyNotToApprove(plan.clone().setFaults(2).build())).isPresent();
+        assertThat(counts().whyNotToApprove(plan.setLeaving("d").build()).orElseThrow())
+                .contains(BANK + "/day.csv", "dataset refill a");
+        store(seal, "a");
+        assertThat(counts().whyNotToApprove(plan.build())).isEmpty();
+    }
+
+    @Test
     void oneSitesWordIsNoLossUnlessAnotherIsSilentOrACloseListsTheFile() throws IOException {
         BankSeal seal = deliver(file("day.csv", "one"), "b");
         deliver(file("other.csv", "two"), "a", "b", "c");
@@ -191,8 +206,8 @@ class SealWatchTest {
         assertThat(look()).contains("day.csv");
     }
 
-    private void start() {
-        NightCounts counts = new NightCounts(
+    private NightCounts counts() {
+        return new NightCounts(
                 stores.get("a"),
                 names,
                 () -> federation,
@@ -201,8 +216,11 @@ class SealWatchTest {
                         .skip(1)
                         .map(site -> entryOf(site, ports.get(site)))
                         .toList());
+    }
+
+    private void start() {
         state = SealedFilesState.getDefaultInstance();
-        watch = new SealWatch(counts, level, Timing.DEFAULT, now -> state = now);
+        watch = new SealWatch(counts(), level, Timing.DEFAULT, now -> state = now);
     }
 
     private String look() {
