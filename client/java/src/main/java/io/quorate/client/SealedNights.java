@@ -1,6 +1,5 @@
 package io.quorate.client;
 
-import java.util.function.Supplier;
 import com.google.common.collect.Sets;
 import io.grpc.Deadline;
 import io.quorate.protocol.model.BankSeal;
@@ -28,6 +27,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Makes datasets of sealed files. Their manifests follow from what the banks have signed, and not from what any site lists. All

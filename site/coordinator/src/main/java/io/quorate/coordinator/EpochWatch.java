@@ -1,14 +1,11 @@
 package io.quorate.coordinator;
 
-import io.quorate.coordinator.delivery.NightCounts;
-import java.io.UncheckedIOException;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.atomic.AtomicBoolean;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
 import io.quorate.coordinator.core.CoreLoop;
+import io.quorate.coordinator.delivery.NightCounts;
 import io.quorate.protocol.evidence.EpochEnd;
 import io.quorate.protocol.site.Event;
 import io.quorate.protocol.wire.EpochPlan;
@@ -18,10 +15,13 @@ import io.quorate.transport.FederationFile;
 import io.quorate.transport.SiteEntry;
 import io.quorate.transport.wire.PeerServiceGrpc;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -91,7 +91,8 @@ final class EpochWatch {
     /** By the last count for this plan. The next begins once that is old. */
     private Optional<String> obstacleTo(EpochPlan plan) {
         Optional<Count> last = count.filter(it -> it.plan().equals(plan));
-        if (last.filter(it -> CoreLoop.nowMillis() - it.atMillis() < COUNT_MILLIS).isEmpty()
+        if (last.filter(it -> CoreLoop.nowMillis() - it.atMillis() < COUNT_MILLIS)
+                        .isEmpty()
                 && isCounting.compareAndSet(false, true)) {
             threads.execute(() -> countFor(plan));
         }

@@ -1,8 +1,8 @@
 package io.quorate.acceptance;
 
-import com.google.common.io.MoreFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
 import com.google.gson.JsonElement;
 import io.quorate.acceptance.harness.Command;
 import io.quorate.acceptance.harness.Finished;
@@ -41,9 +41,13 @@ class ChangeOfSitesIT {
         Path early = lab.get("founders");
         lab.run("dataset rm gone").expect(0);
         lab.run("lab write-night %s --size 1M", lab.file("night")).expect(0);
-        Path payments = MoreFiles.listFiles(lab.file("night")).stream().sorted().findFirst().orElseThrow();
+        Path payments = MoreFiles.listFiles(lab.file("night")).stream()
+                .sorted()
+                .findFirst()
+                .orElseThrow();
         Path bank = lab.file("bank");
-        lab.run("lab add-bank %s %s", payments.getFileName().toString().substring(0, 8), bank).expect(0);
+        lab.run("lab add-bank %s %s", payments.getFileName().toString().substring(0, 8), bank)
+                .expect(0);
         lab.runAs(bank, "deliver sealed %s --close", payments).expect(0);
         Path founding = copyOfHome("founding");
         Path busy = copyOfHome("busy");
@@ -90,7 +94,12 @@ class ChangeOfSitesIT {
         }
         lab.run("dataset adopt sealed --delivered sealed").expect(0);
         lab.commit("settled", "--input sealed --job settlement");
-        lab.runAs(bank, "get settled %s --only bank=%s", lab.file("statement"), payments.getFileName().toString().substring(0, 8)).expect(0);
+        lab.runAs(
+                        bank,
+                        "get settled %s --only bank=%s",
+                        lab.file("statement"),
+                        payments.getFileName().toString().substring(0, 8))
+                .expect(0);
         lab.commit("last", COUNT + " --prefer h");
         lab.runAs(founding, "verify %s", lab.get("last")).expect(5);
     }

@@ -1,10 +1,9 @@
 package io.quorate.coordinator.delivery;
 
-import com.google.common.collect.Sets;
-import java.util.TreeSet;
-import io.quorate.protocol.wire.EpochPlan;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.quorate.protocol.model.BankSeal;
+import io.quorate.protocol.wire.EpochPlan;
 import io.quorate.store.Store;
 import io.quorate.transport.FederationFile;
 import io.quorate.transport.Identity;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 
 /** Counts the copies of sealed files, in this site's store and by its peers' word. Thread-safe. */
@@ -80,7 +80,8 @@ public record NightCounts(
             if (nights.isEmpty()) {
                 return unknown;
             }
-            for (String night : new TreeSet<>(Sets.union(nights.get(), Set.copyOf(store.seals().nights())))) {
+            for (String night : new TreeSet<>(
+                    Sets.union(nights.get(), Set.copyOf(store.seals().nights())))) {
                 Optional<List<SealCount.Holders>> scarce = names.isRemoved(night)
                         ? Optional.of(List.of())
                         : scarceIn(night, ownOf(night), asked, faults, Set.of(plan.getLeaving()));
@@ -106,8 +107,8 @@ public record NightCounts(
         return atPeers.size() < asked.enough()
                 ? Optional.empty()
                 : Optional.of(toKeep(night, own, atPeers).stream()
-                        .filter(file ->
-                                Sets.difference(file.whole(), leaving).size() <= 2 * faults && !file.whole().contains(self.name()))
+                        .filter(file -> Sets.difference(file.whole(), leaving).size() <= 2 * faults
+                                && !file.whole().contains(self.name()))
                         .filter(file -> file.listing().contains(self.name())
                                 || !byPath.containsKey(file.seal().path()))
                         .toList());

@@ -1,6 +1,5 @@
 package io.quorate.coordinator.delivery;
 
-import io.quorate.protocol.wire.EpochPlan;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +18,7 @@ import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Levels;
 import io.quorate.protocol.wire.CloseBinding;
 import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.wire.EpochPlan;
 import io.quorate.protocol.wire.FileSeal;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.SealedFilesState;
@@ -126,7 +126,8 @@ class SealWatchTest {
         EpochPlan.Builder plan = EpochPlan.newBuilder().setFaults(1);
 
         assertThat(counts().whyNotToApprove(plan.build())).isEmpty();
-        assertThat(counts().whyNotToApprove(plan.clone().setLeaving("a").build())).isEmpty();
+        assertThat(counts().whyNotToApprove(plan.clone().setLeaving("a").build()))
+                .isEmpty();
         assertThat(counts().whyNotToApprove(plan.clone().setFaults(2).build())).isPresent();
         assertThat(counts().whyNotToApprove(plan.setLeaving("d").build()).orElseThrow())
                 .contains(BANK + "/day.csv", "dataset refill a");
