@@ -5,10 +5,8 @@ import io.quorate.api.Combiner;
 import io.quorate.api.PairForm;
 import java.io.IOException;
 import java.security.MessageDigest;
-import java.util.Collections;
 import java.util.Optional;
 import java.util.SortedMap;
-import java.util.TreeMap;
 
 /**
  * Turns all of a task's records for one stripe, in canonical order, into pieces and digests. The combiner runs here and
@@ -31,7 +29,7 @@ final class SegmentWriter {
     private final Cursor added = new Cursor();
     private final BytesBuilder combined = new BytesBuilder();
     private final MessageDigest segmentHash = CanonicalDigests.sha256();
-    private final SortedMap<Integer, Digest> segments = new TreeMap<>();
+    private final SegmentDigests segments = new SegmentDigests();
     private Cursor record;
     private int pieceIndex;
 
@@ -126,7 +124,7 @@ final class SegmentWriter {
         segmentHash.update(builder.records(), 0, builder.length());
         outputBytes += builder.length();
         if (last) {
-            segments.put(partition, Digest.of(segmentHash.digest(), 0));
+            segments.add(partition, segmentHash);
         }
         Frame piece = builder.build(origin.task(), partition, pieceIndex, checksum, last);
         pieceIndex = last ? 0 : pieceIndex + 1;
@@ -142,7 +140,7 @@ final class SegmentWriter {
                 CanonicalDigests.ofSegments(segments, origin.counters()),
                 outputBytes,
                 origin.counters(),
-                Collections.unmodifiableSortedMap(segments),
+                segments,
                 Optional.empty());
     }
 }
