@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 /** Providers come and go on real processes. */
 @Order(100)
 class ChangeOfSitesIT {
-    private static final String SMALL = "--cores 1 --heap 512M --set engine.rehearsal_scenes=0";
+    private static final String SMALL = "--cores 1 --heap 512M";
     private static final String COUNT = "--input words --job wordcount";
     private static final List<String> COUNTS = List.of("to\t2", "be\t2", "or\t1", "not\t1");
     private static final Map<String, String> WORDS = Map.of("first", "to be\nor not\n", "second", "to be\n");
@@ -151,7 +151,8 @@ class ChangeOfSitesIT {
     }
 
     private Finished site(String verb, String name, String options) {
-        return lab.run(("site %s %s %s".formatted(verb, configurationOf(name), options)).strip());
+        return lab.run(
+                "site %s %s %s".formatted(verb, configurationOf(name), options).strip());
     }
 
     private Path configurationOf(String site) {

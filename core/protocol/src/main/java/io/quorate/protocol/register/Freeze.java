@@ -66,6 +66,11 @@ final class Freeze {
         return end.isPresent() || (saved.getThrough() > 0 && attempt <= saved.getThrough());
     }
 
+    /** Whether the site will have to catch up again in the next epoch, unless this attempt is put off. */
+    boolean hasUnsettledLoss() {
+        return saved.getAttemptAtLoss() > 0;
+    }
+
     boolean isOfHandover(String name) {
         return Names.attemptIn(name, nextEpoch).isPresent();
     }

@@ -336,6 +336,10 @@ public final class Register {
         if (!catchUp.isDone()) {
             return catchUp.status();
         }
+        if (site.freeze().hasUnsettledLoss()) {
+            return "its journal was lost during a change of the sites, and it waits for "
+                    + site.freeze().nameOfAttempt();
+        }
         return "it may have voted on %s before its journal was lost, and waits for a decision, or for %d peers to finish that round"
                 .formatted(pressingDoubt().orElse("an open name"), site.peersAfterLoss());
     }
@@ -426,7 +430,7 @@ public final class Register {
         catchUp.maybeFinish(nowMillis);
         if (!isCaughtUp && catchUp.isDone()) {
             votingSinceMillis = Math.min(votingSinceMillis, nowMillis);
-            isCaughtUp = pressingDoubt().isEmpty();
+            isCaughtUp = pressingDoubt().isEmpty() && !site.freeze().hasUnsettledLoss();
         }
         if (hasNews) {
             hasNews = false;

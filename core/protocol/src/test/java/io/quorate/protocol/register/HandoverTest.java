@@ -125,7 +125,9 @@ class HandoverTest {
         Federation next = awaitEnd(a).follow(network.verifier).orElseThrow();
         network.referee.forgetful.add("a");
         a.wipe();
-        assertThat(network.runUntil(a::isCaughtUp, 5_000)).isTrue();
+        assertThat(network.runUntil(a.register()::mayVote, 5_000)).isTrue();
+        network.run(60_000);
+        assertThat(a.isCaughtUp()).isFalse();
 
         enter(next, a, b);
 

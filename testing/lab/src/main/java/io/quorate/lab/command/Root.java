@@ -52,14 +52,9 @@ public final class Root {
     public static CommandLine commandLine(String... arguments) {
         CommandLine lab = new CommandLine(new LabGroup());
         CommandLine all = new CommandLine(new Root()).addSubcommand("lab", lab);
-        addMethodsOf(LifeCommands.class, lab);
-        addMethodsOf(ReshapeCommands.class, lab);
-        addMethodsOf(DataCommands.class, lab);
-        addMethodsOf(OutageCommands.class, lab);
-        addMethodsOf(InjectionCommands.class, lab);
-        addMethodsOf(PackCommand.class, lab);
         List<Method> methods = Stream.of(
                         LifeCommands.class,
+                        ReshapeCommands.class,
                         DataCommands.class,
                         OutageCommands.class,
                         InjectionCommands.class,
