@@ -1,43 +1,61 @@
-# The handover between epochs: the model's verdict
-
-Nothing of this is built. The providers are still fixed.
+# The handover between epochs
 
 ## The problem
 
-Each name is its own consensus, so there is no position in a log at which the members could change. The sketch was:
+A consortium changes providers, and a fifth site used to void every old receipt. Each name is its own consensus, so there is no position in a log at which the members could change.
+[The rules as built](../docs/internals/epochs.md) are in the manual. Three designs were tried.
 
-1. The old quorum binds `epoch/N+1`, which changes one site.
-2. A site that learns this votes on nothing else, and signs a *statement* of its decided names and its locks.
-3. The old quorum binds `handover/N+1` from a quorum of statements. It lists the digests of all decided values, so that departed providers' keys can forge nothing. Each open name's highest polka carries over as a lock.
-4. A wiped site signs no statement before it has caught up.
+## First: carry the locks
 
-## The verdict
+A site that learns of the next epoch votes on nothing else, and signs its decided names and its locks. A quorum's statements make the handover, and each open name's highest polka carries over as a lock.
+Spin broke this twice:
 
-`testing/model/handover.pml` has one name, two values, five sites and a liar. **The sketch fails in two ways. With these two changes it holds.**
+- A quorum can have precommitted a value that no signer knows to be decided. It is then only a lock, and not listed, so the new file rejects a genuine receipt.
+- A site states that it has no lock, loses its disk, and votes again, because its peers have not yet learned that the epoch is bound.
 
-**The handover must bind the highest polka's value, not carry it as a lock.** A quorum can have precommitted a value that no signer of a statement knows to be decided, as when the liar keeps its precommit back.
-That value is then only a lock, and not listed. Its receipt is genuine, and yet the new file rejects it. A polka's value is valid, and no other can have been decided, so the handover may bind it outright.
-That is also simpler: no lock crosses an epoch, and every name is either bound or fresh. A statement must come with its polkas' values.
+## Second: bind the highest polka
 
-**A wiped site must abstain on all other names while it sees `epoch/N+1` open.** Catching up is not enough. Site a learns of the epoch, states that it has no lock, and loses its disk. Its peers have voted on the epoch, but do not know the decision.
-So a votes again, and decides a value with c and the liar. Then b states no lock. The statements of a, b and the liar make a handover that lacks the decision.
+The handover binds each open name's highest polka outright, and a wiped site abstains while it sees the epoch's name open. That held in Spin, in up to 19 million states. The model is in commit fabc0131.
 
-| Case | Rounds | States |
-|---|---|---|
-| Four sites become five | 2 | 855,607 |
-| One of four is replaced | 2; 3 | 388,885; 19,373,076 |
-| Five become four | 2 | 3,734,479 |
-| One is replaced, and disks are lost one after another | 2 | 8,193,807 |
-| The departed key signs anything after the handover: replaced; retired | 2 | 645,961; 4,798,111 |
+It was not built. A name that the handover binds has no quorum's precommits, so receipts would need a second kind of proof. Statements would carry values of up to 2 MiB, and lists that differ and must be merged, in pages.
+And a job could be bound in one epoch and run in the next, with an order of sites that no longer exist, and votes and statements of both.
 
-`testing/model/check` repeats the cases of two rounds, but for the last. It also plants both flaws and five more, and each is caught.
+## Third, as built: let everything end, and try again if it has not
 
-## A limit that no rule here removes
+A site signs only when it holds no polka and no job is open. Then all correct signers have the *same* list, so a statement is one digest, and the handover has a constant size. Nothing that is open crosses.
 
-A departed key, the liar and one correct site that has not heard of the epoch can make a second decision under the old file. A client with the new file rejects it. One with only the old file does not.
-So a departed provider counts among the old epoch's f for whoever has not followed the change.
+Its price is progress. One site may learn of a hidden polka after the others have frozen, and with a silent liar neither that name nor the handover then has a quorum.
+The frozen sites cannot just thaw, since the liar could complete their statements later. So the attempt is a name, which is bound either to the handover or to "put off". Expiries work the same way.
 
-## What the model leaves out
+| Option | Why not |
+|---|---|
+| Freeze at the precommit, so that a wiped site is sure to hear of it | A site that has taken a lock since the polka can precommit nothing, and those that are locked on the handover cannot put it off |
+| Bind the plan first, and make the copies afterwards | A plan whose copies cannot be made would need a way to cancel it. Now nothing is bound or held up before a quorum is ready |
+| Ask for 2f+1 copies of each dataset in the handover too | At four sites a liar could deny its copy, and stop all jobs for good |
+| Sign the epoch in every signature | Each change would void all banks' acknowledgements, even one that only adds a site. Only votes sign it |
+| Start the core anew inside the process | Every thread of the shell would need an orderly end. An exit is the path that all crash tests already take |
 
-It takes from `register.pml` that the two names of the change are each bound once, and that a wiped site gets its lock back. The second is not so while the site doubts a name, so it must sign no statement until it has no doubt at all.
-It has no change of f, no second liar in the new epoch, no two handovers in a row, no paging, no rebuild, no rule that spans two names (expiries), no open jobs' statements, and no progress. Seven sites with f = 2 need a search of their own.
+## What is proven
+
+| By | What |
+|---|---|
+| [Spin](../testing/model/README.md) | No second value, and every decision listed, for five sites, a liar, two attempts, lost disks and a leaked key. Eight planted bugs are caught |
+| `HandoverChaosTest` | The real register, one to seven sites, up to seven changes in a row, with twins, forged votes and handovers, crashes, late followers, and lost disks that come back with an older file |
+| `HandoverTest` | Three interleavings that 150 seeds of that did not find when their bugs were planted. A statement beside a lock, and votes after a statement, each failed 6 of the 150 |
+| `ChangeOfSitesScenarioTest`, `ChangeOfSitesIT` | Whole sites: copies before a site leaves or f rises, open and waiting jobs, a rebuild afterwards, and four sites to seven to four others |
+
+## Wrong guesses
+
+- *A site that has caught up in an epoch may enter the next as a sound one.* It may have voted in the next already, lost its disk and its newer file, and caught up from the departed site, a liar and one that lagged. No model had this. It now enters as a lost one.
+- *That costs nothing.* The site called itself ready in between, so another was wiped, and two lost sites of four waited for each other: 3 of 2,000 seeds. It is now not ready until the attempt is settled.
+- *An empty journal needs no change of epoch.* It has its peers' marks before it has an entry of its own.
+- *A receipt's holders can be asked for the output.* `get` refused a job whose holders had left. Only the run on processes found that.
+
+## Not done
+
+- `lab check` has no change of sites among its faults. Its own reader of receipts knows epochs, but has seen no receipt of one.
+- No run has changed the sites of Spark clusters or HDFS stores, or has crossed an upgrade and a change together. No new operator has followed the guide.
+- `dataset refill` cannot carry files that were delivered unsealed and adopted. A newcomer's operator must deliver those.
+- An acknowledgement is not listed by a handover, so after enough of its signers have left it verifies only with the file of its time.
+- A coordinator that was started by hand must be started again by hand.
+- Every client reads the whole list of each ended epoch at its start. A tree of digests, with a proof in each receipt, would make the file small, but old receipts lack that proof.

@@ -17,6 +17,9 @@ Two landed builds with different messages both called themselves 8, since nothin
 
 An approval cannot be taken back, since a liar can keep it. So the former release refuses to start on a journal that has one.
 
+A new federation begins at its release's newest level, by a line in its file. Rolling up at the first start would have needed no new line, but would leave a federation with one site down at the old level, and put a name into every new register.
+The price: the release before cannot read that file, so it cannot be a client or a site of that federation.
+
 ## How a field gets its level
 
 An option on each field, such as `[(since) = 10]`, was the first idea. Whoever forgets it ships the field at the old level, which is the very bug. So a sealed level is a list of its fields, and whatever the list lacks is new.
