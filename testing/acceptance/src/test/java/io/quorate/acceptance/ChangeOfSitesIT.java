@@ -45,9 +45,9 @@ class ChangeOfSitesIT {
                 .sorted()
                 .findFirst()
                 .orElseThrow();
+        String code = payments.getFileName().toString().substring(0, 8);
         Path bank = lab.file("bank");
-        lab.run("lab add-bank %s %s", payments.getFileName().toString().substring(0, 8), bank)
-                .expect(0);
+        lab.run("lab add-bank %s %s", code, bank).expect(0);
         lab.runAs(bank, "deliver sealed %s --close", payments).expect(0);
         Path founding = copyOfHome("founding");
         Path busy = copyOfHome("busy");
@@ -94,11 +94,7 @@ class ChangeOfSitesIT {
         }
         lab.run("dataset adopt sealed --delivered sealed").expect(0);
         lab.commit("settled", "--input sealed --job settlement");
-        lab.runAs(
-                        bank,
-                        "get settled %s --only bank=%s",
-                        lab.file("statement"),
-                        payments.getFileName().toString().substring(0, 8))
+        lab.runAs(bank, "get settled %s --only %s", lab.file("statement"), "bank=" + code)
                 .expect(0);
         lab.commit("last", COUNT + " --prefer h");
         lab.runAs(founding, "verify %s", lab.get("last")).expect(5);
