@@ -1,8 +1,10 @@
 package io.quorate.protocol.site;
 
 import io.quorate.protocol.wire.EngineEvent;
+import io.quorate.protocol.wire.EpochPlan;
 import io.quorate.protocol.wire.PeerMessage;
 import io.quorate.protocol.wire.StoreEvent;
+import java.util.Optional;
 
 /** What happens to a site, other than a client's call and the passing of time. */
 public sealed interface Event {
@@ -18,4 +20,11 @@ public sealed interface Event {
     record FromEngine(EngineEvent event) implements Event {}
 
     record FromStore(StoreEvent event) implements Event {}
+
+    /**
+     * What the site's operator approves for the next epoch. After a start it is nothing.
+     *
+     * @param obstacle why the files that only the shell counts are not ready for it
+     */
+    record FromOperator(Optional<EpochPlan> plan, Optional<String> obstacle) implements Event {}
 }

@@ -18,6 +18,7 @@ import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Levels;
 import io.quorate.protocol.wire.CloseBinding;
 import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.wire.EpochPlan;
 import io.quorate.protocol.wire.FileSeal;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.SealedFilesState;
@@ -120,6 +121,21 @@ class SealWatchTest {
     }
 
     @Test
+    void aSiteApprovesNoPlanThatLeavesAFileWhichItLacksWithTooFewHolders() throws IOException {
+        BankSeal seal = deliver(file("day.csv", "one"), "b", "c", "d");
+        EpochPlan.Builder plan = EpochPlan.newBuilder().setFaults(1);
+
+        assertThat(counts().whyNotToApprove(plan.build())).isEmpty();
+        assertThat(counts().whyNotToApprove(plan.clone().setLeaving("a").build()))
+                .isEmpty();
+        assertThat(counts().whyNotToApprove(plan.clone().setFaults(2).build())).isPresent();
+        assertThat(counts().whyNotToApprove(plan.setLeaving("d").build()).orElseThrow())
+                .contains(BANK + "/day.csv", "dataset refill a");
+        store(seal, "a");
+        assertThat(counts().whyNotToApprove(plan.build())).isEmpty();
+    }
+
+    @Test
     void oneSitesWordIsNoLossUnlessAnotherIsSilentOrACloseListsTheFile() throws IOException {
         BankSeal seal = deliver(file("day.csv", "one"), "b");
         deliver(file("other.csv", "two"), "a", "b", "c");
@@ -191,8 +207,8 @@ class SealWatchTest {
         assertThat(look()).contains("day.csv");
     }
 
-    private void start() {
-        NightCounts counts = new NightCounts(
+    private NightCounts counts() {
+        return new NightCounts(
                 stores.get("a"),
                 names,
                 () -> federation,
@@ -201,8 +217,11 @@ class SealWatchTest {
                         .skip(1)
                         .map(site -> entryOf(site, ports.get(site)))
                         .toList());
+    }
+
+    private void start() {
         state = SealedFilesState.getDefaultInstance();
-        watch = new SealWatch(counts, level, Timing.DEFAULT, now -> state = now);
+        watch = new SealWatch(counts(), level, Timing.DEFAULT, now -> state = now);
     }
 
     private String look() {

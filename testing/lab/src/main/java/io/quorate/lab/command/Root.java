@@ -54,6 +54,7 @@ public final class Root {
         CommandLine all = new CommandLine(new Root()).addSubcommand("lab", lab);
         List<Method> methods = Stream.of(
                         LifeCommands.class,
+                        ReshapeCommands.class,
                         DataCommands.class,
                         OutageCommands.class,
                         InjectionCommands.class,
