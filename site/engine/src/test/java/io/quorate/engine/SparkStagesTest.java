@@ -57,6 +57,18 @@ class SparkStagesTest {
     }
 
     @Test
+    void listingFilesAndStoringTheirManifestTakeNoSparkJob() throws Exception {
+        TestJob job = new TestJob(rig, "listed", 1, TestJob.ordinaryFiles(2));
+        job.run(job.all());
+        awaitEvent("SparkListenerStageCompleted", "listed: tasks");
+
+        assertThat(Files.readAllLines(rig.files(".inprogress").get(0)))
+                .filteredOn(event -> event.contains("SparkListenerJobStart") && event.contains("dataset in/listed"))
+                .as("only the hashing itself")
+                .hasSize(1);
+    }
+
+    @Test
     void aClosedJobGivesItsCoreBackThoughItsTaskGoesOn() throws Exception {
         TestJob next = new TestJob(rig, "next", 2, TestJob.ordinaryFiles(2));
         TestJob closed = new TestJob(rig, "closed", 2, TestJob.ordinaryFiles(20));
