@@ -17,7 +17,8 @@ final class Courier implements AutoCloseable {
     private static final long FIRST_PAUSE_MILLIS = 100;
     private static final long LONGEST_PAUSE_MILLIS = 2_000;
 
-    record Parcel(BankFile file, BankSeal seal) {}
+    /** It is new if no site has listed its name. */
+    record Parcel(BankFile file, BankSeal seal, boolean isNew) {}
 
     /** Is called on the courier's threads. */
     interface Listener {
@@ -38,7 +39,7 @@ final class Courier implements AutoCloseable {
     private final SignatureVerifier verifier;
     private final Listener listener;
     private final Context.CancellableContext calls = Context.ROOT.withCancellation();
-    private final ExecutorService fileThreads = Sealing.pool(Trip.LANES);
+    private final ExecutorService fileThreads = Sealing.pool(Trip.FILES_AT_ONCE);
     private final ExecutorService partThreads = Sealing.pool(Trip.LANES);
 
     Courier(
@@ -75,6 +76,9 @@ final class Courier implements AutoCloseable {
                 parcel.seal(),
                 (part, number) -> frameOf(parcel, part, number),
                 bytes -> listener.onProgress(site.name(), bytes));
+        if (parcel.isNew()) {
+            trip.expectNothingThere();
+        }
         try {
             for (long pause = FIRST_PAUSE_MILLIS;
                     !attempt(trip, parcel);

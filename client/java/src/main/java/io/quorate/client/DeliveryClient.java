@@ -102,7 +102,10 @@ public final class DeliveryClient implements AutoCloseable {
             SealCensus census = SealCensus.take(sites, federation, request.night, names, deadline);
             Optional<Close> close = Sites.join(bound);
             List<Courier.Parcel> parcels = checks.stream()
-                    .map(check -> new Courier.Parcel(check.file(), sealing.seal(check, census, close)))
+                    .map(check -> new Courier.Parcel(
+                            check.file(),
+                            sealing.seal(check, census, close),
+                            census.named(bank, check.file().name()).isEmpty()))
                     .toList();
             BankQuestions.askAllButFaulty(
                     sites, "the delivery", (site, onPage) -> tryOut(site, parcels, onPage), deadline);

@@ -118,7 +118,7 @@ final class HoleFilling implements AutoCloseable {
 
     private void fill(SiteConnection site, List<SealCount.Holders> holes, Runnable onProgress) {
         AtomicLong allowedBytes = new AtomicLong(mostBytes);
-        ExecutorService fileThreads = Sealing.pool(Trip.LANES);
+        ExecutorService fileThreads = Sealing.pool(Trip.FILES_AT_ONCE);
         ExecutorService partThreads = Sealing.pool(Trip.LANES);
         try {
             List<Future<?>> trips = new ArrayList<>();

@@ -1,7 +1,10 @@
 package io.quorate.client;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.grpc.Deadline;
 import io.grpc.ManagedChannel;
+import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.quorate.transport.wire.Receivers;
 import java.time.Duration;
@@ -16,7 +19,7 @@ import java.util.function.Function;
 
 /**
  * Connections to one site's receivers. Each carries one call at a time, since a connection's window, and not a call's, bounds
- * what is under way. Calls go round the receivers, and pass over one that has failed lately. Thread-safe.
+ * what is under way. Only the calls for small files share one. Calls go round the receivers, and pass over one that has failed lately. Thread-safe.
  */
 final class ReceiverLanes implements AutoCloseable {
     /** A machine that is down costs one failed call in this time. */
@@ -28,6 +31,9 @@ final class ReceiverLanes implements AutoCloseable {
     /** A liar could name ever new ones. */
     private static final int MAX_REMEMBERED = 1_024;
 
+    /** The shared connection then moves on, so that a bank's small files spread over the machines. */
+    private static final int CALLS_OF_A_SHARED_LANE = 512;
+
     /** The default instance stands for the site's own address. */
     private record Lane(Receivers.Receiver receiver, ManagedChannel channel) {}
 
@@ -35,6 +41,9 @@ final class ReceiverLanes implements AutoCloseable {
     private final Function<Receivers.Receiver, ManagedChannel> dial;
     private final Deque<Lane> idle = new ArrayDeque<>();
     private final Map<Receivers.Receiver, Deadline> failed = new HashMap<>();
+    private final Multiset<Lane> sharers = HashMultiset.create();
+    private Optional<Lane> shared = Optional.empty();
+    private int sharedCalls;
     private int turn;
     private boolean isClosed;
 
@@ -59,9 +68,50 @@ final class ReceiverLanes implements AutoCloseable {
         }
     }
 
+    /** For a call that carries too little to fill a window. */
+    <T> T callShared(Receivers offered, Function<ManagedChannel, T> call) {
+        Lane lane = join(offered);
+        try {
+            return call.apply(lane.channel());
+        } catch (StatusRuntimeException failure) {
+            if (failure.getStatus().getCode() != Status.Code.RESOURCE_EXHAUSTED) {
+                passOver(lane.receiver());
+                retire(lane);
+            }
+            throw failure;
+        } finally {
+            leave(lane);
+        }
+    }
+
+    private synchronized Lane join(Receivers offered) {
+        if (shared.isEmpty()) {
+            shared = Optional.of(take(offered, false));
+            sharedCalls = 0;
+        }
+        Lane lane = shared.get();
+        sharers.add(lane);
+        if (++sharedCalls >= CALLS_OF_A_SHARED_LANE && offered.getReceiversCount() > 1) {
+            retire(lane);
+        }
+        return lane;
+    }
+
+    private synchronized void retire(Lane lane) {
+        shared = shared.filter(current -> !current.equals(lane));
+    }
+
+    private synchronized void leave(Lane lane) {
+        sharers.remove(lane);
+        if (!sharers.contains(lane) && (isClosed || !shared.equals(Optional.of(lane)))) {
+            lane.channel().shutdownNow();
+        }
+    }
+
     @Override
     public synchronized void close() {
         isClosed = true;
+        shared.ifPresent(lane -> lane.channel().shutdownNow());
         idle.forEach(lane -> lane.channel().shutdownNow());
         idle.clear();
     }

@@ -34,10 +34,16 @@ import java.util.function.LongConsumer;
 /** The way of one sealed file to one site: it is admitted, its parts are stored side by side and joined, and the site signs. */
 final class Trip {
     /**
-     * Files, and parts, that go to one site at once. A connection carries 4 MiB in a round trip, so over 80 ms four sites' lanes
+     * Parts that go to one site at once. A connection carries 4 MiB in a round trip, so over 80 ms four sites' lanes
      * can fill 10 Gbit/s. Their threads also do the compressing.
      */
     static final int LANES = 8;
+
+    /** Files that go to one site at once. A small one is four round trips, and a site takes 32 of a client's calls of a kind. */
+    static final int FILES_AT_ONCE = 24;
+
+    /** So many of these at once fill a connection's window, once they are compressed. */
+    private static final int SMALL_FILE_BYTES = BankSeal.FRAME_BYTES;
 
     /** A call is tried at so many receivers before the site is asked for them again. */
     private static final int TRIES_OF_A_CALL = 3;
@@ -57,6 +63,8 @@ final class Trip {
 
     private final Set<Integer> stored = ConcurrentHashMap.newKeySet();
 
+    private volatile boolean mayBeThere = true;
+
     /** @param onProgress is told of bytes that have left or were found there, but not of those that are sent again */
     Trip(
             SiteConnection site,
@@ -74,6 +82,11 @@ final class Trip {
         this.reached = new AtomicIntegerArray(seal.parts());
     }
 
+    /** No site has listed the file, so a small one is sent without the question whether it is there. */
+    void expectNothingThere() {
+        mayBeThere = false;
+    }
+
     /** Returns the site's statement, or throws as gRPC does. The next attempt goes on where this one stopped. */
     @CanIgnoreReturnValue
     Signed attempt(SignatureVerifier verifier) {
@@ -88,6 +101,10 @@ final class Trip {
             throw SiteConnection.trouble("has not signed for the file's seal");
         }
         return statement;
+    }
+
+    private boolean isSmall() {
+        return seal.content().getLengthBytes() <= SMALL_FILE_BYTES;
     }
 
     /** Once one has failed, those that have not begun wait for the next attempt. */
@@ -118,7 +135,10 @@ final class Trip {
         atSomeReceiver(
                 receivers,
                 seal.lengthOfPart(index) < seal.content().getPartBytes() / LANES,
-                channel -> ask(channel).hasPart(part).getIsIntact() ? part : send(channel, part));
+                channel ->
+                        (mayBeThere || !isSmall()) && ask(channel).hasPart(part).getIsIntact()
+                                ? part
+                                : send(channel, part));
         reach(index, seal.lengthOfPart(index));
         stored.add(index);
     }
@@ -127,7 +147,7 @@ final class Trip {
     private void atSomeReceiver(Receivers receivers, boolean isBrief, Function<ManagedChannel, Object> call) {
         for (int triesLeft = Math.min(TRIES_OF_A_CALL, receivers.getReceiversCount()); ; ) {
             try {
-                var unused = lanes.call(receivers, isBrief, call);
+                var unused = isSmall() ? lanes.callShared(receivers, call) : lanes.call(receivers, isBrief, call);
                 return;
             } catch (StatusRuntimeException failure) {
                 if (failure.getStatus().getCode() == Status.Code.RESOURCE_EXHAUSTED) {

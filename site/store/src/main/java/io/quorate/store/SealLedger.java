@@ -34,8 +34,11 @@ public final class SealLedger {
         this.volume = volume;
     }
 
+    /** It promises nothing, so it is not synced. The join of the parts makes the mark durable. */
     public void admit(BankSeal seal) throws IOException {
-        SealPaths.write(volume, SealPaths.folderOf(seal) + "/" + SealPaths.ADMITTED, ByteString.EMPTY);
+        if (!new SealedParts(volume).isAdmitted(seal)) {
+            volume.create(SealPaths.folderOf(seal) + "/" + SealPaths.ADMITTED).close();
+        }
     }
 
     /** In no order. */

@@ -257,6 +257,7 @@ class SealedFileTest {
         PowerCuts.Check check = (disk, acknowledged) -> {
             try (Store after = Store.open(disk.resolve("store").toString(), Map.of(), Fixtures.KEY)) {
                 if (acknowledged.contains("held")) {
+                    assertThat(after.sealedParts().isAdmitted(Bank.SMALL)).isTrue();
                     assertThat(after.sealedParts().isWhole(Bank.SMALL)).isTrue();
                     assertThat(after.sealedParts().isIntact(Bank.SMALL, 0)).isTrue();
                     assertThat(after.seals().held("night", Bank.SMALL.path())).isPresent();
