@@ -2,6 +2,23 @@ package io.quorate.engine.plan;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.quorate.exchange.CopyPlan;
+import io.quorate.exchange.Share;
+import io.quorate.engine.model.OutputSnapshot;
+import io.quorate.engine.model.TaskBatch;
+import io.quorate.engine.model.Assignment;
+import io.quorate.engine.model.MachineInfo;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import org.apache.commons.lang3.SerializationUtils;
+import java.io.Serializable;
+import java.util.function.Supplier;
+import java.util.Optional;
+import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.Map;
 import io.quorate.engine.model.DriverStatus;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.wire.Specification;
@@ -15,7 +32,6 @@ import java.util.stream.IntStream;
  * The site runs its three stripes to their end, and then takes a fourth over. The heap and the time include {@link PaperSite}'s.
  */
 final class PaperNight {
-    private static final int MACHINES = 1_000;
     private static final int CORES = 16;
 
     /** By round, as in the simulation of the coordinators. They decide only how many heartbeats and ticks there are. */
@@ -23,23 +39,39 @@ final class PaperNight {
 
     private static final int SET_ASIDE_MAP_MILLIS = 930;
 
-    private final PaperSite site = new PaperSite(
-            MACHINES,
-            CORES,
-            Specification.newBuilder()
-                    .setMaps(900_000)
-                    .setSplitBytes(667_000_000)
-                    .setStripes(6)
-                    .addAllPartitions(List.of(2_667, 167, 1)));
+    private final PaperSite site;
+
+    // What each machine has asked for already.
+    private final Map<MachineInfo, Integer> plans = new HashMap<>();
+    private final SetMultimap<Long, MachineInfo> readers = HashMultimap.create();
+    private int seenRuns;
+
+    private long answeringNanos;
+    private long answeredBytes;
+    private int reducesAway;
     private long longestStepNanos;
 
-    public static void main(String[] arguments) {
-        PaperNight night = new PaperNight();
+    /** A machine has as much input as at the target, or 2.5 times as much at a thousand. */
+    private PaperNight(int machines) {
+        int reduces = machines * CORES / 6 + 1;
+        site = new PaperSite(
+                machines,
+                CORES,
+                Specification.newBuilder()
+                        .setMaps(machines * (machines < 1_000 ? 360 : 900))
+                        .setSplitBytes(667_000_000)
+                        .setStripes(6)
+                        .addAllPartitions(List.of(reduces, reduces / 16 + 1, 1)));
+        site.whenIdle = this::tick;
+    }
 
+    /** The second argument is the number of machines. */
+    public static void main(String[] arguments) {
+        PaperNight night = new PaperNight(arguments.length > 1 ? Integer.parseInt(arguments[1]) : 1_000);
         night.site.planner.quarantine(List.of("m7"));
-        System.out.println(
-                "| The planner, after | Tasks | Runs " + " | Its thread, s | Longest step, s | Live heap, MB |");
-        System.out.println("|---".repeat(6) + "|");
+        System.out.println("| The planner, after | Tasks | Runs | Reduces away from home | Its thread, s | Of that, for lists, s | Lists, MB"
+                + " | Longest step, s | Live heap, MB |");
+        System.out.println("|---".repeat(9) + "|");
         night.run("its own stripes", 0, 1, 2);
         night.run("a takeover", 3);
     }
@@ -69,8 +101,55 @@ final class PaperNight {
     }
 
     private void tick() {
-        site.machines.forEach(machine -> site.planner.heartbeat(new Heartbeat(machine, true, false, List.of())));
-        timeStep(site::tick);
+        for (MachineInfo machine : site.machines) {
+            int plan = site.planner.heartbeat(new Heartbeat(machine, true, false, List.of())).copyPlan();
+            if (plan > plans.getOrDefault(machine, 0)) {
+                plans.put(machine, plan);
+                answer(() -> site.planner.feeds().planOf(machine.executor()));
+                // Half of the input fits into its memory.
+                site.planner.feeds().copied(machine.executor(), Maps.toMap(
+                        Lists.transform(site.planner.feeds().planOf(machine.executor()).feeds(), CopyPlan.Feed::id),
+                        feed -> site.job.job().specification().getMaps() / 2));
+            }
+        }
+        timeStep(() -> {
+            site.planner.tick();
+            site.step();
+        });
+        // An executor asks for all of its idle cores at once.
+        for (MachineInfo machine : site.machines) {
+            for (int before = -1; before != site.runs.size() && site.hasFreeCore(machine); ) {
+                before = site.runs.size();
+                site.offer(machine);
+            }
+        }
+        for (; seenRuns < site.runs.size(); seenRuns++) {
+            started(site.runs.get(seenRuns));
+        }
+    }
+
+    private void started(Assignment run) {
+        TaskBatch batch = run.taskBatch();
+        Optional<OutputSnapshot> snapshot = site.planner.snapshot(run.snapshot()).filter(any -> batch.round() > 0);
+        if (snapshot.isPresent() && !readers.containsKey(run.snapshot())) {
+            snapshot.get().shares().values().forEach(share -> answer(() -> share));
+        }
+        if (snapshot.isPresent() && readers.put(run.snapshot(), run.machine())) {
+            answer(() -> new LinkedHashMap<>(Maps.transformValues(snapshot.get().shares(), Share::fingerprint)));
+        }
+        int partition = batch.job().layout().indexOf(batch.tasks().get(0));
+        if (batch.round() == 1
+                && site.planner.feeds().planOf(run.machine().executor()).feeds().stream()
+                        .noneMatch(feed -> feed.partitions().get(partition))) {
+            reducesAway++;
+        }
+    }
+
+    /** Spark serialises an answer on the one thread that takes the executors' messages. */
+    private void answer(Supplier<Serializable> message) {
+        long startNanos = threadNanos();
+        answeredBytes += SerializationUtils.serialize(message.get()).length;
+        answeringNanos += threadNanos() - startNanos;
     }
 
     private void timeStep(Runnable step) {
@@ -83,11 +162,14 @@ final class PaperNight {
         System.gc();
         System.out.printf(
                 Locale.ROOT,
-                "| %s | %,d | %,d | %.1f | %.2f | %,d |%n",
+                "| %s | %,d | %,d | %,d | %.1f | %.1f | %,d | %.2f | %,d |%n",
                 title,
                 site.reported.size(),
                 site.runs.size(),
+                reducesAway,
                 threadNanos() / 1e9,
+                answeringNanos / 1e9,
+                answeredBytes / 1_000_000,
                 longestStepNanos / 1e9,
                 ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() / 1_000_000);
     }

@@ -78,6 +78,9 @@ final class PaperSite {
     long nowMillis;
 
     private final SetMultimap<MachineInfo, Long> runsByMachine = HashMultimap.create();
+    /** How the idle machines ask for work when no task runs. */
+    Runnable whenIdle = this::offerAll;
+
     private final Stripes stripes;
 
     private final Multiset<MachineInfo> freeCores = LinkedHashMultiset.create();
@@ -128,6 +131,10 @@ final class PaperSite {
     void lose(MachineInfo machine) {
         freeCores.setCount(machine, 0);
         planner.executorRemoved(machine.executor());
+    }
+
+    boolean hasFreeCore(MachineInfo machine) {
+        return freeCores.contains(machine);
     }
 
     /** None of the machine's cores asks for a batch, as if other jobs had them. */
@@ -186,7 +193,7 @@ final class PaperSite {
         }
         step();
         if (running.isEmpty() || machines.size() <= FEW_MACHINES) {
-            offerAll();
+            whenIdle.run();
         }
     }
 
@@ -201,7 +208,7 @@ final class PaperSite {
         offer(run.assignment.machine());
     }
 
-    private void step() {
+    void step() {
         PlannerEffects effects = planner.step();
         effects.events().stream()
                 .filter(EngineEvent::hasAttempt)
@@ -218,7 +225,7 @@ final class PaperSite {
         }
     }
 
-    private void offer(MachineInfo machine) {
+    void offer(MachineInfo machine) {
         for (Assignment assignment : planner.fill(
                         new SlotReport(machine.executor(), 1, runsByMachine.get(machine), List.of()))
                 .assignments()) {
