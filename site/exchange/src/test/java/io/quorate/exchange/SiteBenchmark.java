@@ -13,7 +13,8 @@ import java.util.List;
 
 /**
  * Prints what a small cell costs at a site of many machines, which all run in this JVM: to write, to pull when the maps are over, to copy
- * early, and to read from that copy. Arguments: an empty folder, the machines, and the outputs of each.
+ * early, and to read from that copy. Arguments: an empty folder, the machines, the outputs of each, and how many of them read. A JVM
+ * cannot have a socket for each pair of hundreds.
  */
 final class SiteBenchmark {
     private static final int PARTITIONS_FOR_A_MACHINE = 21;
@@ -23,21 +24,27 @@ final class SiteBenchmark {
     private final List<Exchange> machines = new ArrayList<>();
     private final List<Holding> holdings = new ArrayList<>();
     private final int outputs;
+    private final int readers;
     private final int partitions;
 
-    private SiteBenchmark(Site site, int count, int outputs) throws IOException {
+    private SiteBenchmark(Site site, int count, int outputs, int readers) throws IOException {
         this.outputs = outputs;
-        partitions = count * PARTITIONS_FOR_A_MACHINE;
-        site.budgetBytes = 4L * outputs * partitions * CELL_BYTES;
+        this.readers = readers;
+        partitions = readers * PARTITIONS_FOR_A_MACHINE;
+        long ownBytes = (long) outputs * (partitions * CELL_BYTES + Arena.PAGE_BYTES);
         for (int machine = 0; machine < count; machine++) {
+            site.budgetBytes = 2 * (ownBytes + (machine < readers ? ownBytes * count / readers : 0));
             machines.add(site.start("machine-" + machine));
         }
     }
 
     public static void main(String[] arguments) throws Exception {
         try (Site site = new Site(Path.of(arguments[0]))) {
-            SiteBenchmark benchmark =
-                    new SiteBenchmark(site, Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]));
+            SiteBenchmark benchmark = new SiteBenchmark(
+                    site,
+                    Integer.parseInt(arguments[1]),
+                    Integer.parseInt(arguments[2]),
+                    Integer.parseInt(arguments[3]));
             for (long feed = 1; feed <= 3; feed++) {
                 benchmark.run(site, feed);
             }
@@ -80,7 +87,7 @@ final class SiteBenchmark {
     }
 
     private void copy(long feed) throws Exception {
-        for (int machine = 0; machine < machines.size(); machine++) {
+        for (int machine = 0; machine < readers; machine++) {
             BitSet home = new BitSet();
             for (int partition = 0; partition < partitions; partition++) {
                 home.set(partition, homeOf(partition) == machine);
@@ -90,7 +97,9 @@ final class SiteBenchmark {
                             Lists.transform(machines, Exchange::holder),
                             List.of(new CopyPlan.Feed(feed, home, false))));
         }
-        Site.await(() -> machines.stream().allMatch(each -> each.copied().get(feed) == machines.size() * outputs));
+        Site.await(() -> machines.stream()
+                .limit(readers)
+                .allMatch(each -> each.copied().get(feed) == machines.size() * outputs));
     }
 
     private void pull() throws IOException {

@@ -18,6 +18,7 @@ final class Stealing {
     /** Two seconds. A home that starts nothing for so long is stuck, or has tasks so long that a pull adds little. */
     private static final int PATIENCE_TICKS = 4;
 
+    private final ExecutorRegistry executors;
     private final Placement placement;
     private final Locality clock;
     private final Map<MachineInfo, Long> lastStarts = new HashMap<>();
@@ -25,7 +26,8 @@ final class Stealing {
     /** Those with a home that each machine has started. They show how fast it is. */
     private final Multiset<MachineInfo> reduces = HashMultiset.create();
 
-    Stealing(Placement placement, Locality clock) {
+    Stealing(ExecutorRegistry executors, Placement placement, Locality clock) {
+        this.executors = executors;
         this.placement = placement;
         this.clock = clock;
     }
@@ -59,7 +61,8 @@ final class Stealing {
     private boolean mayLose(QueuedBatch batch, MachineInfo thief, MachineInfo home, int backlog) {
         double atHome = ((double) backlog / home.cores() + 0.5) / wavesOf(home);
         double atThief = COST_OF_A_PULL * batch.home.orElseThrow().share() / wavesOf(thief);
-        return atHome > atThief
+        // A home with free cores has only not asked yet.
+        return (atHome > atThief && backlog > executors.freeCores(home))
                 || clock.ticks() - Math.max(batch.queuedAtTick, lastStarts.getOrDefault(home, 0L)) >= PATIENCE_TICKS
                 || !placement.accepts(batch.request, home);
     }

@@ -66,7 +66,7 @@ final class TaskQueue {
         this.placement = placement;
         this.locality = new Locality(executors, placement);
         this.feeds = feeds;
-        this.stealing = new Stealing(placement, locality);
+        this.stealing = new Stealing(executors, placement, locality);
         this.reporter = reporter;
         this.reuse = reuse;
         this.setAside = setAside;

@@ -101,15 +101,17 @@ class HomesTest {
     }
 
     @Test
-    void idleCoresTakeAllOfASlowHomesReducesOnceTheyHaveNoneOfTheirOwn() {
+    void idleCoresTakeASlowHomesReducesOnceTheyHaveNoneOfTheirOwn() {
         scanAndCopy();
         site.occupy(site.machines.get(0));
         askForReduces();
         site.finishAll();
 
-        assertThat(reducesAtHome()).hasSize(2 * PARTITIONS);
+        assertThat(reducesAtHome())
+                .as("but for one, which its free core may yet ask for")
+                .hasSize(23);
         assertThat(reducesAtHome().subList(0, 18)).containsOnly(true);
-        assertThat(reducesAtHome().subList(18, 24)).containsOnly(false);
+        assertThat(reducesAtHome().subList(18, 23)).containsOnly(false);
     }
 
     @Test

@@ -2,36 +2,38 @@ package io.quorate.engine.plan;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.quorate.exchange.CopyPlan;
-import io.quorate.exchange.Share;
-import io.quorate.engine.model.OutputSnapshot;
-import io.quorate.engine.model.TaskBatch;
-import io.quorate.engine.model.Assignment;
-import io.quorate.engine.model.MachineInfo;
 import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
-import org.apache.commons.lang3.SerializationUtils;
-import java.io.Serializable;
-import java.util.function.Supplier;
-import java.util.Optional;
-import java.util.LinkedHashMap;
-import java.util.HashMap;
-import java.util.Map;
+import com.google.common.collect.SetMultimap;
+import io.quorate.engine.model.Assignment;
 import io.quorate.engine.model.DriverStatus;
+import io.quorate.engine.model.MachineInfo;
+import io.quorate.engine.model.OutputSnapshot;
+import io.quorate.engine.model.TaskBatch;
+import io.quorate.exchange.CopyPlan;
+import io.quorate.exchange.Share;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.wire.Specification;
+import java.io.Serializable;
 import java.lang.management.ManagementFactory;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.apache.commons.lang3.SerializationUtils;
 
 /**
  * What ten times the target's night costs the real planner of one site, which has 1,000 machines and one of them in quarantine.
  * The site runs its three stripes to their end, and then takes a fourth over. The heap and the time include {@link PaperSite}'s.
  */
 final class PaperNight {
+    private static final int SAMPLED_MESSAGES = 20;
     private static final int CORES = 16;
 
     /** By round, as in the simulation of the coordinators. They decide only how many heartbeats and ticks there are. */
@@ -49,6 +51,12 @@ final class PaperNight {
     private long answeringNanos;
     private long answeredBytes;
     private int reducesAway;
+    private final Random random = new Random(1);
+    private long readingNanos;
+
+    /** Of this thread, which the planner has not used. */
+    private long serialisingNanos;
+
     private long longestStepNanos;
 
     /** A machine has as much input as at the target, or 2.5 times as much at a thousand. */
@@ -63,15 +71,17 @@ final class PaperNight {
                         .setStripes(6)
                         .addAllPartitions(List.of(reduces, reduces / 16 + 1, 1)));
         site.whenIdle = this::tick;
+        site.wire = this::carry;
     }
 
     /** The second argument is the number of machines. */
     public static void main(String[] arguments) {
         PaperNight night = new PaperNight(arguments.length > 1 ? Integer.parseInt(arguments[1]) : 1_000);
         night.site.planner.quarantine(List.of("m7"));
-        System.out.println("| The planner, after | Tasks | Runs | Reduces away from home | Its thread, s | Of that, for lists, s | Lists, MB"
-                + " | Longest step, s | Live heap, MB |");
-        System.out.println("|---".repeat(9) + "|");
+        System.out.println(
+                "| The planner, after | Simulated s | Tasks | Runs | Reduces away from home | Its thread, s | Writing answers, s | Reading messages, s | Lists, MB"
+                        + " | Longest step, s | Live heap, MB |");
+        System.out.println("|---".repeat(11) + "|");
         night.run("its own stripes", 0, 1, 2);
         night.run("a takeover", 3);
     }
@@ -85,7 +95,11 @@ final class PaperNight {
                 .boxed()
                 .toList();
         timeStep(() -> site.ask(all));
-        for (; !site.running.isEmpty(); site.finishNext()) {
+        for (boolean hasMaps = true; !site.running.isEmpty(); site.finishNext()) {
+            if (hasMaps && site.running.element().batch().round() > 0) {
+                hasMaps = false;
+                print("the maps of " + title);
+            }
             PaperSite.Run next = site.running.element();
             int taskMillis = next.readsSetAside()
                     ? SET_ASIDE_MAP_MILLIS
@@ -102,14 +116,26 @@ final class PaperNight {
 
     private void tick() {
         for (MachineInfo machine : site.machines) {
-            int plan = site.planner.heartbeat(new Heartbeat(machine, true, false, List.of())).copyPlan();
+            Heartbeat beat = new Heartbeat(machine, true, false, List.of());
+            Heartbeat.Reply reply = site.planner.heartbeat(beat);
+            site.wire.accept(beat, reply);
+            int plan = reply.copyPlan();
             if (plan > plans.getOrDefault(machine, 0)) {
                 plans.put(machine, plan);
                 answer(() -> site.planner.feeds().planOf(machine.executor()));
                 // Half of the input fits into its memory.
-                site.planner.feeds().copied(machine.executor(), Maps.toMap(
-                        Lists.transform(site.planner.feeds().planOf(machine.executor()).feeds(), CopyPlan.Feed::id),
-                        feed -> site.job.job().specification().getMaps() / 2));
+                site.planner
+                        .feeds()
+                        .copied(
+                                machine.executor(),
+                                Maps.toMap(
+                                        Lists.transform(
+                                                site.planner
+                                                        .feeds()
+                                                        .planOf(machine.executor())
+                                                        .feeds(),
+                                                CopyPlan.Feed::id),
+                                        feed -> site.job.job().specification().getMaps() / 2));
             }
         }
         timeStep(() -> {
@@ -130,7 +156,8 @@ final class PaperNight {
 
     private void started(Assignment run) {
         TaskBatch batch = run.taskBatch();
-        Optional<OutputSnapshot> snapshot = site.planner.snapshot(run.snapshot()).filter(any -> batch.round() > 0);
+        Optional<OutputSnapshot> snapshot =
+                site.planner.snapshot(run.snapshot()).filter(any -> batch.round() > 0);
         if (snapshot.isPresent() && !readers.containsKey(run.snapshot())) {
             snapshot.get().shares().values().forEach(share -> answer(() -> share));
         }
@@ -145,11 +172,29 @@ final class PaperNight {
         }
     }
 
+    /** One message in so many is really serialised, and stands for the others. */
+    private void carry(Serializable question, Serializable answer) {
+        if (random.nextInt(SAMPLED_MESSAGES) == 0) {
+            long startNanos = threadNanos();
+            byte[] bytes = SerializationUtils.serialize(question);
+            long sentNanos = threadNanos();
+            SerializationUtils.deserialize(bytes);
+            long readNanos = threadNanos();
+            SerializationUtils.serialize(answer);
+            long endNanos = threadNanos();
+            readingNanos += SAMPLED_MESSAGES * (readNanos - sentNanos);
+            answeringNanos += SAMPLED_MESSAGES * (endNanos - readNanos);
+            serialisingNanos += endNanos - startNanos;
+        }
+    }
+
     /** Spark serialises an answer on the one thread that takes the executors' messages. */
     private void answer(Supplier<Serializable> message) {
         long startNanos = threadNanos();
         answeredBytes += SerializationUtils.serialize(message.get()).length;
-        answeringNanos += threadNanos() - startNanos;
+        long nanos = threadNanos() - startNanos;
+        answeringNanos += nanos;
+        serialisingNanos += nanos;
     }
 
     private void timeStep(Runnable step) {
@@ -162,13 +207,15 @@ final class PaperNight {
         System.gc();
         System.out.printf(
                 Locale.ROOT,
-                "| %s | %,d | %,d | %,d | %.1f | %.1f | %,d | %.2f | %,d |%n",
+                "| %s | %,d | %,d | %,d | %,d | %.1f | %.1f | %.1f | %,d | %.2f | %,d |%n",
                 title,
+                site.nowMillis / 1_000,
                 site.reported.size(),
                 site.runs.size(),
                 reducesAway,
-                threadNanos() / 1e9,
+                (threadNanos() - serialisingNanos) / 1e9,
                 answeringNanos / 1e9,
+                readingNanos / 1e9,
                 answeredBytes / 1_000_000,
                 longestStepNanos / 1e9,
                 ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() / 1_000_000);

@@ -20,12 +20,15 @@ import io.quorate.protocol.wire.OpenJob;
 import io.quorate.protocol.wire.RunTasks;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.TaskResult;
+import java.io.Serializable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -80,6 +83,9 @@ final class PaperSite {
     private final SetMultimap<MachineInfo, Long> runsByMachine = HashMultimap.create();
     /** How the idle machines ask for work when no task runs. */
     Runnable whenIdle = this::offerAll;
+
+    /** Sees each question of an executor, and its answer. */
+    BiConsumer<Serializable, Serializable> wire = (question, answer) -> {};
 
     private final Stripes stripes;
 
@@ -186,6 +192,7 @@ final class PaperSite {
     void endNext(TaskReport report) {
         Run run = running.remove();
         run.ended++;
+        wire.accept(report, JobStages.Next.RUN_NEXT_TASK);
         if (job.taskEnded(run.assignment.id(), report) == JobStages.Next.RUN_NEXT_TASK) {
             begin(run);
         } else {
@@ -226,9 +233,10 @@ final class PaperSite {
     }
 
     void offer(MachineInfo machine) {
-        for (Assignment assignment : planner.fill(
-                        new SlotReport(machine.executor(), 1, runsByMachine.get(machine), List.of()))
-                .assignments()) {
+        SlotReport report = new SlotReport(machine.executor(), 1, runsByMachine.get(machine), List.of());
+        SlotReport.Reply reply = planner.fill(report);
+        wire.accept(new SlotReport(machine.executor(), 1, Set.copyOf(report.runs()), List.of()), reply);
+        for (Assignment assignment : reply.assignments()) {
             freeCores.remove(machine);
             runsByMachine.put(machine, assignment.id());
             runs.add(assignment);
