@@ -85,8 +85,6 @@ final class FakeEngine {
     int splitsPerSlot = 1;
     /** If set, slots that tasks have freed are filled this much later and all together, which is as quick to simulate. */
     int offerMillis;
-    /** Whether a machine runs one reduce more than it has slots, if that saves a second wave, as the real engine does. */
-    boolean pairsReduces;
     /** Whether the job with the fewest running tasks goes first, as in Spark's fair pools, and not the oldest. */
     boolean sharesFairly;
     /** The scratch disks hold so many tasks' intermediate outputs, of all open jobs together. Empty if there is no end. */
@@ -349,13 +347,12 @@ final class FakeEngine {
     }
 
     private boolean startOne(OpenedJob open) {
-        int spare = spareSlots(open);
-        if (freeMachine(List.of(), spare) == null) {
+        if (freeMachine(List.of()) == null) {
             return false;
         }
         for (BitSet tasks : open.startableInTurn()) {
             for (int task = tasks.nextSetBit(0); task >= 0; task = tasks.nextSetBit(task + 1)) {
-                Machine machine = freeMachine(open.avoided(task), spare);
+                Machine machine = freeMachine(open.avoided(task));
                 if (machine != null) {
                     startOrMend(open, task, machine);
                     return true;
@@ -367,13 +364,12 @@ final class FakeEngine {
 
     /** Returns whether it has stopped at a rotten output, which changes what may start. */
     private boolean fillSlots(OpenedJob open) {
-        int spare = spareSlots(open);
         List<BitSet> startable = open.startableInTurn();
         demandAtOffer =
                 advancing + startable.stream().mapToInt(BitSet::cardinality).sum();
         for (BitSet tasks : startable) {
             for (int task = tasks.nextSetBit(0); task >= 0; task = tasks.nextSetBit(task + 1)) {
-                Machine machine = freeMachine(open.avoided(task), spare);
+                Machine machine = freeMachine(open.avoided(task));
                 if (machine == null && open.avoided(task).isEmpty()) {
                     return false;
                 }
@@ -416,18 +412,7 @@ final class FakeEngine {
                 .build());
     }
 
-    private int spareSlots(OpenedJob open) {
-        if (!pairsReduces || open.hasWaitingMaps()) {
-            return 0;
-        }
-        int withSpares = machines.stream()
-                .filter(machine -> machine.alive && !quarantined.contains(machine.name))
-                .mapToInt(machine -> machine.slots + 1)
-                .sum();
-        return open.pending(1) <= withSpares ? 1 : 0;
-    }
-
-    private Machine freeMachine(List<String> avoided, int spare) {
+    private Machine freeMachine(List<String> avoided) {
         Machine best = null;
         int bestRank = Integer.MAX_VALUE;
         // The search starts anywhere: nothing may depend on which machine Spark happens to choose.
@@ -436,13 +421,13 @@ final class FakeEngine {
             Machine machine = machines.get((offset + index) % machines.size());
             int rank = (quarantined.contains(machine.name) ? 4 : 0)
                     + (!avoided.isEmpty() && avoided.contains(machine.name) ? 2 : 0)
-                    + (machine.hasFreeSlot(spare) ? 0 : 1);
+                    + (machine.hasFreeSlot() ? 0 : 1);
             if (machine.alive && rank < bestRank) {
                 best = machine;
                 bestRank = rank;
             }
         }
-        return best != null && best.hasFreeSlot(spare) ? best : null;
+        return best != null && best.hasFreeSlot() ? best : null;
     }
 
     private void start(OpenedJob open, int task, Machine machine) {
@@ -476,7 +461,7 @@ final class FakeEngine {
         DoubleUnaryOperator cost = scanner.isPresent() ? setAsideMapCost : mapCost;
         double share =
                 stripes == 1 || open.job.roundOf(task) > 0 ? 1 : cost.applyAsDouble((double) tasks.size() / stripes);
-        long millis = ((long) (taskMillis.applyAsLong(open, task) * share))
+        long millis = ((long) (taskMillis.applyAsLong(open, task) * share * machine.slowness))
                 * pacePercent
                 * (100 + world.dice().between(0, jitterPercent))
                 / 10_000;

@@ -27,6 +27,9 @@ final class Machine {
 
     final String name;
     int slots = 2;
+    /** How many times as long its tasks take. */
+    double slowness = 1;
+
     boolean alive = true;
     int running;
     /** Counts its deaths, since a task that was running before one is gone. */
@@ -60,8 +63,8 @@ final class Machine {
         return strikesLeft == 0;
     }
 
-    boolean hasFreeSlot(int spare) {
-        return running < slots + spare;
+    boolean hasFreeSlot() {
+        return running < slots;
     }
 
     /** The defect that strikes an attempt that starts now, or null. */

@@ -224,11 +224,6 @@ final class OpenedJob {
         return held.stream().filter(task -> !job.isLast(task)).count();
     }
 
-    boolean hasWaitingMaps() {
-        return IntStream.range(0, stripes.count())
-                .anyMatch(stripe -> round(stripe, 0).anyIn(waiting));
-    }
-
     /** How many of the round's tasks are waiting or running, in all stripes. */
     int pending(int round) {
         return IntStream.range(0, stripes.count())

@@ -110,6 +110,15 @@ final class WholeNight {
         nights.add(new Night("a goes dark after its maps", goesDarkAfter(maps)));
         nights.add(new Night("a goes dark after half of its reduces", goesDarkAfter(maps + reduces / 2)));
         nights.add(new Night("a goes dark at its last task's end", goesDarkAfter(tasks)));
+        BiConsumer<Scenario, FakeJob> prepared =
+                (scenario, job) -> scenario.world.nodes().forEach(node -> node.engine().mapCost = stripes -> 0);
+        BiConsumer<Scenario, FakeJob> worn = (scenario, job) -> wearMachines(scenario);
+        String lastTask = "a goes dark at its last task's end";
+        nights.add(new Night("Prepared: " + lastTask, prepared.andThen(goesDarkAfter(tasks))));
+        nights.add(new Night("With slow machines: " + lastTask, worn.andThen(goesDarkAfter(tasks))));
+        nights.add(new Night(
+                "Prepared, with slow machines: " + lastTask,
+                worn.andThen(prepared).andThen(goesDarkAfter(tasks))));
         if (sharing == Sharing.ONE_STRIPE) {
             nights.add(new Night("With 3 replicas, a goes dark in its reduces", 3, 0, goesDarkAfter(maps + 1)));
         }
@@ -135,7 +144,8 @@ final class WholeNight {
                 .toList());
         // The other ways of sharing are there for comparison.
         nights.removeIf(night -> sharing != Sharing.FOUR_SITES
-                && !night.name().matches("No fault|.*lacks.*|.*dark (at|in).*|a never finishes one reduce"));
+                && !night.name()
+                        .matches("No fault|.*lacks.*|(With 3.*|a goes )dark (at|in).*|a never finishes one reduce"));
         return nights;
     }
 
@@ -159,6 +169,15 @@ final class WholeNight {
             scenario.awaitAttempts("a", tasks);
             scenario.world.network().cut(scenario.site("a"));
         };
+    }
+
+    /** At every site two in a hundred run at a third of their speed, and one is dead. The modelled engine neither avoids nor repeats a slow one's tasks. */
+    private static void wearMachines(Scenario scenario) {
+        scenario.world.nodes().forEach(node -> {
+            List<Machine> machines = node.engine().machines();
+            machines.subList(1, 1 + machines.size() / 50).forEach(machine -> machine.slowness = 3);
+            node.engine().kill(machines.get(0));
+        });
     }
 
     private static void killAMachine(Scenario scenario) {
