@@ -224,14 +224,6 @@ final class OpenedJob {
         return held.stream().filter(task -> !job.isLast(task)).count();
     }
 
-    /** How many of the round's tasks are waiting or running, in all stripes. */
-    int pending(int round) {
-        return IntStream.range(0, stripes.count())
-                .mapToObj(stripe -> round(stripe, round))
-                .mapToInt(tasks -> tasks.countIn(waiting) + tasks.countIn(running))
-                .sum();
-    }
-
     private ByteString lineageOf(Round round) {
         List<ByteString> digests = new ArrayList<>();
         for (int upstream = round.first(); upstream < round.end(); upstream++) {
