@@ -10,6 +10,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.quorate.protocol.core.Effects;
 import io.quorate.protocol.core.JournalKeys;
 import io.quorate.protocol.core.Outbox;
+import io.quorate.protocol.evidence.EpochEnd;
 import io.quorate.protocol.model.Corrections;
 import io.quorate.protocol.site.Event;
 import io.quorate.protocol.site.SiteCore;
@@ -28,6 +29,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -319,6 +321,16 @@ class CoreLoopTest {
         @Override
         public SiteView view() {
             return SiteView.getDefaultInstance();
+        }
+
+        @Override
+        public Optional<EpochEnd> epochEnd() {
+            return Optional.empty();
+        }
+
+        @Override
+        public Set<String> takePeersAhead() {
+            return Set.of();
         }
 
         @Override
