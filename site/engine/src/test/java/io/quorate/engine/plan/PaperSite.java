@@ -20,12 +20,15 @@ import io.quorate.protocol.wire.OpenJob;
 import io.quorate.protocol.wire.RunTasks;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.TaskResult;
+import java.io.Serializable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -78,6 +81,12 @@ final class PaperSite {
     long nowMillis;
 
     private final SetMultimap<MachineInfo, Long> runsByMachine = HashMultimap.create();
+    /** How the idle machines ask for work when no task runs. */
+    Runnable whenIdle = this::offerAll;
+
+    /** Sees each question of an executor, and its answer. */
+    BiConsumer<Serializable, Serializable> wire = (question, answer) -> {};
+
     private final Stripes stripes;
 
     private final Multiset<MachineInfo> freeCores = LinkedHashMultiset.create();
@@ -130,6 +139,10 @@ final class PaperSite {
         planner.executorRemoved(machine.executor());
     }
 
+    boolean hasFreeCore(MachineInfo machine) {
+        return freeCores.contains(machine);
+    }
+
     /** None of the machine's cores asks for a batch, as if other jobs had them. */
     void occupy(MachineInfo machine) {
         freeCores.setCount(machine, 0);
@@ -179,6 +192,7 @@ final class PaperSite {
     void endNext(TaskReport report) {
         Run run = running.remove();
         run.ended++;
+        wire.accept(report, JobStages.Next.RUN_NEXT_TASK);
         if (job.taskEnded(run.assignment.id(), report) == JobStages.Next.RUN_NEXT_TASK) {
             begin(run);
         } else {
@@ -186,7 +200,7 @@ final class PaperSite {
         }
         step();
         if (running.isEmpty() || machines.size() <= FEW_MACHINES) {
-            offerAll();
+            whenIdle.run();
         }
     }
 
@@ -201,7 +215,7 @@ final class PaperSite {
         offer(run.assignment.machine());
     }
 
-    private void step() {
+    void step() {
         PlannerEffects effects = planner.step();
         effects.events().stream()
                 .filter(EngineEvent::hasAttempt)
@@ -218,10 +232,11 @@ final class PaperSite {
         }
     }
 
-    private void offer(MachineInfo machine) {
-        for (Assignment assignment : planner.fill(
-                        new SlotReport(machine.executor(), 1, runsByMachine.get(machine), List.of()))
-                .assignments()) {
+    void offer(MachineInfo machine) {
+        SlotReport report = new SlotReport(machine.executor(), 1, runsByMachine.get(machine), List.of());
+        SlotReport.Reply reply = planner.fill(report);
+        wire.accept(new SlotReport(machine.executor(), 1, Set.copyOf(report.runs()), List.of()), reply);
+        for (Assignment assignment : reply.assignments()) {
             freeCores.remove(machine);
             runsByMachine.put(machine, assignment.id());
             runs.add(assignment);
