@@ -93,8 +93,8 @@ class PackedPairsTest {
 
     /** One after another, so that a dictionary that kept the values of earlier segments would show. */
     @Test
-    void segmentsOfFifteenPaymentsTakeUnder30BytesForEach() throws Exception {
-        assertThat(bytesOf(map(payments(15 * 200, 8, 200)))).isLessThan(30 * 15 * 200);
+    void segmentsOfFifteenPaymentsTakeUnder27BytesForEach() throws Exception {
+        assertThat(bytesOf(map(payments(15 * 200, 8, 200)))).isLessThan(27 * 15 * 200);
     }
 
     /** With 200 banks the values that a packer remembers overflow every few segments. */
