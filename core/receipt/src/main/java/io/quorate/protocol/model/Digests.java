@@ -1,5 +1,6 @@
 package io.quorate.protocol.model;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.wire.Counter;
 import io.quorate.protocol.wire.JobOutline;
@@ -7,6 +8,7 @@ import io.quorate.protocol.wire.JobResult;
 import io.quorate.protocol.wire.Part;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.TaskResult;
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 
@@ -15,6 +17,13 @@ public final class Digests {
     public static final int BYTES = 32;
 
     private Digests() {}
+
+    /** Each once, in the order of their bytes. */
+    public static ImmutableSet<ByteString> sorted(Collection<ByteString> digests) {
+        return digests.stream()
+                .sorted(ByteString.unsignedLexicographicalComparator())
+                .collect(ImmutableSet.toImmutableSet());
+    }
 
     public static ByteString sha256(ByteString bytes) {
         return ByteString.copyFrom(Hasher.newSha256().digest(bytes.toByteArray()));
