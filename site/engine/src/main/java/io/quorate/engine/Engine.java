@@ -1,5 +1,6 @@
 package io.quorate.engine;
 
+import com.google.protobuf.ByteString;
 import io.quorate.engine.ControlServer.Connection;
 import io.quorate.engine.model.Assignment;
 import io.quorate.engine.model.DriverStatus;
@@ -21,6 +22,7 @@ import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.EngineEvent;
 import io.quorate.protocol.wire.OpenJob;
 import io.quorate.protocol.wire.RunTasks;
+import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.SurveyFiles;
 import io.quorate.protocol.wire.Surveyed;
 import java.io.IOException;
@@ -56,6 +58,7 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
     private final ExpectedPriority expected;
     private final SplitLocator locator;
     private final Preparer preparer;
+    private final SmallBlobs blobs;
     private final boolean warmsUp;
     private final DriversStore driversStore = new OwnStore();
     private final Map<Long, Assignment> markedRuns = new HashMap<>();
@@ -84,6 +87,7 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
         this.markers = new CrashMarkers(work.markers());
         this.expected = new ExpectedPriority(work.highMarker());
         this.locator = new SplitLocator(settings.machineSettings());
+        this.blobs = new SmallBlobs(() -> locator.store().blobs());
         this.preparer = new Preparer(this, locator);
         this.warmsUp = settings.warmUpJobs() > 0
                 && new DynamicAllocation(settings).demand().isEmpty();
@@ -300,7 +304,20 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
         }
     }
 
+    @Override
+    public CompletableFuture<Optional<ByteString>> blob(ByteString digest) {
+        return blobs.find(digest);
+    }
+
+    /** The job's tasks are about to start. */
+    void fetchBlobs(Specification job) {
+        if (storeHasHosts()) {
+            blobs.fetch(job);
+        }
+    }
+
     private void open(OpenJob request) {
+        fetchBlobs(request.getSpecification());
         expectMoreOf(Priority.of(request.getPriority()));
         planner.open(request, markers.suspectsIn(request));
     }

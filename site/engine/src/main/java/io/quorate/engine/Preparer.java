@@ -323,6 +323,7 @@ final class Preparer {
                 .setSplitsPerMap(splitsPerMap)
                 .clearMapBytes()
                 .clearMoreInputs();
+        engine.fetchBlobs(job.build());
         Inputs inputs = locator.store().inputs();
         int[] askedMaps = {0};
         PreparationJob preparation = decide(planner -> {

@@ -74,7 +74,15 @@ public final class Blobs {
 
     /** Throws {@link TooManyFilesException} rather than return more bytes of heap than this. */
     public Manifest readManifest(ByteString digest, long maxBytes) throws IOException {
-        Manifest manifest = parseManifest(digest, new FileListLimit("the manifest", maxBytes));
+        return checked(parseManifest(digest, new FileListLimit("the manifest", maxBytes)));
+    }
+
+    /** The same for a short blob that the caller has verified. */
+    public static Manifest manifestIn(ByteString bytes) throws IOException {
+        return checked(Manifests.parse(bytes, file -> {}));
+    }
+
+    private static Manifest checked(Manifest manifest) {
         Set<String> paths = new HashSet<>();
         long totalBytes = 0;
         for (ManifestFile file : manifest.getFilesList()) {

@@ -11,6 +11,8 @@ import io.quorate.engine.time.TimeRelay;
 import io.quorate.exchange.Share;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.spark.SparkContext;
 import org.apache.spark.api.plugin.DriverPlugin;
@@ -92,6 +94,12 @@ final class DriverEndpoint extends SparkListener implements DriverPlugin {
 
     @Override
     public Object receive(Object timed) {
+        if (timed instanceof Messages.BlobWanted wanted) {
+            CompletableFuture<Optional<ByteString>> blob = owner.blob(wanted.digest());
+            return blob.isDone()
+                    ? blob.join().map(Object.class::cast).orElseGet(Messages.Refused::new)
+                    : new Messages.NotYet();
+        }
         Object message = times.unwrap(timed);
         if (message == null) {
             return null;

@@ -181,7 +181,11 @@ final class ExecutorAgent implements ExecutorPlugin {
         Exchange exchange = ExecutorExchange.start(driver, welcome, ownFolders, snapshot -> shareOf(driver, snapshot));
         MachineInfo machine =
                 new MachineInfo(driver.executorID(), name, welcome.host(), welcome.cores(), exchange.holder());
-        TaskRunner taskRunner = new TaskRunner(welcome.settings(), scratch, exchange);
+        TaskRunner taskRunner = new TaskRunner(
+                welcome.settings(),
+                welcome.settings().hasLocalStore() ? digest -> Optional.empty() : new DriverBlobs(driver),
+                scratch,
+                exchange);
         Services services = new Services(
                 driver,
                 machine,

@@ -68,6 +68,11 @@ final class Messages {
     /** Answered with whether the planner still waits for Spark to add an executor. */
     record IsExecutorAwaited() implements Serializable {}
 
+    /** Answered with its bytes, with {@link NotYet}, or with {@link Refused}. */
+    record BlobWanted(ByteString digest) implements Serializable {}
+
+    record NotYet() implements Serializable {}
+
     record Refused() implements Serializable {}
 
     /** In answer to a heartbeat: the executor must end. */

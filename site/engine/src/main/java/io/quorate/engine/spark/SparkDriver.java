@@ -2,6 +2,7 @@ package io.quorate.engine.spark;
 
 import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.protobuf.ByteString;
 import io.quorate.engine.EngineProperties;
 import io.quorate.engine.model.Assignment;
 import io.quorate.engine.model.HashingResult;
@@ -63,6 +64,9 @@ public final class SparkDriver {
         }
 
         void runStarted(Assignment assignment);
+
+        /** Needs no planner, and never waits. It gives nothing if the machines must read the blob from the store. */
+        CompletableFuture<Optional<ByteString>> blob(ByteString digest);
 
         /** Tells the coordinator what the planner need not know. */
         void report(EngineEvent event);

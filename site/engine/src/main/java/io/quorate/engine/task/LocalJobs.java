@@ -15,6 +15,7 @@ import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ShippedFile;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.sandbox.ScratchMemory;
+import io.quorate.store.Blobs;
 import io.quorate.store.Store;
 import java.io.IOException;
 import java.io.InputStream;
@@ -35,6 +36,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,15 +63,22 @@ final class LocalJobs {
         Manifest readManifest(JobHandle job) throws IOException;
     }
 
-    private record StoredBlobs(Store store) implements BlobSource {
+    /** @param atHand gives a blob that has its digest, or nothing */
+    private record StoredBlobs(Store store, Function<ByteString, Optional<ByteString>> atHand) implements BlobSource {
         @Override
         public InputStream open(ByteString digest) throws IOException {
-            return store.blobs().open(digest);
+            Optional<ByteString> bytes = atHand.apply(digest);
+            return bytes.isPresent() ? bytes.get().newInput() : store.blobs().open(digest);
         }
 
         @Override
         public Manifest readManifest(JobHandle job) throws IOException {
-            return job.readManifest(store.blobs()::readManifest);
+            return job.readManifest(digest -> {
+                Optional<ByteString> bytes = atHand.apply(digest);
+                return bytes.isPresent()
+                        ? Blobs.manifestIn(bytes.get())
+                        : store.blobs().readManifest(digest);
+            });
         }
     }
 
@@ -84,7 +93,11 @@ final class LocalJobs {
     private final Map<Program, JobClassLoader> loaders = new LinkedHashMap<>(KEPT_LOADERS, 0.75f, true);
 
     LocalJobs(Store store, Path scratch) {
-        this(new StoredBlobs(store), scratch, scratch);
+        this(store, digest -> Optional.empty(), scratch);
+    }
+
+    LocalJobs(Store store, Function<ByteString, Optional<ByteString>> atHand, Path scratch) {
+        this(new StoredBlobs(store, atHand), scratch, scratch);
     }
 
     /** For a child JVM, which finds a job's files in the {@link #downloads} of its parent. */

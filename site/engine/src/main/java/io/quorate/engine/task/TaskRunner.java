@@ -1,5 +1,6 @@
 package io.quorate.engine.task;
 
+import com.google.protobuf.ByteString;
 import io.quorate.engine.TaskHooks;
 import io.quorate.engine.model.Assignment;
 import io.quorate.engine.model.AttemptOutcome;
@@ -33,6 +34,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -75,11 +77,17 @@ public final class TaskRunner {
     private Future<?> sweep = CompletableFuture.completedFuture(null);
     private Future<?> sharing = CompletableFuture.completedFuture(null);
 
-    public TaskRunner(MachineSettings settings, Path scratch, Exchange exchange) throws IOException {
+    /** @param blobsAtHand gives a blob that has its digest, or nothing if it must be read from the store */
+    public TaskRunner(
+            MachineSettings settings,
+            Function<ByteString, Optional<ByteString>> blobsAtHand,
+            Path scratch,
+            Exchange exchange)
+            throws IOException {
         MachineSettings.pinLocaleAndTimeZone();
         this.store = settings.openStore();
         this.settings = settings;
-        this.jobs = new LocalJobs(store, scratch);
+        this.jobs = new LocalJobs(store, blobsAtHand, scratch);
         this.children = new ChildPool(jobs, scratch);
         this.setAside = new SetAsideStore(exchange);
         this.clock = new MachineClock(() -> exchange.usage());
