@@ -59,6 +59,10 @@ public final class JobManager {
     private final SortedMap<String, RunningJob> open = new TreeMap<>();
     private final EarlyMessages early = new EarlyMessages();
     private final DueSteps steps = new DueSteps();
+
+    /** By site, since all jobs last stepped. */
+    private final Map<String, Occupants> occupants = new HashMap<>();
+
     private final JobQueue queue;
     private final LateJobs late;
     private final SuspendedJobs suspended;
@@ -146,12 +150,12 @@ public final class JobManager {
 
     /** A job that is stalled or has a lower priority takes next to none of a site's time, so it is no excuse for lag. */
     private int jobsBeside(String jobId, String name) {
-        QueuedJob job = queue.find(jobId).orElseThrow();
-        return (int) open.entrySet().stream()
-                .filter(each -> !each.getKey().equals(jobId) && !stalled.contains(each.getKey()))
-                .filter(each -> !job.outranks(queue.find(each.getKey()).orElseThrow()))
-                .filter(each -> each.getValue().mayOccupy(name))
-                .count();
+        return occupants
+                .computeIfAbsent(name, site -> new Occupants(open.keySet().stream()
+                        .filter(id -> !stalled.contains(id) && open.get(id).mayOccupy(site))
+                        .map(id -> queue.find(id).orElseThrow())
+                        .toList()))
+                .beside(queue.find(jobId).orElseThrow());
     }
 
     private long pendingBytesBeside(String jobId, String peer) {
@@ -320,6 +324,11 @@ public final class JobManager {
         steps.anyMayHaveChanged();
     }
 
+    /** What the job has asked of the store is answered. */
+    public void storeAnswered(String jobId) {
+        var unused = change(jobId);
+    }
+
     public void advance(long nowMillis, boolean engineAttached) {
         late.advance(nowMillis);
         suspended.advance();
@@ -340,6 +349,7 @@ public final class JobManager {
                 engineAttached, isQueueBlocked || !site.host().recomputingJobs().isEmpty(), nowMillis);
         stalled = Set.copyOf(
                 Maps.filterValues(open, RunningJob::isStalledAtEverySite).keySet());
+        occupants.clear();
         open.forEach((id, job) -> job.engineWorks(working.contains(id)));
         open.forEach((id, job) -> job.awaitsCoresOf(Optional.ofNullable(coreHolders.get(id))));
         open.values().forEach(job -> job.advance(nowMillis, engineAttached));

@@ -121,8 +121,7 @@ public final class Site implements SiteCore {
         if (levels.whyBehind().isPresent()) {
             return;
         }
-        if (!(event instanceof Event.FromPeer
-                || (event instanceof Event.FromEngine from && from.event().hasAttempt()))) {
+        if (mayConcernAnyJob(event)) {
             jobs.anyMayHaveChanged();
         }
         if (event instanceof Event.FromPeer peer) {
@@ -150,6 +149,13 @@ public final class Site implements SiteCore {
                 greetEngine();
             }
         }
+    }
+
+    /** The frequent events name their job, or concern none. What else follows from them can wait for the next tick. */
+    private static boolean mayConcernAnyJob(Event event) {
+        return event instanceof Event.FromEngine from
+                ? !from.event().hasAttempt()
+                : !(event instanceof Event.FromPeer || event instanceof Event.FromStore);
     }
 
     private void onMessage(String from, PeerMessage message) {
@@ -627,7 +633,7 @@ public final class Site implements SiteCore {
 
         @Override
         public void checkParts(Scrub parts, BitSet toSign, Consumer<Optional<BitSet>> then) {
-            custody.checkParts(parts, toSign, then);
+            custody.checkParts(parts, toSign, then.andThen(answer -> jobs.storeAnswered(parts.getJobId())));
         }
 
         @Override
