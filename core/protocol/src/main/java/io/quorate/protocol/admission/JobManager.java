@@ -151,10 +151,13 @@ public final class JobManager {
     /** A job that is stalled or has a lower priority takes next to none of a site's time, so it is no excuse for lag. */
     private int jobsBeside(String jobId, String name) {
         return occupants
-                .computeIfAbsent(name, site -> new Occupants(open.keySet().stream()
-                        .filter(id -> !stalled.contains(id) && open.get(id).mayOccupy(site))
-                        .map(id -> queue.find(id).orElseThrow())
-                        .toList()))
+                .computeIfAbsent(
+                        name,
+                        site -> new Occupants(open.keySet().stream()
+                                .filter(id ->
+                                        !stalled.contains(id) && open.get(id).mayOccupy(site))
+                                .map(id -> queue.find(id).orElseThrow())
+                                .toList()))
                 .beside(queue.find(jobId).orElseThrow());
     }
 
