@@ -24,7 +24,6 @@ class JobsAtOnceScenarioTest {
         long besideMillis = millisOfTenJobs("beside");
 
         assertThat(idle).noneMatch(scenario::hasEnded);
-        System.out.println("TMP " + aloneMillis + " " + besideMillis);
         assertThat(besideMillis).isLessThan(aloneMillis * 11 / 10);
     }
 
@@ -42,7 +41,6 @@ class JobsAtOnceScenarioTest {
 
         jobs.forEach(scenario::awaitCommit);
 
-        System.out.println("TMP steps " + io.quorate.protocol.running.RunningJob.STEPS);
         assertThat(scenario.attempts("c")).isEmpty();
         assertThat(scenario.attempts("d")).isEmpty();
     }
