@@ -29,14 +29,16 @@ class JobsAtOnceScenarioTest {
 
     private long millisOfTenJobs(String name) {
         return IntStream.range(0, 10)
-                .mapToLong(number -> scenario.run(scenario.job(name + "-" + number).taking(10)))
+                .mapToLong(
+                        number -> scenario.run(scenario.job(name + "-" + number).taking(10)))
                 .sum();
     }
 
     @Test
     void dozensAtOnceAreAllRightAndStartNoStandby() {
         List<FakeJob> jobs = IntStream.range(0, 32)
-                .mapToObj(number -> scenario.submit(scenario.job("job-" + number).taking(10)))
+                .mapToObj(
+                        number -> scenario.submit(scenario.job("job-" + number).taking(10)))
                 .toList();
 
         jobs.forEach(scenario::awaitCommit);
