@@ -41,6 +41,20 @@ That lab has no slow cores and no hundred DataNodes, so the causes below that gr
 | The client of a bundle had no archive of classes, as a release's has | 1.21 s for 0.89, medians of four in turn, three times a night | It has one |
 | The warm-up never hashed while it mapped, packed pairs, made tiny segments or read HDFS | A first preparation of 1.2 GiB took 6.5 core-seconds more than a second one | It does all four. That was 3.7 in one run |
 
+## On 100 workers
+
+With all of that, one site of 100 workers with 4 GB each began to read after 9 s, and its `adopt` took 2.6 s. That is one run.
+The workers had their first maps at 6 s, and then stood at 3% of their cores for three seconds, while a few DataNodes sent 3 to 9 MB/s.
+We take that to be the manifest of 450 KB and the jar, which every executor fetched from the same two one-core machines. A striped job's first reduces need the manifest too.
+
+| Option | Verdict |
+|---|---|
+| Ten replicas, as Hadoop gives a job's files | A small HDFS would call them under-replicated for ever, and the write passes ten machines |
+| Spark's broadcast | Below 4 MiB it is one piece, which all fetch from the driver at once |
+| **The driver reads blobs of up to 4 MiB when a job begins, and executors ask it** | Each is checked by its digest, and read from the store otherwise. Its gain has not been timed |
+
+A larger manifest still comes from its two or three DataNodes. Locating the splits took 2.5 s there, beside the first maps, and `prepare` returned 1.2 s after its last map.
+
 ## What failed, and wrong guesses
 
 - **We expected the slices' sample to hold up every machine.** A map asks for it only if a segment is large, and at this size none is.
