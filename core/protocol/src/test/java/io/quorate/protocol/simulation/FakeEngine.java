@@ -347,12 +347,12 @@ final class FakeEngine {
     }
 
     private boolean startOne(OpenedJob open) {
-        if (freeMachine(List.of()) == null) {
+        if (freeMachine(List.of(), false) == null) {
             return false;
         }
         for (BitSet tasks : open.startableInTurn()) {
             for (int task = tasks.nextSetBit(0); task >= 0; task = tasks.nextSetBit(task + 1)) {
-                Machine machine = freeMachine(open.avoided(task));
+                Machine machine = freeMachine(open.avoided(task), open.job.roundOf(task) == 1);
                 if (machine != null) {
                     startOrMend(open, task, machine);
                     return true;
@@ -369,7 +369,7 @@ final class FakeEngine {
                 advancing + startable.stream().mapToInt(BitSet::cardinality).sum();
         for (BitSet tasks : startable) {
             for (int task = tasks.nextSetBit(0); task >= 0; task = tasks.nextSetBit(task + 1)) {
-                Machine machine = freeMachine(open.avoided(task));
+                Machine machine = freeMachine(open.avoided(task), open.job.roundOf(task) == 1);
                 if (machine == null && open.avoided(task).isEmpty()) {
                     return false;
                 }
@@ -412,7 +412,8 @@ final class FakeEngine {
                 .build());
     }
 
-    private Machine freeMachine(List<String> avoided) {
+    /** @param shunsSlow as the real engine does for reduces that fit into one wave */
+    private Machine freeMachine(List<String> avoided, boolean shunsSlow) {
         Machine best = null;
         int bestRank = Integer.MAX_VALUE;
         // The search starts anywhere: nothing may depend on which machine Spark happens to choose.
@@ -420,7 +421,9 @@ final class FakeEngine {
         for (int index = 0; index < machines.size() && bestRank > 0; index++) {
             Machine machine = machines.get((offset + index) % machines.size());
             int rank = (quarantined.contains(machine.name) ? 4 : 0)
-                    + (!avoided.isEmpty() && avoided.contains(machine.name) ? 2 : 0)
+                    + ((!avoided.isEmpty() && avoided.contains(machine.name)) || (shunsSlow && machine.slowness > 1)
+                            ? 2
+                            : 0)
                     + (machine.hasFreeSlot() ? 0 : 1);
             if (machine.alive && rank < bestRank) {
                 best = machine;

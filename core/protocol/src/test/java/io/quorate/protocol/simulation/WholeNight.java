@@ -171,7 +171,7 @@ final class WholeNight {
         };
     }
 
-    /** At every site two in a hundred run at a third of their speed, and one is dead. The modelled engine neither avoids nor repeats a slow one's tasks. */
+    /** At every site two in a hundred run at a third of their speed, and one is dead. The modelled engine makes no second attempts. */
     private static void wearMachines(Scenario scenario) {
         scenario.world.nodes().forEach(node -> {
             List<Machine> machines = node.engine().machines();

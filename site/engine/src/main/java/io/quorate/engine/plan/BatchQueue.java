@@ -29,6 +29,8 @@ final class BatchQueue {
     final RoundState round;
     final TaskRequest request;
 
+    Laggards laggards = Laggards.NONE;
+
     /** Those that are not tied. */
     private final Set<QueuedBatch> free = new LinkedHashSet<>();
 

@@ -277,6 +277,10 @@ final class RoundState {
         return outputs.values();
     }
 
+    int countAt(MachineInfo holder) {
+        return tasksByHolder.get(holder).size();
+    }
+
     int outputsOf(long owner) {
         return owners.count(owner);
     }

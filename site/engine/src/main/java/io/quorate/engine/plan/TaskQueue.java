@@ -183,12 +183,24 @@ final class TaskQueue {
         IntFunction<Optional<Feeds.Home>> homes =
                 feeds.homesFor(rounds.before(round), round.stripes().get(0));
         StageGraph layout = reporter.job().layout();
+        RoundState scan = rounds.scanOf(round);
+        // A few reduces that run again are not worth a look at every machine.
+        Laggards laggards = round.round() == 1 && request.equals(TaskRequest.PLAIN)
+                ? Laggards.of(
+                        scan,
+                        scan.stripes().size()
+                                * reporter.job().stripes().layout().size(1),
+                        executors,
+                        locality.ticks())
+                : Laggards.NONE;
         for (int task : tasks) {
             QueuedBatch batch =
                     new QueuedBatch(round, request, List.of(task), List.of(), Optional.empty(), locality.ticks());
-            batch.home = homes.apply(layout.indexOf(task));
+            batch.home = homes.apply(layout.indexOf(task))
+                    .filter(home -> !laggards.machines().contains(home.machine()));
             add(batch);
         }
+        queues.get(new Key(round, request)).laggards = laggards;
     }
 
     private long inputFingerprint(RoundState round, int task) {
@@ -213,6 +225,7 @@ final class TaskQueue {
     Optional<BatchAttempt> start(MachineInfo machine, LongSupplier ids, Predicate<BatchQueue> hasItsShare) {
         List<BatchQueue> candidates = queues.values().stream()
                 .filter(queue -> mayStart(queue.round) && !hasItsShare.test(queue))
+                .filter(queue -> !queue.laggards.excludes(machine, locality.ticks()))
                 .filter(queue -> placement.accepts(
                         queue.request, machine, queue.holders().contains(machine)))
                 .sorted(comparingInt(this::urgency)

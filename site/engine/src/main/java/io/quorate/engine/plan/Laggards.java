@@ -1,0 +1,49 @@
+package io.quorate.engine.plan;
+
+import io.quorate.engine.model.MachineInfo;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+
+/**
+ * The machines that should leave a scan's reduces to the others. If those fit into one wave, the slowest machine sets their time, and a
+ * second attempt comes too late to help. A machine's share of the maps shows its speed, even if they were prepared hours ago.
+ *
+ * @param untilTick from then on they may have the reduces that nobody else has taken
+ */
+record Laggards(Set<MachineInfo> machines, long untilTick) {
+    static final Laggards NONE = new Laggards(Set.of(), 0);
+
+    /** At most one in so many is left out. */
+    private static final int MACHINES_FOR_ONE = 10;
+
+    /** With fewer for each core, a share of the maps is chance. */
+    private static final int FEWEST_MAPS = 8;
+
+    /** Three seconds, in which every idle machine of the largest site has asked thrice. */
+    private static final int PATIENCE_TICKS = 6;
+
+    /** Those that have made some of the maps, but fewer than half as many for each core as the usual machine. */
+    static Laggards of(RoundState scan, int reduces, ExecutorRegistry executors, long tick) {
+        ToDoubleFunction<MachineInfo> pace = machine -> (double) scan.countAt(machine) / machine.cores();
+        List<MachineInfo> slowestFirst = executors.acceptableToAll().stream()
+                .filter(scan::hasOutputsAt)
+                .sorted(Comparator.comparingDouble(pace))
+                .toList();
+        double usual = slowestFirst.isEmpty() ? 0 : pace.applyAsDouble(slowestFirst.get(slowestFirst.size() / 2));
+        Set<MachineInfo> slow = slowestFirst.stream()
+                .limit(slowestFirst.size() / MACHINES_FOR_ONE)
+                .filter(machine -> usual >= FEWEST_MAPS && 2 * pace.applyAsDouble(machine) < usual)
+                .collect(Collectors.toSet());
+        boolean fit = reduces
+                <= executors.cores()
+                        - slow.stream().mapToInt(MachineInfo::cores).sum();
+        return fit ? new Laggards(slow, tick + PATIENCE_TICKS) : NONE;
+    }
+
+    boolean excludes(MachineInfo machine, long tick) {
+        return tick < untilTick && machines.contains(machine);
+    }
+}
