@@ -66,11 +66,13 @@ final class Arena {
     }
 
     /**
-     * Follows what the host can spare, down to one slab. Its neighbours see the same, so it counts on a part only until the
+     * Follows what the host can spare, down to one slab. Its neighbours see the same, so it counts on a part only, or one more slab, until the
      * next call. Returns whether the limit has changed.
      */
     synchronized boolean fit(long spareBytes) {
-        long fitting = (long) slabs() * SLAB_PAGES + spareBytes / NEIGHBOURS / PAGE_BYTES;
+        long sparePages = spareBytes / PAGE_BYTES;
+        long partPages = sparePages < SLAB_PAGES ? sparePages / NEIGHBOURS : Math.max(SLAB_PAGES, sparePages / NEIGHBOURS);
+        long fitting = (long) slabs() * SLAB_PAGES + partPages;
         int before = limitPages;
         limitPages = (int) Math.min(mostPages, Math.max(SLAB_PAGES, fitting - fitting % SLAB_PAGES));
         return limitPages != before;

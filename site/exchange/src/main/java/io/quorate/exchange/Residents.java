@@ -103,10 +103,15 @@ final class Residents {
         return Optional.empty();
     }
 
+    /** A takeover would have to read set-aside records back at the worst time, so they wait for half of the room to go. */
+    private boolean mustLeave(Output output) {
+        return output.kind != Kind.SET_ASIDE || heapIsShort() || arena.usedBytes() >= arena.limitBytes() - batchBytes() / 2;
+    }
+
     /** The outputs that should go into the next file. They have one kind. */
     List<Output> nextBatch() {
         List<Output> batch = new ArrayList<>();
-        nextToLeave().ifPresent(oldest -> {
+        nextToLeave().filter(this::mustLeave).ifPresent(oldest -> {
             Set<Output> outputs = unwritten.get(oldest.kind);
             long owner = oldest.id.owner();
             fill(batch, Iterables.filter(outputs, output -> output.id.owner() == owner), batchBytes());
