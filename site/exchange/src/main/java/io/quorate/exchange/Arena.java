@@ -71,7 +71,8 @@ final class Arena {
      */
     synchronized boolean fit(long spareBytes) {
         long sparePages = spareBytes / PAGE_BYTES;
-        long partPages = sparePages < SLAB_PAGES ? sparePages / NEIGHBOURS : Math.max(SLAB_PAGES, sparePages / NEIGHBOURS);
+        long partPages =
+                sparePages < SLAB_PAGES ? sparePages / NEIGHBOURS : Math.max(SLAB_PAGES, sparePages / NEIGHBOURS);
         long fitting = (long) slabs() * SLAB_PAGES + partPages;
         int before = limitPages;
         limitPages = (int) Math.min(mostPages, Math.max(SLAB_PAGES, fitting - fitting % SLAB_PAGES));

@@ -105,7 +105,9 @@ final class Residents {
 
     /** A takeover would have to read set-aside records back at the worst time, so they wait for half of the room to go. */
     private boolean mustLeave(Output output) {
-        return output.kind != Kind.SET_ASIDE || heapIsShort() || arena.usedBytes() >= arena.limitBytes() - batchBytes() / 2;
+        return output.kind != Kind.SET_ASIDE
+                || heapIsShort()
+                || arena.usedBytes() >= arena.limitBytes() - batchBytes() / 2;
     }
 
     /** The outputs that should go into the next file. They have one kind. */
