@@ -77,6 +77,9 @@ final class SegmentReader implements SortedRecords {
     /** Null in the last slice. */
     private Cursor bound;
 
+    /** Of the slice that is being read, the records of segments that go on. The next slice is thought to be as large. */
+    private long cutBytes;
+
     private boolean firstSliceEnded;
     private boolean sliceEnded;
     private boolean inputEnded;
@@ -240,7 +243,8 @@ final class SegmentReader implements SortedRecords {
             firstSliceEnded = true;
             inputEnded = piece == null;
             // With no segment unfinished there is no bound, and only the end of the input may follow.
-            sliceEnded = inputEnded || !unfinished.isEmpty();
+            sliceEnded = inputEnded || (!unfinished.isEmpty() && !hasRoomForNextSlice());
+            cutBytes = 0;
             return 0;
         }
         try {
@@ -249,12 +253,18 @@ final class SegmentReader implements SortedRecords {
             Bytes records = arriving.add(piece, trailer);
             if (segment != null) {
                 segment.latestPiece = records;
+                cutBytes += trailer.recordsLength();
             }
             arrivingRecordBytes += trailer.recordsLength();
             return trailer.recordsLength();
         } catch (Trailer.Damage e) {
             throw new DamagedSegmentException(piece.task(), e.getMessage());
         }
+    }
+
+    /** A map cuts by its own sizes, so a few may cut a partition that fits whole. Ending the slice would carry most of that. */
+    private boolean hasRoomForNextSlice() {
+        return mergingBytes + arriving.bytes() + cutBytes <= limitBytes * SLICE_SHARE;
     }
 
     /** Returns the piece's segment, or null if it ends here. */
