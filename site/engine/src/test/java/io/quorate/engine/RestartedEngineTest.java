@@ -1,5 +1,7 @@
 package io.quorate.engine;
 
+import java.nio.file.attribute.FileTime;
+import io.quorate.protocol.wire.Attempt;
 import static io.quorate.engine.Night.lines;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -54,6 +56,29 @@ class RestartedEngineTest {
         start();
         assertThat(night.deliver("e", lines("e", 100)).prepare().getNewMaps()).isOne();
         assertThat(night.run().reused()).hasSize(5);
+    }
+
+    /** Its maps say that they are reused, since the last engine may have made them from the same records. */
+    @Test
+    void aTakeoverThatIsResumedAtOnceReadsNoInput() throws Exception {
+        Night shared = new Night(rig, "shared").striped(0).deliver("b", lines("b", 8_000));
+        shared.program.addAllStripeStarts(shared.cut().getStripeStartsList());
+        FileTime listed = Files.getLastModifiedTime(list());
+        shared.prepare();
+        Rig.eventually(() -> !Files.getLastModifiedTime(list()).equals(listed)
+                && rig.files(".aside").stream()
+                        .anyMatch(file -> Files.exists(Path.of(file.toString().replace(".aside", ".kept")))));
+        kill();
+        rig.start();
+
+        Night.Run job = shared.open(opening -> {});
+        shared.deliver("b", "");
+        job.ask(job.tasksOf(0, 1), false);
+        assertThat(job.latest.values()).allMatch(Attempt::hasResult);
+        assertThat(job.reused()).hasSize(6);
+
+        shared.deliver("b", lines("b", 8_000));
+        job.finish();
     }
 
     @Test

@@ -359,7 +359,7 @@ public final class JobStages {
         deferred.step(
                 () -> rounds.all().stream().mapToInt(RoundState::assignedCount).sum() < executors.cores());
         dropWaitingIfWindingDown();
-        if (!paused) {
+        if (!paused && !reuse.awaitsMachines()) {
             queue.admitWaiting();
         }
     }
@@ -507,7 +507,7 @@ public final class JobStages {
             if (state.round() > 0) {
                 readFailures.readerSucceeded(rounds.before(state), task);
             }
-            answer(run, computed.attempts());
+            answer(run, SetAsideTable.toReport(run, task, computed.attempts()));
         } else if (report instanceof TaskReport.InputMissing missing) {
             Pull.Losses losses = missing.losses();
             List<Integer> lacked = run.input.tasksOf(

@@ -1,5 +1,8 @@
 package io.quorate.engine.plan;
 
+import io.quorate.engine.model.SetAsideRange;
+import io.quorate.engine.model.Assignment;
+import java.util.Optional;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
@@ -53,6 +56,12 @@ public final class KeptList {
             out.writeInt32NoTag(output.stripes().get(index));
             out.writeMessageNoTag(output.attempts().get(index).unpack());
         }
+        List<SetAsideRange> ranges = output.records().map(SetAsideRecords::ranges).orElse(List.of());
+        out.writeInt32NoTag(ranges.size());
+        for (SetAsideRange range : ranges) {
+            out.writeInt32NoTag(range.stripe());
+            out.writeInt64NoTag(range.lengthBytes());
+        }
     }
 
     /** No executor holds its outputs yet. */
@@ -84,6 +93,13 @@ public final class KeptList {
             stripes.add(in.readInt32());
             attempts.add(KeptAttempt.of(Attempt.parseFrom(in.readBytes()), names));
         }
-        return new MapOutputCache.Output(List.copyOf(stripes), List.copyOf(attempts), place, bytes);
+        List<SetAsideRange> ranges = new ArrayList<>();
+        for (int left = in.readInt32(); left > 0; left--) {
+            ranges.add(new SetAsideRange(
+                    SetAsideRange.INHERITED, Assignment.runOf(place.id()), in.readInt32(), place.task(), place.id().owner(), in.readInt64()));
+        }
+        Optional<SetAsideRecords> records =
+                ranges.isEmpty() ? Optional.empty() : Optional.of(new SetAsideRecords(place.holder(), List.copyOf(ranges)));
+        return new MapOutputCache.Output(List.copyOf(stripes), List.copyOf(attempts), place, bytes, records, 0);
     }
 }

@@ -1,5 +1,6 @@
 package io.quorate.engine.plan;
 
+import io.quorate.engine.model.SetAsideRange;
 import com.google.common.collect.Iterables;
 import com.google.common.math.LongMath;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -37,7 +38,7 @@ import java.util.stream.Stream;
 /**
  * The map outputs that have outlived their jobs. An output is found by two digests, which together cover all that it can
  * depend on: that of the program and its layout, and that of its splits. A prepared output outlives its executor, and with the {@link KeptList} its engine. It is <em>away</em> until an
- * executor of the same machine has found it on the disk. No job gets it or waits for it meanwhile, but it can be voided.
+ * executor of the same machine has found it on the disk. No job gets it meanwhile, but it can be voided.
  */
 public final class MapOutputCache {
     /** They take as much of the driver's heap as the largest job does. */
@@ -79,8 +80,16 @@ public final class MapOutputCache {
             this(stripes, attempts, place, bytes, Optional.empty(), 0);
         }
 
-        Output at(MachineInfo holder) {
-            return new Output(stripes, attempts, new RoundState.Place(place.id(), place.task(), holder), bytes);
+        /** @param found all that the new holder has */
+        Output at(MachineInfo holder, Set<OutputId> found) {
+            return new Output(
+                    stripes,
+                    attempts,
+                    new RoundState.Place(place.id(), place.task(), holder),
+                    bytes,
+                    records.filter(old -> old.ranges().stream().allMatch(range -> found.contains(range.id())))
+                            .map(old -> old.inheritedBy(holder)),
+                    0);
         }
 
         Output withoutRecords() {
@@ -104,6 +113,7 @@ public final class MapOutputCache {
     /** By serial, the bytes of the closed jobs whose set-aside records are still on the disks. */
     private final NavigableMap<Integer, Long> setAsideBytes = new TreeMap<>();
 
+    private final ReturningMachines returning = new ReturningMachines();
     private Set<String> quarantined = Set.of();
     private long nowEpochMillis;
     private boolean changed;
@@ -204,6 +214,15 @@ public final class MapOutputCache {
         return Optional.empty();
     }
 
+    /** Those of the scan that made the map's output for this stripe, even if that is away. */
+    Optional<List<Integer>> stripesBeside(Predicate<Key> usable, ByteString map, int stripe) {
+        return groups(usable)
+                .flatMap(group -> group.outputs().get(map).stream())
+                .map(Output::stripes)
+                .filter(stripes -> stripes.contains(stripe))
+                .findFirst();
+    }
+
     Optional<SetAsideRecords> recordsOf(Output output) {
         return output.records().filter(records -> setAsideBytes.containsKey(records.job()));
     }
@@ -229,7 +248,7 @@ public final class MapOutputCache {
     /** Takes the added outputs over. Earlier ones of the key's maps that are no longer among the current ones are dropped. */
     void keep(Key key, KeptOutputs description, KeptGroup added, Predicate<ByteString> isCurrent) {
         added.replaceAt(holder -> !isSound(holder), output -> Optional.empty());
-        setAsideBytes.putAll(added.setAsideBytes());
+        added.setAsideBytes().forEach((job, bytes) -> setAsideBytes.merge(job, bytes, Math::max));
         Group earlier = groups.remove(key);
         if (earlier != null) {
             earlier.outputs().retain(isCurrent);
@@ -269,7 +288,7 @@ public final class MapOutputCache {
 
     /** The map's result is in doubt for these stripes, so no job gets a kept output of it again, or any of its records. */
     void drop(ByteString layout, ByteString map, List<Integer> stripes) {
-        voided |= !stripes.isEmpty() && listedLayouts.contains(layout);
+        voided |= listedLayouts.contains(layout);
         groups(key -> key.layout().equals(layout))
                 .forEach(group -> changed |= group.outputs()
                         .replace(
@@ -284,25 +303,38 @@ public final class MapOutputCache {
         dropAt(any -> true, holder -> quarantined.contains(holder.name()));
     }
 
-    /** Set-aside records go with their executor. What an earlier engine has listed names no executor, and has none. */
     void executorsChanged() {
         dropAt(key -> !key.isPrepared(), holder -> !executors.isAlive(holder));
-        replacePrepared(
-                holder -> !executors.isAlive(holder) && !holder.executor().isEmpty(), Output::withoutRecords);
-    }
-
-    private void replacePrepared(Predicate<MachineInfo> at, UnaryOperator<Output> replacement) {
-        groups(Key::isPrepared).forEach(group -> {
-            group.outputs().replaceAt(at, replacement.andThen(Optional::of));
-            changed = true;
-        });
+        changed |= groups(Key::isPrepared).findAny().isPresent();
+        if (returning.areAwaited()) {
+            returning.arrived(executors.names());
+        }
     }
 
     /** An executor that is about to join has found these on its disks. */
     public void found(MachineInfo executor, Set<OutputId> ids) {
-        replacePrepared(
-                holder -> holder.name().equals(executor.name()),
-                output -> ids.contains(output.place().id()) ? output.at(executor) : output);
+        groups(Key::isPrepared).forEach(group -> {
+            group.outputs()
+                    .replaceAt(
+                            holder -> holder.name().equals(executor.name()),
+                            output -> Optional.of(ids.contains(output.place().id()) ? inherit(output, executor, ids) : output));
+            changed = true;
+        });
+    }
+
+    private Output inherit(Output output, MachineInfo executor, Set<OutputId> ids) {
+        Output found = output.at(executor, ids);
+        // Those that an executor of this engine has inherited before are counted already.
+        boolean isCounted = !output.place().holder().executor().isEmpty()
+                && recordsOf(output).filter(old -> old.job() == SetAsideRange.INHERITED).isPresent();
+        found.records()
+                .ifPresent(records ->
+                        setAsideBytes.merge(SetAsideRange.INHERITED, isCounted ? 0 : records.bytes(), Long::sum));
+        return found;
+    }
+
+    ReturningMachines returning() {
+        return returning;
     }
 
     /** Takes over an earlier engine's list, before anything else is kept. */
@@ -310,6 +342,7 @@ public final class MapOutputCache {
         for (KeptList.Group saved : list.groups) {
             Group group = new Group(saved.summary().toBuilder(), new KeptGroup());
             saved.outputs().forEach(entry -> group.outputs().add(entry.getKey(), entry.getValue()));
+            group.outputs().holders().forEach(holder -> returning.expect(holder.name()));
             groups.put(saved.key(), group);
             listedLayouts.add(saved.key().layout());
         }

@@ -533,6 +533,7 @@ public final class Planner {
         int fullPatienceTicks = demand.isPresent() ? FIRST_EXECUTOR_TICKS : DESERTED_AFTER_TICKS;
         patienceTicks = announcedMachines.getNamesCount() == 0 ? Math.max(0, patienceTicks - 1) : fullPatienceTicks;
         health.tick();
+        kept.returning().tick();
         boolean isUnderWay = jobs.values().stream().anyMatch(job -> !job.isPaused() && job.isUnderWay());
         if (isUnderWay) {
             workArrived();

@@ -98,6 +98,11 @@ public final class Reuse {
                 && (kept.hasAny(usable) || verdict.filter(KeepOutputs::getLeave).isPresent());
     }
 
+    /** Whether machines that may have its maps are about to join. */
+    boolean awaitsMachines() {
+        return kept.returning().areAwaited() && kept.hasAny(usable);
+    }
+
     public void setManifest(Manifest manifest) {
         List<ByteString> digests = MapOutputCache.digestsOfMaps(job, manifest);
         if (digests.size() == job.specification().getMaps()) {
@@ -151,8 +156,10 @@ public final class Reuse {
     private List<Integer> usualScanOf(int stripe) {
         Multiset<List<Integer>> scans = HashMultiset.create();
         for (int map = 0; map < maps.size(); map += 1 + maps.size() / MAPS_TO_LOOK_AT) {
+            ByteString digest = maps.get(map);
             scans.add(find(map, List.of(stripe))
                     .map(MapOutputCache.Output::stripes)
+                    .or(() -> kept.stripesBeside(usable.and(any -> awaitsMachines()), digest, stripe))
                     .orElse(List.of()));
         }
         return scans.elementSet().stream()

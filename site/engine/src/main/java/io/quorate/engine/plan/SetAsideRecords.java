@@ -19,6 +19,14 @@ record SetAsideRecords(MachineInfo holder, List<SetAsideRange> ranges) {
         return ranges.stream().filter(range -> stripes.contains(range.stripe())).toList();
     }
 
+    long bytes() {
+        return ranges.stream().mapToLong(SetAsideRange::lengthBytes).sum();
+    }
+
+    SetAsideRecords inheritedBy(MachineInfo successor) {
+        return new SetAsideRecords(successor, ranges.stream().map(SetAsideRange::inherited).toList());
+    }
+
     boolean covers(List<Integer> stripes) {
         return of(stripes).size() == stripes.size();
     }

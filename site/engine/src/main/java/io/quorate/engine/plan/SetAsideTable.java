@@ -1,5 +1,7 @@
 package io.quorate.engine.plan;
 
+import io.quorate.protocol.wire.Attempt;
+import com.google.common.collect.Lists;
 import io.quorate.engine.model.SetAsideOrders;
 import io.quorate.engine.model.SetAsideRange;
 import io.quorate.protocol.model.Stripes;
@@ -73,6 +75,14 @@ final class SetAsideTable {
                 .boxed()
                 .toList();
         return new SetAsideOrders(others, sources);
+    }
+
+    /** An earlier engine may have made the same attempt from inherited records, so this one must not count as computing it again. */
+    static List<Attempt> toReport(BatchAttempt run, int task, List<Attempt> attempts) {
+        return run.orders.sources().getOrDefault(task, List.of()).stream()
+                        .anyMatch(range -> range.job() == SetAsideRange.INHERITED)
+                ? Lists.transform(attempts, attempt -> attempt.toBuilder().setReused(true).build())
+                : attempts;
     }
 
     /** However it has ended. */

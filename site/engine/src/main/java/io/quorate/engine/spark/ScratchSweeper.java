@@ -1,5 +1,7 @@
 package io.quorate.engine.spark;
 
+import io.quorate.engine.model.SetAsideRange;
+import java.util.stream.Collectors;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
@@ -81,13 +83,23 @@ final class ScratchSweeper {
 
     /** They need no label, since the driver's list says what they are. What is left out or fails comes up at a later sweep. */
     private void keep(List<OutputId> prepared) {
-        Set<OutputId> unwritten =
-                Sets.difference(Set.copyOf(prepared), services.exchange().kept().keySet());
+        Set<OutputId> unwritten = unwrittenOf(Set.copyOf(prepared));
         if (keeping.isDone()
                 && isTimeToKeep(
                         !unwritten.isEmpty(), services.exchange().usage().memoryBytes())) {
             keeping = services.exchange().keep(Maps.toMap(unwritten, output -> ByteString.EMPTY));
         }
+    }
+
+    /** The records that these maps have set aside follow once the outputs are written. */
+    private Set<OutputId> unwrittenOf(Set<OutputId> prepared) {
+        Set<OutputId> written = services.exchange().kept().keySet();
+        return written.containsAll(prepared)
+                ? services.exchange().outputs().stream()
+                        .filter(output -> Assignment.runOf(output) < 0 && !written.contains(output))
+                        .filter(records -> prepared.contains(SetAsideRange.outputBeside(records)))
+                        .collect(Collectors.toSet())
+                : Sets.difference(prepared, written);
     }
 
     private synchronized boolean isTimeToKeep(boolean hasUnwritten, long memoryBytes) {

@@ -26,8 +26,6 @@ import org.slf4j.LoggerFactory;
 final class SetAsideStore {
     private static final Logger LOG = LoggerFactory.getLogger(SetAsideStore.class);
 
-    private static final int STRIPE_BITS = 8;
-
     private final Exchange exchange;
 
     /** By the owner of their outputs, the serials of the jobs that may have records here. */
@@ -38,11 +36,9 @@ final class SetAsideStore {
 
     SetAsideStore(Exchange exchange) {
         this.exchange = exchange;
-    }
-
-    private static OutputId idOf(SetAsideRange range) {
-        return new OutputId(
-                range.owner(), ~(range.run() << Integer.SIZE | (long) range.task() << STRIPE_BITS | range.stripe()));
+        exchange.outputs().stream()
+                .filter(output -> output.serial() < 0)
+                .forEach(found -> jobs.put(found.owner(), SetAsideRange.INHERITED));
     }
 
     boolean hasEvicted(int job) {
@@ -50,7 +46,7 @@ final class SetAsideStore {
     }
 
     OutputWriter create(SetAsideRange range) {
-        return exchange.open(idOf(range), Kind.SET_ASIDE, 1);
+        return exchange.open(range.id(), Kind.SET_ASIDE, 1);
     }
 
     /** A job is noted afterwards, so that a sweep beside a run that outlives its job misses nothing. */
@@ -66,10 +62,10 @@ final class SetAsideStore {
      * @param task the map's number in the job that reads
      */
     Optional<Pull> open(List<SetAsideRange> ranges, int task) {
-        Map<OutputId, Integer> outputs = ranges.stream().collect(Collectors.toMap(SetAsideStore::idOf, range -> task));
+        Map<OutputId, Integer> outputs = ranges.stream().collect(Collectors.toMap(SetAsideRange::id, range -> task));
         return outputs.isEmpty() || !outputs.keySet().stream().allMatch(exchange::holds)
                 ? Optional.empty()
-                : Optional.of(exchange.read(new Share(outputs), 0, 1 << STRIPE_BITS));
+                : Optional.of(exchange.read(new Share(outputs), 0, SetAsideRange.STRIPE_LIMIT));
     }
 
     /** Deletes the records of the jobs that need them no longer. */

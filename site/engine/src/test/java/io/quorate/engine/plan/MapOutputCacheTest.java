@@ -1,5 +1,7 @@
 package io.quorate.engine.plan;
 
+import io.quorate.protocol.wire.OpenJob;
+import io.quorate.protocol.wire.Specification;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -21,6 +23,8 @@ import org.junit.jupiter.api.Test;
 class MapOutputCacheTest {
     private static final MachineInfo A1 = new MachineInfo("1", "a1", "a1", 1);
     private static final MachineInfo A2 = new MachineInfo("2", "a2", "a2", 1);
+
+    private static final Specification JOB = Specification.newBuilder().setMaps(2).addPartitions(1).build();
 
     private static Planner planner() {
         Planner planner =
@@ -167,6 +171,39 @@ class MapOutputCacheTest {
         assertThat(findOfA1(planner)).isEmpty();
         probe(planner, successor, Finding.PASSED, "");
         assertThat(findOfA1(planner)).contains(successor);
+    }
+
+    @Test
+    void aJobWaitsForTheLastEnginesMachinesOnlyWhileTheyKeepComing() {
+        Planner last = planner();
+        KeptGroup outputs = new KeptGroup();
+        for (MachineInfo holder : List.of(A1, A2)) {
+            var place = new RoundState.Place(new OutputId(1, 0), 0, holder);
+            outputs.add(ByteString.copyFromUtf8(holder.name()), new MapOutputCache.Output(List.of(0), List.of(), place, 1));
+        }
+        var key = new MapOutputCache.Key(MapOutputCache.layoutOf(JOB), "root", ByteString.EMPTY);
+        last.kept().keep(key, KeptOutputs.getDefaultInstance(), outputs, map -> true);
+        Planner next = new Planner();
+        next.kept().restore(last.kept().takeList().orElseThrow());
+        Reuse reuse = reuseAt(next, true);
+        IntStream.range(0, 30).forEach(any -> next.tick());
+        probe(next, A1, Finding.PASSED, "");
+        IntStream.range(0, 9).forEach(any -> next.tick());
+
+        assertThat(reuse.awaitsMachines()).isTrue();
+        assertThat(reuseAt(next, false).awaitsMachines()).isFalse();
+        next.tick();
+        assertThat(reuse.awaitsMachines()).isFalse();
+    }
+
+    private static Reuse reuseAt(Planner planner, boolean reusesPrepared) {
+        OpenJob job = OpenJob.newBuilder()
+                .setJobId("reuses " + reusesPrepared)
+                .setSpecification(JOB)
+                .setReusePrepared(reusesPrepared)
+                .build();
+        planner.open(job, List.of());
+        return planner.find(job.getJobId()).orElseThrow().reuse();
     }
 
     @Test
