@@ -3,6 +3,7 @@ package io.quorate.cli;
 import com.google.gson.JsonObject;
 import io.quorate.api.RejectLimit;
 import io.quorate.client.Client;
+import io.quorate.client.DeliveryClient;
 import io.quorate.client.InvalidFiles;
 import io.quorate.client.JobRequest;
 import io.quorate.client.PreparedInput;
@@ -68,6 +69,7 @@ final class PrepareCommand extends Subcommand {
         job.applyTo(request);
         sites.applyTo(request);
         expectedBytes.ifPresent(request::expectedBytes);
+        night.ifPresent(name -> fillHoles(name, terminal));
         PreparedInput prepared = client.prepare(root, request, timeout);
         prepared.warnings().forEach(terminal::warn);
         InvalidFiles invalid = prepared.invalidFiles();
@@ -91,6 +93,13 @@ final class PrepareCommand extends Subcommand {
                 prepared.warnings());
         HashCommand.report(terminal, root, prepared.hashing(), result, true);
         return DONE;
+    }
+
+    private void fillHoles(String name, Terminal terminal) {
+        try (DeliveryClient nights = Main.of(command).connectForDeliveries()) {
+            nights.fillHoles(name, timeout)
+                    .forEach((site, why) -> terminal.warn("site " + site + " lacks files: " + why));
+        }
     }
 
     private static JsonObject document(Specification layout) {

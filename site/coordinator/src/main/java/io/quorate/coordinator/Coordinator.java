@@ -18,7 +18,12 @@ import io.quorate.coordinator.core.FatalOffers;
 import io.quorate.coordinator.core.Journal;
 import io.quorate.coordinator.core.Threads;
 import io.quorate.coordinator.delivery.BankDesk;
+import io.quorate.coordinator.delivery.NightCounts;
+import io.quorate.coordinator.delivery.NightNames;
+import io.quorate.coordinator.delivery.NightSurveys;
+import io.quorate.coordinator.delivery.NightSweeper;
 import io.quorate.coordinator.delivery.Receiver;
+import io.quorate.coordinator.delivery.SealWatch;
 import io.quorate.coordinator.engine.EngineSupervisor;
 import io.quorate.coordinator.peers.Peers;
 import io.quorate.coordinator.phases.PhaseLog;
@@ -41,7 +46,9 @@ import io.quorate.protocol.site.Event;
 import io.quorate.protocol.site.Site;
 import io.quorate.protocol.site.SiteCore;
 import io.quorate.protocol.wire.EngineCommand;
+import io.quorate.protocol.wire.StoreEvent;
 import io.quorate.store.Store;
+import io.quorate.transport.EpochHeader;
 import io.quorate.transport.FederationFile;
 import io.quorate.transport.Members;
 import io.quorate.transport.Servers;
@@ -85,9 +92,16 @@ final class Coordinator implements CoreShell {
     private final EngineSupervisor engine;
     private final StoreWorker store;
     private final StoreWatch storeWatch;
+    private final SealWatch sealWatch;
+    private final NightSweeper nightSweeper;
+    private final EpochWatch epochs;
     private final Server server;
     private final ScheduledExecutorService watch =
             Executors.newSingleThreadScheduledExecutor(Threads.essential("watch"));
+
+    /** Guards the copy of the federation's file in the state folder. */
+    private final Object lastFile = new Object();
+
     private HeapWatch heapWatch;
     private String loggedTrouble = "";
 
@@ -113,7 +127,7 @@ final class Coordinator implements CoreShell {
                 new FatalOffers(StateFolder.fatalOffersIn(site.state())),
                 handlers,
                 metrics);
-        peers = new Peers(site.identity(), site.peers(), loop::post, metrics);
+        peers = new Peers(site.identity(), site.federation(), site.peers(), loop::post, metrics);
         FileHost fileHost = new FileHost(loop, this::command);
         AttemptLog attempts = new AttemptLog();
         engine = new EngineSupervisor(
@@ -127,13 +141,18 @@ final class Coordinator implements CoreShell {
                 metrics);
         Store files = site.openStore();
         HeapBudget heap = site.queue().heap();
-        store = new StoreWorker(files, heap, event -> {
-            // Each event answers a command, so the core itself bounds how many can wait.
-            var unused = loop.post(new Event.FromStore(event));
-        });
-        storeWatch = new StoreWatch(files, site.store(), chronicle.latestName(), event -> {
-            var unused = loop.post(new Event.FromStore(event));
-        });
+        NightNames nights = new NightNames(fileHost::decision, fileHost::hasDatasetUnder);
+        NightCounts sealCounts = new NightCounts(files, nights, members::file, site.identity(), site::peers);
+        epochs = new EpochWatch(site, loop, sealCounts, members::file, handlers, this::enter);
+        sealWatch = new SealWatch(
+                sealCounts,
+                context.level(),
+                site.timing(),
+                state -> post(StoreEvent.newBuilder().setSealedFiles(state).build()));
+        nightSweeper = new NightSweeper(files, nights, site.timing());
+        // Each event answers a command, so the core itself bounds how many can wait.
+        store = new StoreWorker(files, heap, this::fromStore);
+        storeWatch = new StoreWatch(files, site.store(), chronicle.latestName(), this::fromStore);
         AccessTrail accesses = new AccessTrail(
                 InstantSource.system(),
                 (client, key, value) -> loop.call("the trail of " + client, core -> {
@@ -141,12 +160,20 @@ final class Coordinator implements CoreShell {
                     return key;
                 }));
         WatchedRoots watched = new WatchedRoots(StateFolder.deliveriesIn(site.state()), InstantSource.system());
-        deliveries = new DeliveryWatch(watched, files, chronicle, InstantSource.system(), handlers);
+        deliveries = new DeliveryWatch(
+                watched,
+                files,
+                new NightSurveys(sealCounts, context.level()),
+                chronicle,
+                InstantSource.system(),
+                handlers);
         ServerBuilder<?> services = Servers.builder(
                         site.identity(), members, site.listen(), heap.callBytes(), accesses::record)
                 .executor(handlers)
                 .intercept(Servers.within(context.level()::permits))
+                .intercept(EpochHeader.telling(site.federation().federation().epoch()))
                 .addService(peers.service())
+                .addService(Servers.forClients(new EpochDesk(site.federation())))
                 .addService(Servers.forClients(watched))
                 .addService(Servers.forClients(new DoctorService(site, new StoreProbe(files, handlers), members)))
                 .addService(Servers.forClients(new ClientService(
@@ -157,7 +184,13 @@ final class Coordinator implements CoreShell {
                         (client, machine) -> chronicle.recordRelease(client, machine, context.outbox()))))
                 .addService(Servers.forClients(new SiteFiles(store, signer, fileHost, site.reserveBytes())))
                 .addService(Servers.forClients(new BankDesk(
-                        files, site.reserveBytes(), signer, members::file, site.deliveries(), fileHost::decision)));
+                        files,
+                        site.reserveBytes(),
+                        signer,
+                        members::file,
+                        site.deliveries(),
+                        nights,
+                        sealWatch::note)));
         if (site.deliveries().isOneMachine()) {
             services.addService(Servers.forClients(new Receiver(files, site.reserveBytes(), members::file)));
         }
@@ -181,6 +214,8 @@ final class Coordinator implements CoreShell {
         engine.start();
         peers.start();
         storeWatch.start();
+        sealWatch.start();
+        nightSweeper.start();
         haltOnLossOf(StateFolder.lockIn(site.state()));
         haltOnLossOf(StateFolder.journalIn(site.state()));
         Threads.repeat(watch, 3_000, 3_000, this::logRegister);
@@ -188,6 +223,7 @@ final class Coordinator implements CoreShell {
         Threads.repeat(watch, 0, 60_000, () -> heapWatch.look(loop));
         FederationWatch clients = new FederationWatch(site.federationPath(), site.federation(), this::adopt);
         Threads.repeat(watch, 1_000, 1_000, clients::look);
+        Threads.repeat(watch, 0, 500, epochs::look);
         LOG.info(
                 "site {} listens on {}; release {}, federation {}",
                 site.name(),
@@ -230,11 +266,35 @@ final class Coordinator implements CoreShell {
         effects.engine().forEach(this::command);
         effects.store().forEach(store::perform);
         effects.store().forEach(storeWatch::note);
+        effects.store().forEach(nightSweeper::note);
+    }
+
+    private void fromStore(StoreEvent event) {
+        sealWatch.note(event);
+        post(event);
+    }
+
+    private void post(StoreEvent event) {
+        var unused = loop.post(new Event.FromStore(event));
+    }
+
+    /** All of a site is built around its peers, so it starts anew, as after a crash. Its engine runs on. */
+    private void enter(FederationFile next) {
+        synchronized (lastFile) {
+            next.write(StateFolder.federationIn(site.state()));
+            LOG.info(
+                    "epoch {} has begun, and the federation is now {}; the site ends, to be started again",
+                    next.federation().epoch(),
+                    next.fingerprint());
+            Runtime.getRuntime().halt(Main.EXIT_NEW_EPOCH);
+        }
     }
 
     /** Between two of the core's events, so that each is judged under one file. */
     private void adopt(FederationFile next) {
-        next.write(StateFolder.federationIn(site.state()));
+        synchronized (lastFile) {
+            next.write(StateFolder.federationIn(site.state()));
+        }
         var unused = loop.call(core -> {
                     members.follow(next);
                     return next;

@@ -7,11 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.gson.JsonObject;
 import io.quorate.acceptance.harness.Browser;
 import io.quorate.acceptance.harness.Checkout;
+import io.quorate.acceptance.harness.CronScript;
 import io.quorate.acceptance.harness.JobJar;
 import io.quorate.acceptance.harness.Lab;
 import io.quorate.acceptance.harness.Tools;
 import io.quorate.acceptance.jobs.Throwing;
-import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -21,7 +21,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -246,22 +245,7 @@ class ConsoleIT {
     }
 
     private String settleNight(int exitCode, Object... arguments) throws IOException, InterruptedException {
-        ProcessBuilder script = new ProcessBuilder(
-                Stream.concat(Stream.of(Checkout.ROOT.resolve("examples/cron/settle-night")), Stream.of(arguments))
-                        .map(Object::toString)
-                        .toList());
-        script.environment()
-                .putAll(Map.of(
-                        "PATH",
-                        Checkout.ROOT + File.pathSeparator + System.getenv("PATH"),
-                        "QUORATE_HOME",
-                        lab.home().toString(),
-                        "QUORATE_NO_BUILD",
-                        "1"));
-        Path log = lab.file("settle-night.log");
-        Process process = Tools.start(script.redirectErrorStream(true).redirectOutput(log.toFile()));
-        assertThat(process.waitFor()).as(() -> Lab.read(log)).isEqualTo(exitCode);
-        return Lab.read(log);
+        return CronScript.run(lab, exitCode, arguments);
     }
 
     private String log() {

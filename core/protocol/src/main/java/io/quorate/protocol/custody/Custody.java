@@ -12,10 +12,12 @@ import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.CustodyMessage;
 import io.quorate.protocol.wire.CustodyView;
 import io.quorate.protocol.wire.DamagedInput;
+import io.quorate.protocol.wire.EpochPlan;
 import io.quorate.protocol.wire.JobBinding;
 import io.quorate.protocol.wire.Ledger;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Scrub;
+import io.quorate.protocol.wire.SealedFilesState;
 import io.quorate.protocol.wire.StoreCommand;
 import io.quorate.protocol.wire.StoreEvent;
 import io.quorate.protocol.wire.Surveyed;
@@ -59,6 +61,7 @@ public final class Custody {
     private final OldCounters oldCounters;
     private final PieceServer server;
     private String jobOnOneDisk = "";
+    private SealedFilesState sealedFiles = SealedFilesState.getDefaultInstance();
     private final Tidier tidier;
     private final SortedMap<String, BoundJob> openJobs = new TreeMap<>();
     private final TimerQueue.Timer watchingBlobs;
@@ -195,6 +198,8 @@ public final class Custody {
             inputs.diskLost();
         } else if (event.hasRereadRoot()) {
             inputs.reread(event.getRereadRoot());
+        } else if (event.hasSealedFiles()) {
+            sealedFiles = event.getSealedFiles();
         } else if (event.hasJobOnOneDisk()) {
             jobOnOneDisk = event.getJobOnOneDisk();
         } else {
@@ -206,6 +211,34 @@ public final class Custody {
         site.timers().setTime(nowMillis);
         outputs.tick();
         site.timers().runDue();
+    }
+
+    /** From now on, copies are counted and made as the next epoch will need them. */
+    public void prepareFor(Optional<EpochPlan> plan) {
+        if (site.setPlan(plan)) {
+            outputs.planChanged();
+        }
+    }
+
+    public boolean isPreparingFor(Optional<EpochPlan> plan) {
+        return site.plan().equals(plan);
+    }
+
+    /** Why the files are not ready for that plan. */
+    public Optional<String> whyNotToApprove() {
+        return inputs.scarceInNextEpoch()
+                .map(name ->
+                        "it lacks dataset %s, which too few of the sites that stay have; run `quorate dataset refill %s`, or remove it"
+                                .formatted(name, site.self()))
+                .or(outputs::whyNotToHandOver);
+    }
+
+    /** Datasets play no part here, since new jobs wait meanwhile and only a person can refill one. */
+    public Optional<String> whyNotToHandOver() {
+        return openJobs.keySet().stream()
+                .findFirst()
+                .map(id -> "job " + id + " has not ended")
+                .or(outputs::whyNotToHandOver);
     }
 
     /** True if all are verified on this site's disk; otherwise looks for them, there and at peers. Ask again. */
@@ -323,6 +356,12 @@ public final class Custody {
         outputs.describe(view);
         readiness.describe(view, inputs);
         server.describe(view);
+        if (view.getRestoring().isEmpty()) {
+            view.setRestoring(sealedFiles.getRestoring());
+        }
+        if (view.getNeedsInput().isEmpty()) {
+            view.setNeedsInput(sealedFiles.getNeedsInput());
+        }
         if (!jobOnOneDisk.isEmpty() && view.getRestoring().isEmpty()) {
             view.setRestoring("output of job " + jobOnOneDisk + " lies on one disk, until HDFS has copied it to another"
                     + " DataNode. Bring a second one up; a site that has only one needs dfs.replication = 1");
@@ -363,11 +402,11 @@ public final class Custody {
         String subject = Names.subjectOf(proposal.getName());
         switch (proposal.getValueCase()) {
             case DATASET -> inputs.bound(proposal, !started, ledgersLost);
-            case CLOSE -> {} // Its files are kept once a dataset has them.
+            case CLOSE, NIGHT_REMOVAL -> {} // The coordinator counts and deletes sealed files.
             case REMOVAL -> removeDataset(subject);
             case OUTPUT_REMOVAL -> outputs.remove(subject);
             case EXPIRED, KEPT, TIMELY, LATE -> {} // Files go only with the removal that follows.
-            case LEVEL -> {}
+            case LEVEL, EPOCH, HANDOVER, PUT_OFF -> {}
             case JOB -> open(subject, proposal.getJob());
             case COMMITTED, FAILED, CANCELLED -> end(subject, proposal);
             case VALUE_NOT_SET -> throw new IllegalStateException(proposal.getName() + " was decided without a value");

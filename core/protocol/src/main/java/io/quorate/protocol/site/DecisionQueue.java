@@ -17,7 +17,14 @@ import java.util.Set;
 final class DecisionQueue {
     /** A removal comes last, so that the jobs that still need its files are known by then. */
     private static final List<String> KINDS = List.of(
-            Names.CLOSE, Names.DATASET, Names.JOB, Names.OUTCOME, Names.OUTPUT_REMOVAL, Names.EXPIRY, Names.REMOVAL);
+            Names.CLOSE,
+            Names.NIGHT_REMOVAL,
+            Names.DATASET,
+            Names.JOB,
+            Names.OUTCOME,
+            Names.OUTPUT_REMOVAL,
+            Names.EXPIRY,
+            Names.REMOVAL);
 
     private final Register register;
     private Set<String> waiting = new LinkedHashSet<>();
@@ -29,11 +36,16 @@ final class DecisionQueue {
     }
 
     void add(String name) {
-        if (name.startsWith(Names.LEVEL)) {
+        if (name.startsWith(Names.LEVEL) || Names.isOfAnEpoch(name)) {
             return;
         }
         waiting.add(name);
         grown = true;
+    }
+
+    /** Whether nothing has been added since {@link #takeReady}. */
+    boolean isSettled() {
+        return !grown;
     }
 
     List<String> takeReady() {

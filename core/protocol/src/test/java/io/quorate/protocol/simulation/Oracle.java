@@ -286,7 +286,7 @@ final class Oracle {
                                 .map(Node::site)
                                 .distinct()
                                 .count()
-                        >= world.federation().quorum();
+                        >= world.federation().asOf(node.epoch).quorum();
         };
         require(isTrue, ONE_VALUE_PER_NAME, "%s wrongly says %s of %s", node, said, name);
     }
@@ -341,6 +341,9 @@ final class Oracle {
                 CloseNight close = requestIn(value.getClose().getRequest()).getCloseNight();
                 yield Names.CLOSE + close.getNight() + "." + close.getBank();
             }
+            case NIGHT_REMOVAL ->
+                Names.NIGHT_REMOVAL
+                        + requestIn(value.getNightRemoval()).getRemoveNight().getNight();
             case REMOVAL ->
                 Names.REMOVAL + requestIn(value.getRemoval()).getRemoveDataset().getName();
             case EXPIRED -> Expiries.nameOf(requestIn(value.getExpired()).getRemoveDataset());
@@ -360,6 +363,8 @@ final class Oracle {
                 Names.OUTCOME + requestIn(value.getCancelled()).getCancelJob().getId();
             case COMMITTED, FAILED -> Names.OUTCOME + subject;
             case LEVEL -> Names.LEVEL + subject;
+            case EPOCH -> Names.EPOCH + value.getEpoch().getPlan().getEpoch();
+            case HANDOVER, PUT_OFF -> Names.HANDOVER + subject;
             case VALUE_NOT_SET -> "";
         };
         require(asked.equals(name), ONLY_WHAT_A_CLIENT_ASKED, "%s is bound to a value for %s", name, asked);

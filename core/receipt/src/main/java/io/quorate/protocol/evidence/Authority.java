@@ -24,6 +24,7 @@ public final class Authority {
         return switch (proposal.getValueCase()) {
             case DATASET -> Optional.of(proposal.getDataset().getRequest());
             case CLOSE -> Optional.of(proposal.getClose().getRequest());
+            case NIGHT_REMOVAL -> Optional.of(proposal.getNightRemoval());
             case REMOVAL -> Optional.of(proposal.getRemoval());
             case OUTPUT_REMOVAL -> Optional.of(proposal.getOutputRemoval());
             case EXPIRED -> Optional.of(proposal.getExpired());
@@ -32,7 +33,7 @@ public final class Authority {
             case LATE -> Optional.of(proposal.getLate());
             case JOB -> Optional.of(proposal.getJob().getRequest());
             case CANCELLED -> Optional.of(proposal.getCancelled());
-            case COMMITTED, FAILED, LEVEL, VALUE_NOT_SET -> Optional.empty();
+            case COMMITTED, FAILED, LEVEL, EPOCH, HANDOVER, PUT_OFF, VALUE_NOT_SET -> Optional.empty();
         };
     }
 

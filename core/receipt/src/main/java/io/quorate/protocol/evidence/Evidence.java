@@ -71,6 +71,10 @@ public final class Evidence {
                 NightRules.checkClose(verifier, proposal);
                 yield VALID;
             }
+            case NIGHT_REMOVAL -> {
+                NightRules.checkRemoval(verifier, proposal);
+                yield VALID;
+            }
             case REMOVAL -> checkRemoval(proposal, decided);
             case OUTPUT_REMOVAL -> checkOutputRemoval(proposal, decided);
             case EXPIRED, KEPT -> checkExpiry(proposal, decided);
@@ -78,6 +82,8 @@ public final class Evidence {
             case JOB -> checkJob(proposal, decided);
             case COMMITTED, FAILED, CANCELLED -> checkOutcome(proposal, decided);
             case LEVEL -> checkLevel(proposal);
+            case EPOCH -> new EpochRules(verifier, decided).checkChange(proposal);
+            case HANDOVER, PUT_OFF -> new EpochRules(verifier, decided).checkAttempt(proposal);
             case VALUE_NOT_SET -> throw new Flaw("the proposal has no value");
         };
     }

@@ -58,6 +58,11 @@ public final class Requests {
                                 Names.OUTPUT_REMOVAL + request.getRemoveOutput().getJobId())
                         .setOutputRemoval(signed)
                         .build());
+            case REMOVE_NIGHT ->
+                Optional.of(value.setName(
+                                Names.NIGHT_REMOVAL + request.getRemoveNight().getNight())
+                        .setNightRemoval(signed)
+                        .build());
             case CANCEL_JOB ->
                 Optional.of(value.setName(Names.OUTCOME + request.getCancelJob().getId())
                         .setCancelled(signed)
@@ -93,7 +98,7 @@ public final class Requests {
         SubmitJob job = submitOf(binding);
         return new StripeOrders(
                 assignmentOf(binding, federation),
-                replicasOf(job, federation),
+                replicasOf(job, binding, federation),
                 new Stripes(job.getSpecification()).count());
     }
 
@@ -105,7 +110,12 @@ public final class Requests {
                         .clearOrder()
                         .addAllOrder(binding.getOrderList())
                         .build()
-                : StripeOrders.assignmentOf(binding, replicasOf(job, federation));
+                : StripeOrders.assignmentOf(binding, replicasOf(job, binding, federation));
+    }
+
+    /** A job of an earlier epoch may have had fewer sites than f+1 is now. */
+    private static int replicasOf(SubmitJob job, JobBinding binding, Federation federation) {
+        return Math.min(replicasOf(job, federation), binding.getOrderCount());
     }
 
     public static Request read(Signed request) {

@@ -14,6 +14,7 @@ import io.quorate.protocol.wire.CloseNight;
 import io.quorate.protocol.wire.CurrencyTotal;
 import io.quorate.protocol.wire.FileSeal;
 import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.RemoveNight;
 import io.quorate.protocol.wire.Request;
 import io.quorate.protocol.wire.Signed;
 import java.io.IOException;
@@ -150,6 +151,24 @@ class SealsTest {
                                 .setName("close/2027-01-05.BBBBGB2L")
                                 .build(),
                         swapped.build()))
+                .map(this::judge)
+                .hasOnlyElementsOfType(Validity.Invalid.class);
+    }
+
+    @Test
+    void aNightIsRemovedOnlyUnderItsOwnNameAndByAnOperator() {
+        Request.Builder request =
+                Request.newBuilder().setRemoveNight(RemoveNight.newBuilder().setNight("n"));
+        Proposal withoutTheRole =
+                Requests.effectOf(papers.sign("client", request.build())).orElseThrow();
+        Proposal removal = Requests.effectOf(
+                        papers.sign("client", request.setAsOperator(true).build()))
+                .orElseThrow();
+        assertThat(removal.getName()).isEqualTo("night-removal/n");
+        assertThat(judge(removal)).isInstanceOf(Validity.Valid.class);
+        assertThat(List.of(
+                        withoutTheRole,
+                        removal.toBuilder().setName("night-removal/m").build()))
                 .map(this::judge)
                 .hasOnlyElementsOfType(Validity.Invalid.class);
     }

@@ -5,7 +5,7 @@ bundle=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")
 export QUORATE_HOME=${QUORATE_HOME:-$bundle/home} LC_ALL=C.UTF-8
 java=${JAVA_HOME:+$JAVA_HOME/bin/}java
 cli=$bundle/runtime/client/cli/target
-options=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:-UsePerfData
+options=(-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:CICompilerCount=1 -XX:-UsePerfData
   --enable-native-access=ALL-UNNAMED -Dsun.misc.unsafe.memory.access=allow -cp "$cli/quorate-cli.jar:$cli/lib/*")
 
 # As in a release, the first command makes an archive of parsed classes. An empty one marks a JVM that cannot.
