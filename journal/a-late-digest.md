@@ -34,6 +34,17 @@ Simulated, at high priority, as a multiple of the worst dark site's night. Six s
 Before, the first row took 11.3 s and 405 s, or 1.7 and 1.4. The first rule alone keeps the long night under 1.1, at any priority. The second makes the last three rows.
 Not waiting for a replaced site's proposal of the outcome saves 0.85 s, if it is that site's turn.
 
+On real processes (2.1 GiB, four sites of two cores, a host with a load of about 60), in seconds from the binding to the decision. The cases took turns, and every result had the same digest.
+The dark site was cut off by a script that waited for it to stall in a last round, which may have added a moment.
+
+| At high priority | Three runs | Median, over the dark site's |
+|---|---|---|
+| No fault | 3.11, 3.23, 3.28 | |
+| A site is dark | 4.26, 4.67, 4.88 | 1 |
+| It withholds its votes and statements | 5.21, 5.01, 4.73 | 1.07 |
+| It trickles | 4.61, 4.73, 6.15 | 1.01 |
+| It withholds, at normal priority | 7.55, 7.53, 7.89 | 1.62 |
+
 ## What failed
 
 - The first run time left out the stripes that had ended, as the backstop's does. At quarter-end the heavy stripe ends early, so its two sites were compared with the light ones: standbys started without a fault in 7 of 16 cases.

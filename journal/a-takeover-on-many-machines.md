@@ -25,6 +25,9 @@ Nor did the reduces begin late: `explain` showed when the first of them *ended*.
 
 A map takes 25 times as long from its input as from its records. So this helps against a few slow machines among many, and little if a third of the site is slow.
 
+On four sites of 16 workers, with [early copies](../docs/internals/exchange.md) too, a takeover took 17 s, in one run. Its maps took 13.5 s: about 8 with busy cores, most of that in sending, and 5 in which the others relieved a machine at 42% of their speed.
+Half of the machines ended at 12.8 s and the last at 13.7. What stands in the way is the bytes that cross the network. They could leave during the scan, but a map's digest would then have to be gathered from all the homes of its records.
+
 ## What was not built
 
 | Option | Why not |

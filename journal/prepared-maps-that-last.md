@@ -11,4 +11,13 @@ A list of what may be reused needs no second one: removing the file voids everyt
 
 The list is tied to the sizes and times of the engine's jars, which is stricter than a compute version, and so also covers any dictionary in the code.
 
-Set-aside records are not kept, so after a restart a takeover reads its input. They are about as large as the outputs, and would double what a preparation writes.
+## A restart during the night
+
+Two things still made a restart cost a scan, if it came during the job or before a takeover.
+
+- **Set-aside records were not kept**, since they double what a preparation writes. They now follow the outputs to the disk, while the site is quiet. The last engine may have made a map from the same records, and a site with one machine would take the second result for a confirmation.
+  So such a map is reported as reused.
+- **The coordinator asks for the job again before the executors are back**, and a map whose output is away reads its input. A new engine now waits while its machines keep joining: 20 s for the first, and 5 s for each next.
+
+On a lab with a dark site (2.1 GiB, two machines a site, one run), a survivor's engine was killed just after the binding. Seven seconds later it had reused all 141 maps, and its takeover's 47 then took 0.4 s, from the records. A coordinator's restart ran no map again.
+A restart still costs a scan in a job that was not prepared, or before the outputs have reached the disk.

@@ -1,14 +1,14 @@
 package io.quorate.engine;
 
-import java.nio.file.attribute.FileTime;
-import io.quorate.protocol.wire.Attempt;
 import static io.quorate.engine.Night.lines;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.Machines;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;

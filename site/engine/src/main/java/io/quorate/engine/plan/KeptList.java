@@ -1,12 +1,11 @@
 package io.quorate.engine.plan;
 
-import io.quorate.engine.model.SetAsideRange;
-import io.quorate.engine.model.Assignment;
-import java.util.Optional;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import io.quorate.engine.model.Assignment;
 import io.quorate.engine.model.MachineInfo;
+import io.quorate.engine.model.SetAsideRange;
 import io.quorate.exchange.OutputId;
 import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.KeptOutputs;
@@ -15,6 +14,7 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** What a {@link MapOutputCache} knows of its prepared outputs, for the next engine of the same code. Immutable. */
 public final class KeptList {
@@ -56,7 +56,8 @@ public final class KeptList {
             out.writeInt32NoTag(output.stripes().get(index));
             out.writeMessageNoTag(output.attempts().get(index).unpack());
         }
-        List<SetAsideRange> ranges = output.records().map(SetAsideRecords::ranges).orElse(List.of());
+        List<SetAsideRange> ranges =
+                output.records().map(SetAsideRecords::ranges).orElse(List.of());
         out.writeInt32NoTag(ranges.size());
         for (SetAsideRange range : ranges) {
             out.writeInt32NoTag(range.stripe());
@@ -96,10 +97,16 @@ public final class KeptList {
         List<SetAsideRange> ranges = new ArrayList<>();
         for (int left = in.readInt32(); left > 0; left--) {
             ranges.add(new SetAsideRange(
-                    SetAsideRange.INHERITED, Assignment.runOf(place.id()), in.readInt32(), place.task(), place.id().owner(), in.readInt64()));
+                    SetAsideRange.INHERITED,
+                    Assignment.runOf(place.id()),
+                    in.readInt32(),
+                    place.task(),
+                    place.id().owner(),
+                    in.readInt64()));
         }
-        Optional<SetAsideRecords> records =
-                ranges.isEmpty() ? Optional.empty() : Optional.of(new SetAsideRecords(place.holder(), List.copyOf(ranges)));
+        Optional<SetAsideRecords> records = ranges.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new SetAsideRecords(place.holder(), List.copyOf(ranges)));
         return new MapOutputCache.Output(List.copyOf(stripes), List.copyOf(attempts), place, bytes, records, 0);
     }
 }

@@ -1,6 +1,5 @@
 package io.quorate.engine.plan;
 
-import io.quorate.engine.model.SetAsideRange;
 import com.google.common.collect.Iterables;
 import com.google.common.math.LongMath;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -8,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.quorate.api.RejectLimit;
 import io.quorate.engine.model.JobHandle;
 import io.quorate.engine.model.MachineInfo;
+import io.quorate.engine.model.SetAsideRange;
 import io.quorate.exchange.OutputId;
 import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.model.Digests;
@@ -31,7 +31,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -317,7 +316,8 @@ public final class MapOutputCache {
             group.outputs()
                     .replaceAt(
                             holder -> holder.name().equals(executor.name()),
-                            output -> Optional.of(ids.contains(output.place().id()) ? inherit(output, executor, ids) : output));
+                            output -> Optional.of(
+                                    ids.contains(output.place().id()) ? inherit(output, executor, ids) : output));
             changed = true;
         });
     }
@@ -326,7 +326,9 @@ public final class MapOutputCache {
         Output found = output.at(executor, ids);
         // Those that an executor of this engine has inherited before are counted already.
         boolean isCounted = !output.place().holder().executor().isEmpty()
-                && recordsOf(output).filter(old -> old.job() == SetAsideRange.INHERITED).isPresent();
+                && recordsOf(output)
+                        .filter(old -> old.job() == SetAsideRange.INHERITED)
+                        .isPresent();
         found.records()
                 .ifPresent(records ->
                         setAsideBytes.merge(SetAsideRange.INHERITED, isCounted ? 0 : records.bytes(), Long::sum));

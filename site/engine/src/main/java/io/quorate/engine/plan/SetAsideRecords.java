@@ -24,7 +24,8 @@ record SetAsideRecords(MachineInfo holder, List<SetAsideRange> ranges) {
     }
 
     SetAsideRecords inheritedBy(MachineInfo successor) {
-        return new SetAsideRecords(successor, ranges.stream().map(SetAsideRange::inherited).toList());
+        return new SetAsideRecords(
+                successor, ranges.stream().map(SetAsideRange::inherited).toList());
     }
 
     boolean covers(List<Integer> stripes) {

@@ -1,10 +1,10 @@
 package io.quorate.engine.plan;
 
-import io.quorate.protocol.wire.Attempt;
 import com.google.common.collect.Lists;
 import io.quorate.engine.model.SetAsideOrders;
 import io.quorate.engine.model.SetAsideRange;
 import io.quorate.protocol.model.Stripes;
+import io.quorate.protocol.wire.Attempt;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -81,7 +81,8 @@ final class SetAsideTable {
     static List<Attempt> toReport(BatchAttempt run, int task, List<Attempt> attempts) {
         return run.orders.sources().getOrDefault(task, List.of()).stream()
                         .anyMatch(range -> range.job() == SetAsideRange.INHERITED)
-                ? Lists.transform(attempts, attempt -> attempt.toBuilder().setReused(true).build())
+                ? Lists.transform(
+                        attempts, attempt -> attempt.toBuilder().setReused(true).build())
                 : attempts;
     }
 

@@ -1,17 +1,17 @@
 package io.quorate.engine.spark;
 
-import io.quorate.engine.model.SetAsideRange;
-import java.util.stream.Collectors;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.quorate.engine.model.Assignment;
+import io.quorate.engine.model.SetAsideRange;
 import io.quorate.exchange.OutputId;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,7 +1,5 @@
 package io.quorate.engine.plan;
 
-import io.quorate.protocol.wire.OpenJob;
-import io.quorate.protocol.wire.Specification;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -12,6 +10,8 @@ import io.quorate.engine.model.SetAsideRange;
 import io.quorate.exchange.OutputId;
 import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.wire.KeptOutputs;
+import io.quorate.protocol.wire.OpenJob;
+import io.quorate.protocol.wire.Specification;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -24,7 +24,8 @@ class MapOutputCacheTest {
     private static final MachineInfo A1 = new MachineInfo("1", "a1", "a1", 1);
     private static final MachineInfo A2 = new MachineInfo("2", "a2", "a2", 1);
 
-    private static final Specification JOB = Specification.newBuilder().setMaps(2).addPartitions(1).build();
+    private static final Specification JOB =
+            Specification.newBuilder().setMaps(2).addPartitions(1).build();
 
     private static Planner planner() {
         Planner planner =
@@ -179,7 +180,8 @@ class MapOutputCacheTest {
         KeptGroup outputs = new KeptGroup();
         for (MachineInfo holder : List.of(A1, A2)) {
             var place = new RoundState.Place(new OutputId(1, 0), 0, holder);
-            outputs.add(ByteString.copyFromUtf8(holder.name()), new MapOutputCache.Output(List.of(0), List.of(), place, 1));
+            outputs.add(
+                    ByteString.copyFromUtf8(holder.name()), new MapOutputCache.Output(List.of(0), List.of(), place, 1));
         }
         var key = new MapOutputCache.Key(MapOutputCache.layoutOf(JOB), "root", ByteString.EMPTY);
         last.kept().keep(key, KeptOutputs.getDefaultInstance(), outputs, map -> true);
