@@ -62,7 +62,9 @@ enum PlantedBug {
                     "custody/Budget",
                     "private long share(long intermediate) {",
                     "private long share(long intermediate) { if (true) return 1L << 40;")),
-    NO_BACKSTOP(COMPLETION, new Edit("takeover/Takeovers", "return watchdog.isOverdue(stripe)", "return false"));
+    NO_BACKSTOP(
+            COMPLETION,
+            new Edit("takeover/Takeovers", "watchdog.isOverdue(stripe, lateDigests.orderOf(stripe))", "false"));
 
     final Violation.Promise broken;
     final ImmutableList<Edit> edits;
