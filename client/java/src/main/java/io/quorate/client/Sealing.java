@@ -155,8 +155,7 @@ final class Sealing {
         Map<ByteString, Path> byPayments = new HashMap<>();
         for (FileCheck check : checks) {
             Path path = check.file().source();
-            showRejectedLines(check);
-            check.totals().objectionTo(check.file().name(), request.limit).ifPresent(objections::add);
+            judge(check).ifPresent(objections::add);
             Path namesake = byName.putIfAbsent(check.file().name(), path);
             FileSeal.Builder content = check.sealFor(request.night);
             Path twin = content.getTotalsCount() == 0 ? null : byPayments.putIfAbsent(content.getDigest(), path);
@@ -169,6 +168,22 @@ final class Sealing {
         if (!objections.isEmpty()) {
             throw QuorateException.refused(String.join("\n", objections) + " Nothing was sent");
         }
+    }
+
+    /** Why the file would stop the night, if it would. */
+    private Optional<String> judge(FileCheck check) {
+        String name = check.file().name();
+        Optional<String> objection = check.totals().objectionTo(name, request.limit);
+        Optional<String> archive = objection.flatMap(any -> check.file().archiveFormat());
+        if (archive.isPresent()) {
+            return Optional.of("file " + name + " is a " + archive.get()
+                    + " archive; deliver the files that are in it, or save a spreadsheet as CSV.");
+        }
+        showRejectedLines(check);
+        if (objection.isEmpty() && check.totals().byCurrency().isEmpty()) {
+            request.onWarning.accept(name + " has no payment");
+        }
+        return objection;
     }
 
     private void showRejectedLines(FileCheck check) {

@@ -2,7 +2,10 @@ package io.quorate.acceptance;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.gson.JsonElement;
@@ -139,6 +142,12 @@ class SealedNightIT {
         assertRefused(
                 lab.runAs(home(A), "deliver bad %s", file("bad-1/x.csv", "a;b;c\n")), 2, "not in the job's format");
         assertRefused(lab.runAs(home(A), "deliver bad %s", file("bad-1/a.csv.part", "")), 2, "still being written");
+        Path zip = lab.file("bad-1/day.zip");
+        try (ZipOutputStream out = new ZipOutputStream(Files.newOutputStream(zip))) {
+            out.putNextEntry(new ZipEntry("day.csv"));
+            out.write(lines(A, 500, 10).getBytes(UTF_8));
+        }
+        assertThatThrownBy(() -> deliver(A, "bad", List.of(zip))).hasMessageContaining("is a zip archive");
         assertThat(stored("a", "next")).doesNotExist();
         JsonObject bank = bankIn(lab.run("deliveries bad --json"), A);
         assertThat(bank.getAsJsonArray("files")).hasSize(1);

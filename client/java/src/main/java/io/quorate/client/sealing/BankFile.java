@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import org.apache.commons.compress.archivers.ArchiveStreamFactory;
 import org.apache.commons.compress.compressors.CompressorException;
 import org.apache.commons.compress.compressors.CompressorStreamFactory;
 
@@ -32,6 +33,9 @@ public record BankFile(Path source, String name, Path plain, long lengthBytes, L
             CompressorStreamFactory.XZ,
             CompressorStreamFactory.ZSTANDARD,
             CompressorStreamFactory.LZ4_FRAMED);
+
+    private static final Set<String> ARCHIVES =
+            Set.of(ArchiveStreamFactory.ZIP, ArchiveStreamFactory.TAR, ArchiveStreamFactory.SEVEN_Z);
 
     private static final Pattern SUFFIX = Pattern.compile("(?i)\\.(gz|gzip|bz2|bzip2|xz|zst|zstd|lz4)\\z");
 
@@ -75,6 +79,15 @@ public record BankFile(Path source, String name, Path plain, long lengthBytes, L
                     throw new EOFException("it has shrunk since it was opened");
                 }
             }
+        }
+    }
+
+    /** The kind of archive that it seems to be. Text can look like one, so this only explains a refusal. */
+    public Optional<String> archiveFormat() {
+        try (InputStream in = new BufferedInputStream(Files.newInputStream(plain))) {
+            return Optional.of(ArchiveStreamFactory.detect(in)).filter(ARCHIVES::contains);
+        } catch (IOException none) {
+            return Optional.empty();
         }
     }
 
