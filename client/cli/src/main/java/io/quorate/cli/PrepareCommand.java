@@ -95,10 +95,13 @@ final class PrepareCommand extends Subcommand {
         return DONE;
     }
 
+    /** The sites that have the files can map them in any case. */
     private void fillHoles(String name, Terminal terminal) {
         try (DeliveryClient nights = Main.of(command).connectForDeliveries()) {
             nights.fillHoles(name, timeout)
                     .forEach((site, why) -> terminal.warn("site " + site + " lacks files: " + why));
+        } catch (QuorateException failure) {
+            terminal.warn("no holes were filled: " + failure.getMessage());
         }
     }
 
