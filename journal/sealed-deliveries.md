@@ -72,7 +72,8 @@ By reading, the site's bound on calls would have hung up on half-sent parts in t
 
 ## What stands in the way
 
-- A site hashes a sealed file again when it first prepares or adopts it, and checks that against the seal: two SHA-256s of each byte. The receiver has the digests, but not the store's key for the cheap tags of an index.
+[keeping-sealed-files.md](keeping-sealed-files.md) has later measurements, and how `adopt` came to read nothing.
+
 - Splits do not follow parts, so a map that spans two reads one of them from another machine.
 - A site notices rot in a part only when a job, a repeated `adopt` or a repeated delivery reads it.
 - Listing a night reads three small things for each file, one after the other.
