@@ -39,6 +39,11 @@ Their identity had the adapter's jar, the plan and Hadoop's libraries. Ignoring 
 Such a job now carries a digest of what its user asked for, and a client takes its own job with that digest as the same. Jobs of protocol 8 lack it, and repeat only if all but the jar is equal.
 Another client with another build still exits 3, since nothing shows it that the jar is no imitation.
 
+## The first real upgrade
+
+Four sites rolled from commit fabc0131 to level 10, one on HDFS and two on Spark workers, each with two jobs open, from a client of each release. All eight committed with one digest for each input, and no command failed.
+But every site ended up trusted less by a peer. A site could be pardoned when it comes back with another release, but a liar can claim that at will. So demerits for absence end when the level rises. An upgrade within one level leaves them for five jobs.
+
 ## Not done
 
 No release has two compute versions yet, so the engine is not told a job's. `UpgradeIT`'s second build has another version number, but computes alike.

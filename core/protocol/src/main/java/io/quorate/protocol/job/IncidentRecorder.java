@@ -88,7 +88,7 @@ public final class IncidentRecorder {
                 task,
                 "is agreed as %s by sites %s. Site %s voted otherwise, and is outvoted."
                         .formatted(Texts.digest(agreed.getDigest()), Texts.list(winners), site));
-        demerit(site, "lost the vote on " + job.describe(task));
+        demerit(site, Trust.OUTVOTED + job.describe(task));
     }
 
     /**

@@ -26,6 +26,9 @@ public final class Trust {
     /** A demerit is forgotten after so many later jobs, which is how a site earns its way back. */
     static final int JOBS_TO_FORGET = 5;
 
+    /** Starts the reason of each demerit that is not for an absence. */
+    static final String OUTVOTED = "lost the vote on ";
+
     /** One machine in so many may be in quarantine: more bad ones than that point to another cause. */
     private static final int MACHINES_PER_QUARANTINE = 4;
 
@@ -53,6 +56,13 @@ public final class Trust {
                 .noneMatch(
                         old -> old.getSubject().equals(site) && old.getJobId().equals(jobId))) {
             demerits.add(blame(site, jobId, reason).setJobsLeft(JOBS_TO_FORGET).build());
+            save();
+        }
+    }
+
+    /** The level has risen, for which every site had to be away. No site can bring that about alone. */
+    public void forgetAbsences() {
+        if (demerits.removeIf(demerit -> !demerit.getReason().startsWith(OUTVOTED))) {
             save();
         }
     }

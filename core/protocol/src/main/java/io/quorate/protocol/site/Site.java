@@ -601,6 +601,9 @@ public final class Site implements SiteCore {
             if (levels.whyBehind().isPresent()) {
                 return;
             }
+            if (proposal.hasLevel()) {
+                trust.forgetAbsences();
+            }
             decisions.add(proposal.getName());
             lostPremises.decided(proposal);
             admissionControl.decided(proposal.getName());

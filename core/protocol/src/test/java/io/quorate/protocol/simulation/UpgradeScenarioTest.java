@@ -52,6 +52,25 @@ class UpgradeScenarioTest {
     }
 
     @Test
+    void aSiteThatWasOnlyAwayToMoveIsTrustedAsBeforeOnceAllHaveMoved() {
+        scenario.strikeOnce("c", 0, Machine.Defect.FLIPS_BITS);
+        scenario.run(scenario.unplacedJob("wrong").preferring(List.of("c", "b")));
+        FakeJob open = scenario.submit(scenario.job("open").taking(4_000));
+        scenario.awaitAttempts("a", 1);
+        scenario.site("a").crash();
+        scenario.awaitCommit(open);
+        assertThat(scenario.distrustedBy("b")).containsExactly("a", "c");
+
+        move(NEW, "b", "c", "d");
+        Releases.install(scenario.site("a"), NEW);
+        scenario.site("a").start();
+        awaitLevel(10, "a", "b", "c", "d");
+        scenario.pass(1_000);
+
+        assertThat(scenario.distrustedBy("b")).containsExactly("c");
+    }
+
+    @Test
     void untilAllHaveMovedAnySiteMayGoBack() {
         move(NEW, "a", "b", "c");
         scenario.run(scenario.job("mixed"));
