@@ -78,3 +78,8 @@ The next question, also written before its run: do early copies fit beside the s
 
 Sixteen workers cannot show what a head does with 90,000 maps, nor what early copies cost among 100 holders. One site of 100 workers with f = 0 can. With 4 GB a worker, splits of half the size and 2,000 partitions,
 its workers copy and reduce exactly as many cells as those of one site of four.
+
+## The question of the second run at full size
+
+Written before the run. With early copies and the shorter gaps, how near to the limit is the night on 4 x 100 workers, with a site lost late? Does any standby start without a fault, at high priority and with the machines that happen to be slow?
+Neither smaller run has both a head's load of 90,000 maps and the votes, set-aside records and takeover of four sites.
