@@ -77,7 +77,7 @@ final class SegmentReader implements SortedRecords {
     /** Null in the last slice. */
     private Cursor bound;
 
-    /** Of the slice that is being read, the records of segments that go on. The next slice is thought to be as large. */
+    /** All records so far of pieces that were not their segments' last. The next slice is thought to be no larger. */
     private long cutBytes;
 
     private boolean firstSliceEnded;
@@ -244,7 +244,6 @@ final class SegmentReader implements SortedRecords {
             inputEnded = piece == null;
             // With no segment unfinished there is no bound, and only the end of the input may follow.
             sliceEnded = inputEnded || (!unfinished.isEmpty() && !hasRoomForNextSlice());
-            cutBytes = 0;
             return 0;
         }
         try {

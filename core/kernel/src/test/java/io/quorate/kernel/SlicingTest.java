@@ -145,6 +145,29 @@ class SlicingTest {
         assertThat(spilledBytes).isZero();
     }
 
+    /** Reducing slice by slice would carry, and so sort twice, nearly all records of the other maps. */
+    @Test
+    void aPartitionThatFitsIsReadWholeThoughOneMapHasCutIt() throws Exception {
+        Iterator<Integer> tasks =
+                IntStream.range(0, 40).map(map -> map == 7 ? 4_000 : 1).iterator();
+        LoadedJob job = Tasks.job(Plan.map(() -> KEY_AND_VALUE).reduce(Tasks.copying()), 1);
+        List<Frame> sliced = inSlices(
+                map(job, Input.RANDOM.text(8_000), 40, () -> resources(MEMORY_BYTES, new Slicing(64, tasks.next()))),
+                0);
+        assertThat(sliced).contains(Frame.END_OF_SLICE);
+        Iterator<Frame> unread = sliced.iterator();
+        List<Boolean> wasAnyUnread = new ArrayList<>();
+        Round watching = Round.of(() -> (key, values, context) -> wasAnyUnread.add(unread.hasNext()));
+
+        Tasks.job(Plan.map(() -> KEY_AND_VALUE).reduce(watching), 1)
+                .reduceLast(
+                        0,
+                        () -> unread.hasNext() ? unread.next() : null,
+                        OutputStream.nullOutputStream(),
+                        resources(MEMORY_BYTES, Slicing.NONE));
+        assertThat(wasAnyUnread).hasSize(8_000).containsOnly(false);
+    }
+
     @Test
     void aLaterRoundIsNotSpilledThoughItHasNoSample() throws Exception {
         Plan plan = Plan.map(() -> KEY_AND_VALUE)
