@@ -1,8 +1,10 @@
 package io.quorate.engine.plan;
 
+import com.google.common.collect.Lists;
 import io.quorate.engine.model.SetAsideOrders;
 import io.quorate.engine.model.SetAsideRange;
 import io.quorate.protocol.model.Stripes;
+import io.quorate.protocol.wire.Attempt;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -73,6 +75,15 @@ final class SetAsideTable {
                 .boxed()
                 .toList();
         return new SetAsideOrders(others, sources);
+    }
+
+    /** An earlier engine may have made the same attempt from inherited records, so this one must not count as computing it again. */
+    static List<Attempt> toReport(BatchAttempt run, int task, List<Attempt> attempts) {
+        return run.orders.sources().getOrDefault(task, List.of()).stream()
+                        .anyMatch(range -> range.job() == SetAsideRange.INHERITED)
+                ? Lists.transform(
+                        attempts, attempt -> attempt.toBuilder().setReused(true).build())
+                : attempts;
     }
 
     /** However it has ended. */
