@@ -62,7 +62,6 @@ final class BuiltInJob {
     private final ExchangeSettings exchangeSettings;
     private final long inputBytes;
     private final Specification common;
-    private final ByteString unhashedManifest;
 
     /**
      * @param code a class without nested classes that uses only the job API and the JDK, since its jar holds one file
@@ -80,11 +79,6 @@ final class BuiltInJob {
         Manifest manifest = Manifest.newBuilder()
                 .addFiles(store.inputs().index(FILE, inputBytes, List.of(sums)))
                 .build();
-        unhashedManifest = store.blobs()
-                .put(Manifest.newBuilder()
-                        .addFiles(manifest.getFiles(0).toBuilder().setDigest(UnhashedFile.NO_DIGEST))
-                        .build()
-                        .toByteString());
         common = Specification.newBuilder()
                 .setDataset(ROOT)
                 .setManifestDigest(store.blobs().put(manifest.toByteString()))
@@ -111,8 +105,11 @@ final class BuiltInJob {
     /** Runs only the maps, which hash the input as they read it. */
     void prepare(Specification.Builder specification, MachineInfo machine, BooleanSupplier mustGiveWay)
             throws IOException {
-        Specification ofNewFile =
-                specification.setManifestDigest(unhashedManifest).build();
+        Manifest.Builder unhashed = store.blobs().readManifest(common.getManifestDigest()).toBuilder();
+        unhashed.getFilesBuilder(0).setDigest(UnhashedFile.NO_DIGEST);
+        Specification ofNewFile = specification
+                .setManifestDigest(store.blobs().put(unhashed.build().toByteString()))
+                .build();
         var unused = run(new JobHandle(SERIAL, ROOT, ofNewFile, ROOT, List.of(), true), machine, mustGiveWay);
     }
 

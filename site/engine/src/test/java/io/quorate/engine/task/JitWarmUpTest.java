@@ -54,6 +54,15 @@ class JitWarmUpTest {
     }
 
     @Test
+    void aJobThatFollowsAPreparationGoesWell() {
+        JitWarmUp warmUp = new JitWarmUp(scratch.resolve("own"));
+        assertThat(warmUp.run(0, false, MACHINE, () -> true)).isTrue();
+
+        assertThat(warmUp.run(3, true, MACHINE, () -> false)).isTrue();
+        assertThat(scratch).isEmptyDirectory();
+    }
+
+    @Test
     void endsAtTheFirstJobThatGoesWrongAndLeavesNothingBehind() throws Exception {
         JitWarmUp warmUp = new JitWarmUp(scratch.resolve("own"));
         warmUp.run(0, false, MACHINE, () -> true);
