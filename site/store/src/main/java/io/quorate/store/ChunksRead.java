@@ -3,8 +3,6 @@ package io.quorate.store;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Manifests;
 import java.io.IOException;
-import java.io.ObjectInputStream;
-import java.io.ObjectOutputStream;
 import java.io.Serializable;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -20,7 +18,7 @@ public final class ChunksRead implements Serializable {
     private static final int ENTRY_BYTES = Long.BYTES + ChunkSums.BYTES;
 
     /** It travels {@linkplain #packSums packed}, since a driver receives 100,000 sums a second from a large site. */
-    transient TreeMap<Long, byte[]> sums = new TreeMap<>();
+    final TreeMap<Long, byte[]> sums = new TreeMap<>();
 
     /** Of the open files that the chunks came from. */
     final HashSet<Stamp> stamps = new HashSet<>();
@@ -105,7 +103,6 @@ public final class ChunksRead implements Serializable {
     }
 
     void unpackSums(ByteBuffer entries) {
-        sums = new TreeMap<>();
         while (entries.hasRemaining()) {
             byte[] sum = new byte[ChunkSums.BYTES];
             sums.put(entries.getLong(), sum);
@@ -113,13 +110,20 @@ public final class ChunksRead implements Serializable {
         }
     }
 
-    private void writeObject(ObjectOutputStream out) throws IOException {
-        out.defaultWriteObject();
-        out.writeObject(packSums());
+    private Object writeReplace() {
+        return new Packed(packSums(), stamps, isUnfinished, spooled);
     }
 
-    private void readObject(ObjectInputStream in) throws IOException, ClassNotFoundException {
-        in.defaultReadObject();
-        unpackSums(ByteBuffer.wrap((byte[]) in.readObject()));
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    private record Packed(byte[] sums, Set<Stamp> stamps, boolean isUnfinished, SumsSpool.Place spooled)
+            implements Serializable {
+        private Object readResolve() {
+            ChunksRead read = new ChunksRead();
+            read.unpackSums(ByteBuffer.wrap(sums));
+            read.stamps.addAll(stamps);
+            read.isUnfinished = isUnfinished;
+            read.spooled = spooled;
+            return read;
+        }
     }
 }

@@ -154,15 +154,15 @@ final class HashingJob {
         List<Submitted> running = new ArrayList<>();
         try {
             while (true) {
-                while (isPaused.getAsBoolean()) {
-                    running.forEach(Submitted::suspend);
-                    Thread.sleep(WATCH_MILLIS);
-                }
+                awaitTurn(running);
                 running.forEach(Submitted::resume);
                 List<HashingStep> steps =
                         running.size() < MOST_JOBS_AT_ONCE ? take.apply(MOST_STEPS_IN_A_JOB) : List.of();
                 if (steps.size() == 1 && steps.get(0) instanceof HashingStep.Bookkeeping step) {
-                    if (goesOn.test(store.perform(step))) {
+                    HashingResult result = store.perform(step);
+                    // It cannot be stopped halfway, but what follows from it can wait.
+                    awaitTurn(running);
+                    if (goesOn.test(result)) {
                         continue;
                     }
                     return;
@@ -189,6 +189,13 @@ final class HashingJob {
             var unused = goesOn.test(new HashingResult.Failed("the engine is stopping"));
         } finally {
             running.forEach(Submitted::suspend);
+        }
+    }
+
+    private void awaitTurn(List<Submitted> running) throws InterruptedException {
+        while (isPaused.getAsBoolean()) {
+            running.forEach(Submitted::suspend);
+            Thread.sleep(WATCH_MILLIS);
         }
     }
 
