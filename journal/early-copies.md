@@ -46,7 +46,8 @@ On the workers the tunnel costs about 7 µs a cell, so only fewer bytes would ma
 A worker has 0.8 GB each of outputs, set-aside records and copies. An output that seven eighths of its readers have is retired, and so is the first to go to the disk; its reduces no longer ask for it.
 In a lab of eight workers with 128 MiB for 75 MB of outputs and as much of copies, each spilled 32 to 48 MiB, and the reduces took 95% of their bytes from copies. Most of the rest went to two machines that ran more reduces than their share.
 
-The rule that follows the host's spare memory was left as it is. It reserves a sixteenth of the machine and the heap that the JVM may still claim, which probably explains the early spills with a heap of 1 GiB. A smaller heap gives that back.
+The rule that follows the host's spare memory reserves a sixteenth of the machine and the heap that the JVM may still claim, which probably explains the early spills with a heap of 1 GiB. A smaller heap gives that back.
+On 100 workers it left one exchange 1,600 MiB, of which seven eighths are no more than the night needs. It now takes the last spare slabs too, and set-aside records stay up to fifteen sixteenths; that has had no run of its own.
 
 Prepared outputs used to be written as soon as the preparation ended. On a worker that was 20 s at the disk's cap, beside the first reduces. It now waits until the site is idle.
 Files of copied outputs are not merged again, since hardly anybody reads them.
@@ -72,9 +73,15 @@ Nothing counted a partition's segments, so a mistake in an index, a file or a co
 | The holder's indexes | They are what is to be checked, and a merged file has none for each output |
 | **A note by each writer** | Chosen. The lengths of its runs of partitions take about six bytes, and a holder adds them up once for each share |
 
+## A spoilt map
+
+In a lab with three executors at one site, two maps were spoilt while they were prepared, and copied so. With a bit flipped after the checksum, the reduces found it, and the two maps ran again. With one flipped before it, they lost their votes and ran again.
+Both jobs, and a repeat of each, were right, and went on reading the other maps from the same copies.
+
 ## What is left
 
 - A machine that dies still has its maps made again, though the homes have all of their cells.
 - Copies that have been read give way to a takeover, and are not made again. A repeat of that job pulls them.
 - After a restart of the engine nothing is copied, since feeds are not in the list of kept outputs.
 - A core waits for two round trips to the driver between two reduces.
+- Where reads and writes share a disk and memory is short, copies [may cost more than they save](a-thousand-machines.md#the-simulated-nights).
