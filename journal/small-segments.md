@@ -58,6 +58,13 @@ And settlement's scrambling spells its helper out: JDK 25 had left four calls a 
 
 **Handing segments over in blocks** was not built. The exchange gives views into one window, and the kernel now keeps no object for a segment of one piece.
 
+## A few maps cut a partition that fitted
+
+A profile from a site of 100 workers with heaps of 700 MB showed reduces carrying records from slice to slice, though a partition had some 55 MB. A map cuts a segment by that segment's own size, and among 90,000 small ones some are large by chance.
+The first slice then held nearly the whole partition, and all of it beyond the lowest cut was sorted, copied one by one, and sorted again. My measurements above had no slices, and so missed it. The gain of the mend was not measured.
+
+A reduce now reads on past a slice's end while what it holds, and as much again as the cut segments have sent, would fit in one slice. Counting only the latest slice's pieces spilled where one map cuts more finely than the others, which a test showed.
+
 ## The compiler
 
 On a worker, the optimising compiler took 11 to 21% of the core during the reduces, and its longest compilations were of the packed paths: the warm-up's job had declared no form. It does now.
