@@ -39,6 +39,8 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [failing-scratch-disks](failing-scratch-disks.md) | What does a full or broken scratch disk cost, and who is told? |
 | [pairing-reduces](pairing-reduces.md) | What does a site do that has a few cores fewer than a round has reduces? |
 | [when-a-site-is-ready](when-a-site-is-ready.md) | When is it safe to take the next site down? |
+| [a-late-digest](a-late-digest.md) | When does a late digest count as missing? |
+| [a-takeover-on-many-machines](a-takeover-on-many-machines.md) | Why did a takeover leave half of the cores idle? |
 
 ## Keeping data
 
@@ -57,6 +59,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [which-stores-are-fit](which-stores-are-fit.md) | How does a site know that a file system can keep the promises? |
 | [checksums-of-deliveries](checksums-of-deliveries.md) | How is a bank's plain SHA-256 checked, when a manifest's digests are of chunks? |
 | [files-that-stop-a-night](files-that-stop-a-night.md) | Where are whole files judged, and how is the refusal kept from liars? |
+| [keeping-sealed-files](keeping-sealed-files.md) | Who counts and restores a sealed file, how does a night go, and what does a delivery cost? |
 
 ## Speed
 
@@ -85,6 +88,9 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [less-cpu-time-a-night](less-cpu-time-a-night.md) | Which instructions, copies and compilations can a night do without? |
 | [a-night-from-files](a-night-from-files.md) | Why does a night from files take longer, and why do some prepared jobs idle? |
 | [syncs-behind-a-scan](syncs-behind-a-scan.md) | Why did `prepare` wait, and why was `put` slow? |
+| [small-segments](small-segments.md) | What does a segment of 15 records cost, and why is the kernel no faster? |
+| [many-small-jobs](many-small-jobs.md) | What does a tiny job cost, and what halved that? |
+| [prepared-maps-that-last](prepared-maps-that-last.md) | How do prepared maps survive a restart? |
 
 ## Scale
 
@@ -107,6 +113,9 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [reduces-on-many-machines](reduces-on-many-machines.md) | What does a reduce pay for each machine? |
 | [paused-machines](paused-machines.md) | How soon can a site give up a paused machine? |
 | [suspected-machines](suspected-machines.md) | What may a site do about a silent machine before it gives that machine up? |
+| [early-copies](early-copies.md) | How do records move before the last map has ended? |
+| [the-gaps-around-a-scan](the-gaps-around-a-scan.md) | Why did all workers idle before and after a scan? |
+| [a-thousand-machines](a-thousand-machines.md) | What breaks first between 250 and 1,000 machines a site? |
 
 ## Operating
 
@@ -129,6 +138,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [nights-on-a-busy-disk](nights-on-a-busy-disk.md) | Why did a word count delay the night after it had been stopped? |
 | [sessions-and-the-scheduler](sessions-and-the-scheduler.md) | Why did greedy scripts delay the night's client? |
 | [one-budget-for-the-heap](one-budget-for-the-heap.md) | How do a coordinator's limits fit its heap together? |
+| [measuring-phases](measuring-phases.md) | How does the product measure where the time goes, and name the last machines? |
 
 ## Other people's jobs
 
@@ -211,6 +221,9 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [checking-the-fixes](checking-the-fixes.md) | What did the fixes after the second release cost, and what did outside testers find in them? |
 | [eased-rules-of-the-simulation](eased-rules-of-the-simulation.md) | Did three eased rules of the simulation hide a fault? |
 | [unexplained-failures](unexplained-failures.md) | Which failures have no proven cause? |
+| [less-cpu-time-a-test](less-cpu-time-a-test.md) | Where did the tests' CPU time go, and what did each change to the JVMs' starts gain? |
+| [wrong-results-that-stay](wrong-results-that-stay.md) | Which known wrong results have a proof, and what would mend the others? |
+| [the-tracer-without-perl](the-tracer-without-perl.md) | What would it take to replace the sandbox's Perl? |
 
 ## Bugs
 
