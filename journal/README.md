@@ -122,7 +122,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | File | The question |
 |---|---|
 | [rolling-upgrades](rolling-upgrades.md) | How does a release replace another while jobs run? |
-| [handover-between-epochs](handover-between-epochs.md) | Can the providers change safely? The model breaks our sketch twice; it is not built. |
+| [handover-between-epochs](handover-between-epochs.md) | How can the providers change safely? Three designs, of which the model broke one. |
 | [transport-and-identity](transport-and-identity.md) | How do sites know each other without a shared authority? |
 | [replacing-keys](replacing-keys.md) | How is a key replaced while old receipts still verify? |
 | [keys-and-the-engine](keys-and-the-engine.md) | How is a job kept from reading its site's keys? |
