@@ -14,6 +14,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A job could delete the store](a-job-could-delete-the-store.md)
 - [A job could signal the coordinator of a site that runs as root](a-job-could-signal-a-root-site.md)
 - [A job could fill a disk through an executor's log](a-job-filled-an-executors-log.md)
+- [A liar held a handover, and all new jobs, for good](a-liar-held-a-handover-for-good.md)
 - [Fetching a statement halted the coordinators](a-long-name-halted-the-sites.md)
 - [A lookup gets 15 s, where the manual seemed to promise 30](a-lookup-gets-fifteen-seconds.md)
 - [A liar found a machine's error in one task, and seconded it in the next](a-machines-next-error.md)

@@ -63,7 +63,8 @@ final class ApprovedPlan {
             throw new ConfigurationException("this site approves no change");
         }
         DurableFiles.sync(state);
-        out.println("the site approves no change now; an approval that it has already sent may still be used");
+        out.println(
+                "the site approves no change now; an approval that it has already sent may still be used, and a change that has begun pauses once all but f of the operators have withdrawn");
     }
 
     private static Map<String, String> parse(List<String> options) {

@@ -58,7 +58,7 @@ public final class Main {
               stop     Sends it SIGTERM, and waits until both are gone.
               approve SITE.toml [--add NEW.pub] [--retire SITE] [--faults F]
                        Approves a change of the sites or of f. It comes about when a quorum of operators have approved the same.
-              withdraw Takes that back, unless it has been used.
+              withdraw Takes that back. A change that has begun pauses once at most f sites approve it.
               receive RECEIVER.toml
                        On a machine of the site's cluster: takes in banks' deliveries, until SIGTERM or Ctrl-C.
               recover-namenode FOLDER

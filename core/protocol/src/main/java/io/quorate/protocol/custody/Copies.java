@@ -34,6 +34,7 @@ final class Copies {
     private final Map<String, BitSet> stored = new HashMap<>();
     private final Set<String> restoring = new HashSet<>();
     private final Set<String> unable = new HashSet<>();
+    private final Set<String> missingCopies = new HashSet<>();
     private final Map<String, Set<String>> accusations = new HashMap<>();
     private final List<String> sites;
     private final int partsInEachStripe;
@@ -69,6 +70,7 @@ final class Copies {
             RestingOutput.Holder.Builder holder = resting.addHoldersBuilder()
                     .setRestoring(restoring.contains(each))
                     .setCannotRecompute(unable.contains(each))
+                    .setMissesCopies(missesCopies(each))
                     .setFormerProtocol(formerProtocol.isClaimedBy(each))
                     .addAllAccused(accusations.getOrDefault(each, Set.of()));
             if (!stored.get(each).equals(signed.get(each))) {
@@ -86,6 +88,7 @@ final class Copies {
                     holder.hasStoredParts() ? partsIn(holder.getStoredParts()) : signed.get(each),
                     holder.getRestoring());
             setUnable(each, holder.getCannotRecompute());
+            setMissesCopies(each, holder.getMissesCopies());
             formerProtocol.hear(each, holder.getFormerProtocol());
             setAccused(each, holder.getAccusedList());
         }
@@ -150,6 +153,26 @@ final class Copies {
     /** A site's word that it cannot recompute counts for itself alone. Returns whether this is news. */
     boolean setUnable(String each, boolean isUnable) {
         return isUnable ? unable.add(each) : unable.remove(each);
+    }
+
+    /** Returns whether this is news. */
+    boolean setMissesCopies(String each, boolean isMissing) {
+        return isMissing ? missingCopies.add(each) : missingCopies.remove(each);
+    }
+
+    boolean missesCopies(String each) {
+        return missingCopies.contains(each);
+    }
+
+    /**
+     * Whether it falls to this site to add a copy, since a change of the sites waits for one somewhere. A liar may have told
+     * each site something else, and only 2f+1 holders are enough whatever it says.
+     */
+    boolean isMissed(int part) {
+        return site.plan().isPresent()
+                && !missingCopies.isEmpty()
+                && count(part) + count(ahead(part), each -> !holds(each, part))
+                        < needed() + site.federation().faults();
     }
 
     boolean isUnable(String each) {

@@ -9,6 +9,7 @@ import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Outbox;
 import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Epochs;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.model.SignatureVerifier;
@@ -76,6 +77,11 @@ final class CustodyContext {
 
     Optional<EpochPlan> plan() {
         return plan;
+    }
+
+    /** An operator can approve a plan before the level that it takes is in force. */
+    boolean isPlanAllowed() {
+        return plan.isPresent() && context.level().isAtLeast(Epochs.LEVEL);
     }
 
     /** Its copies can be fetched, but no longer count. */

@@ -29,6 +29,9 @@ final class StoredOutput implements Scrubber.Subject, Audit.Subject, Restoration
     // A loss and its restoration take a site four announcements or so. Only a liar has much more to say.
     private static final int PROMPT_NEWS_PER_PERIOD = 8;
 
+    // Most shortages are made up for sooner, and then cost no further copy.
+    private static final int ALLOWANCES_TO_MISS_COPIES = 8;
+
     private final Services services;
     private final CustodyContext site;
     private final BoundJob job;
@@ -236,6 +239,7 @@ final class StoredOutput implements Scrubber.Subject, Audit.Subject, Restoration
         boolean accusationsChanged = copies.setAccused(peer, announcement.getAccusedList());
         boolean abilityChanged = copies.setUnable(peer, announcement.getCannotRecompute());
         abilityChanged |= copies.formerProtocol().hear(peer, announcement.getFormerProtocol());
+        holdingsChanged |= copies.setMissesCopies(peer, announcement.getMissesCopies());
         if (loss.heardFrom(peer) || holdingsChanged || accusationsChanged || abilityChanged) {
             reconsider(peer);
         }
@@ -376,6 +380,8 @@ final class StoredOutput implements Scrubber.Subject, Audit.Subject, Restoration
         BitSet needed = due(unattended, unattendedSinceMillis, 0);
         needed.or(due(doubtful, doubtfulSinceMillis, site.timing().scrubMillis()));
         needed.or(loss.unvouched());
+        copies.setMissesCopies(site.self(), missesCopies());
+        needed.or(lacking(copies::isMissed));
         return needed;
     }
 
@@ -409,8 +415,10 @@ final class StoredOutput implements Scrubber.Subject, Audit.Subject, Restoration
     private void announce() {
         String name = Names.OUTCOME + job.id();
         boolean restoring = restoration.isPromising();
+        boolean missesCopies = copies.missesCopies(site.self());
         if (mustAnnounce
                 || restoring
+                || missesCopies
                 || copies.isUnable(site.self())
                 || loss.isAsking()
                 || !audit.accused().isEmpty()
@@ -423,12 +431,20 @@ final class StoredOutput implements Scrubber.Subject, Audit.Subject, Restoration
                             .setRestoring(restoring)
                             .setCannotRecompute(copies.isUnable(site.self()))
                             .setFormerProtocol(copies.formerProtocol().isKnown())
+                            .setMissesCopies(missesCopies)
                             .setAsking(loss.isAsking())
                             .addAllAccused(audit.accused()));
             // What a site says at its start belongs to catching up.
             job.budget().count(mustAnnounce ? 0 : cost);
             mustAnnounce = false;
         }
+    }
+
+    /** A part that is short is doubtful too. */
+    private boolean missesCopies() {
+        return site.isPlanAllowed()
+                && !where(copies::isShort).isEmpty()
+                && hasCome(doubtfulSinceMillis.orElseThrow() + site.allowances(ALLOWANCES_TO_MISS_COPIES));
     }
 
     private Optional<OutputCustody> shortage() {

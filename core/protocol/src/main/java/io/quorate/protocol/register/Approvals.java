@@ -39,13 +39,29 @@ final class Approvals {
             return Optional.empty();
         }
         EpochPlan plan = wanted.get();
-        approvals.repeat(plan, own -> RegisterMessage.newBuilder().setApproval(own), nowMillis);
+        repeat(plan, nowMillis);
         return approvals
                 .quorumFor(plan, nowMillis)
                 .map(quorum -> Proposal.newBuilder()
                         .setName(Names.ofAttempt(plan.getEpoch(), 0))
                         .setEpoch(EpochChange.newBuilder().setPlan(plan).addAllApprovals(quorum))
                         .build());
+    }
+
+    /** Once a plan is bound, an approval says only that the operator still wants it. */
+    void uphold(EpochPlan bound, long nowMillis) {
+        if (wanted.equals(Optional.of(bound))) {
+            repeat(bound, nowMillis);
+        }
+    }
+
+    /** Of the quorum that approved, f+1 are correct. So liars can neither pause a change nor keep it going. */
+    boolean isUpheld(EpochPlan bound, long nowMillis) {
+        return approvals.signersOf(bound, nowMillis).size() >= site.federation().witnesses();
+    }
+
+    private void repeat(EpochPlan plan, long nowMillis) {
+        approvals.repeat(plan, own -> RegisterMessage.newBuilder().setApproval(own), nowMillis);
     }
 
     private Optional<String> whyNotToApprove() {

@@ -83,6 +83,7 @@ final class Handover {
         if (freeze.end().isPresent()) {
             return Optional.empty();
         }
+        freeze.plan().ifPresent(plan -> approvals.uphold(plan, nowMillis));
         Optional<Proposal> value = attempt == 0 ? approvals.advance(nowMillis) : tryToClose(nowMillis);
         if (freeze.isFrozen() && attempt > 0) {
             frozenSinceMillis = Math.min(frozenSinceMillis, nowMillis);
@@ -101,7 +102,7 @@ final class Handover {
     }
 
     private Optional<Proposal> tryToClose(long nowMillis) {
-        if (whyNotToClose().isPresent()) {
+        if (!isUnderWay(nowMillis) || whyNotToClose().isPresent()) {
             return Optional.empty();
         }
         if (!freeze.isFrozen()) {
@@ -116,6 +117,11 @@ final class Handover {
             value.getHandoverBuilder().setClosing(closing).addAllStatements(quorum);
             return value.build();
         });
+    }
+
+    /** A handover that cannot end would hold up all work for good, so the operators can pause it. */
+    private boolean isUnderWay(long nowMillis) {
+        return freeze.plan().filter(plan -> approvals.isUpheld(plan, nowMillis)).isPresent();
     }
 
     private RegisterMessage.Builder envelopeFor(Signed statement) {
@@ -155,7 +161,7 @@ final class Handover {
             return Optional.of("the attempt may yet succeed").filter(unused -> value.hasPutOff() && !isOverdue);
         }
         // While jobs end and copies are made, an operator may have to cancel or remove something.
-        boolean isHeld = freeze.plan().isPresent()
+        boolean isHeld = isUnderWay(nowMillis)
                 && (value.hasJob()
                         || value.hasDataset()
                         || site.host().whyNotToHandOver().isEmpty());
@@ -181,6 +187,10 @@ final class Handover {
         }
         if (freeze.plan().isEmpty()) {
             return approvals.describe(nowMillis);
+        }
+        if (!isUnderWay(nowMillis)) {
+            return "it is paused until %d operators approve it again, and no other change can be made before it"
+                    .formatted(site.federation().witnesses());
         }
         return "new jobs and datasets wait, since "
                 + whyNotToClose()

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The interleavings that random faults seldom find. */
 class HandoverTest {
@@ -46,6 +47,20 @@ class HandoverTest {
 
         a.isAllSaved = true;
         assertThat(awaitEnd(a).decided()).hasSize(2);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a plan is bound once", withExceptions = AssertionError.class)
+    void aChangeThatIsPausedCanGiveWayToAnother() {
+        network.nodes.forEach(node -> node.isAllSaved = false);
+        approve("+e");
+        network.millisToDecide(Names.ofAttempt(1, 0));
+
+        approve("-d+f");
+        network.run(60_000);
+        network.nodes.forEach(node -> node.isAllSaved = true);
+
+        assertThat(awaitEnd(a).follow(network.verifier).orElseThrow().sites()).containsExactly("a", "b", "c", "f");
     }
 
     /** Its statement may be with a liar. Its peers do not even know that the plan is bound. */

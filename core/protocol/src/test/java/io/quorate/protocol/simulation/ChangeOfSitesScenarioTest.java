@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.protocol.evidence.Receipts;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.site.Event;
+import io.quorate.protocol.wire.PeerMessage;
 import io.quorate.protocol.wire.Receipt;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whole sites, with their jobs and files, through changes of the sites and of f. */
@@ -76,6 +80,66 @@ class ChangeOfSitesScenarioTest {
         scenario.await(() -> world.oracle().valueOf(Names.EPOCH + 1).isPresent());
 
         assertThat(fewestCopiesAmong(List.of("b", "c", "d"))).isGreaterThanOrEqualTo(2);
+    }
+
+    /** Sites a and b hold the output. The liar approves, then leaves the register, and lets one site alone think that a copy is missing. */
+    @ParameterizedTest
+    @CsvSource({"+e, a, denies", "+e, a, accuses", "+e, c, denies", "-d+e, d, denies", "-a+e, c, denies"})
+    void aLiarThatDeceivesOneSiteAboutCopiesHoldsUpTheChangeOnlyForMinutes(String plan, String victim, String lie) {
+        scenario.run(largeOutput("before"));
+        scenario.pass(MINUTE_MILLIS);
+        Liar liar = scenario.site("b").turnByzantine();
+        liar.isDeceived = victim::equals;
+        liar.lastWord = honest -> {
+            PeerMessage.Builder told = honest.toBuilder();
+            if (honest.getCustody().hasAnnouncements()) {
+                told.getCustodyBuilder()
+                        .getAnnouncementsBuilder()
+                        .getItemsBuilderList()
+                        .forEach(item -> {
+                            if (lie.equals("accuses")) {
+                                item.addAccused(victim);
+                            } else {
+                                item.clearStoredParts().setRestoring(true);
+                            }
+                        });
+            }
+            return told.build();
+        };
+        world.network().drops = (from, message) -> from.isByzantine() && message.hasRegister() && isPlanBound();
+        scenario.site("b").crash();
+        scenario.site("b").start();
+        scenario.pass(MINUTE_MILLIS);
+
+        new Operators(world, plan, scenario.dataset);
+        scenario.await(this::isPlanBound);
+        scenario.pass(10 * MINUTE_MILLIS);
+
+        assertThat(world.federation().epoch()).as(() -> changeAt(victim)).isOne();
+        scenario.run(scenario.unplacedJob("after"));
+    }
+
+    @Test
+    void operatorsWhoWithdrawGetTheirJobsRunAgainAndCanGoOnLater() {
+        world.network().drops = (from, message) -> message.getRegister().hasClosing();
+        Operators operators = new Operators(world, "+e", scenario.dataset);
+        scenario.await(this::isPlanBound);
+        scenario.pass(MINUTE_MILLIS);
+        FakeJob meanwhile = scenario.submit(scenario.job("meanwhile"));
+        scenario.pass(MINUTE_MILLIS);
+        assertThat(world.oracle().boundJob("meanwhile")).isNull();
+
+        operators.approves = "a"::equals;
+        List.of("b", "c", "d")
+                .forEach(site ->
+                        scenario.site(site).deliver(new Event.FromOperator(Optional.empty(), Optional.empty())));
+        scenario.awaitCommit(meanwhile);
+        assertThat(changeAt("c")).contains("paused");
+
+        world.network().drops = (from, message) -> false;
+        operators.approves = site -> true;
+        scenario.await(operators::haveFinished);
+        assertProvenAt("e", meanwhile);
     }
 
     @Test
@@ -191,6 +255,10 @@ class ChangeOfSitesScenarioTest {
                 scenario.site(site).core().decision(Names.JOB + job.id()).orElseThrow(),
                 scenario.site(site).core().decision(Names.OUTCOME + job.id()).orElseThrow());
         assertThat(Receipts.verify(world.keys().verifier(), receipt)).isInstanceOf(Receipts.Proven.class);
+    }
+
+    private boolean isPlanBound() {
+        return world.oracle().valueOf(Names.EPOCH + 1).isPresent();
     }
 
     private String changeAt(String site) {

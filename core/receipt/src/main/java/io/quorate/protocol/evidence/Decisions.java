@@ -50,7 +50,8 @@ public final class Decisions {
             require(precommit.getProposalSha256().equals(digest), "site %s signed something else", signed.getSigner());
             if (precommit.getEpoch() != notary.federation().epoch()) {
                 throw new Flaw(
-                        "it is of epoch " + precommit.getEpoch() + ", for which the federation's file does not have it",
+                        "it was signed in epoch " + precommit.getEpoch()
+                                + ", and the federation's file has no such decision",
                         true);
             }
             precommits.add(precommit);

@@ -68,9 +68,9 @@ public record NightCounts(
         return scarceIn(night, own, asked, federation.get().federation().faults(), Set.of());
     }
 
-    /** Why this site must get sealed files before the plan may be carried out. It blocks, and throws while the site is catching up. */
+    /** Why sealed files must be carried before the plan may be carried out. It blocks, and throws while the site is catching up. */
     public Optional<String> whyNotToApprove(EpochPlan plan) throws IOException {
-        if (!federation.get().mayHaveBanks() || plan.getLeaving().equals(self.name())) {
+        if (!federation.get().mayHaveBanks()) {
             return Optional.empty();
         }
         Optional<String> unknown = Optional.of("too few peers have said which sealed files they hold");
@@ -89,13 +89,28 @@ public record NightCounts(
                     return unknown;
                 }
                 if (!scarce.get().isEmpty()) {
-                    return Optional.of(
-                            "it lacks the sealed file %s of night %s, which too few of the sites that stay have; run `quorate dataset refill %s`"
-                                    .formatted(scarce.get().get(0).seal().path(), night, self.name()));
+                    return Optional.of(describe(scarce.get().get(0), night, plan));
                 }
             }
             return Optional.empty();
         }
+    }
+
+    private String describe(SealCount.Holders file, String night, EpochPlan plan) {
+        return plan.getLeaving().equals(self.name())
+                ? "of the sites that stay, only %s have the sealed file %s of night %s; run `quorate dataset refill` for the others"
+                        .formatted(
+                                String.join(", ", Sets.difference(file.whole(), Set.of(self.name()))),
+                                file.seal().path(),
+                                night)
+                : "it lacks the sealed file %s of night %s, which too few of the sites that stay have; run `quorate dataset refill %s`"
+                        .formatted(file.seal().path(), night, self.name());
+    }
+
+    /** A file that no close names is known as acknowledged only while f+1 correct sites list it. */
+    private boolean isInAClose(BankSeal seal, String night) {
+        return !seal.content().getIsCorrection()
+                && names.closeOf(night, seal.content().getBank()).isPresent();
     }
 
     private Optional<List<SealCount.Holders>> scarceIn(
@@ -108,7 +123,9 @@ public record NightCounts(
                 ? Optional.empty()
                 : Optional.of(toKeep(night, own, atPeers).stream()
                         .filter(file -> Sets.difference(file.whole(), leaving).size() <= 2 * faults
-                                && !file.whole().contains(self.name()))
+                                && (leaving.contains(self.name())
+                                        ? !isInAClose(file.seal(), night)
+                                        : !file.whole().contains(self.name())))
                         .filter(file -> file.listing().contains(self.name())
                                 || !byPath.containsKey(file.seal().path()))
                         .toList());

@@ -15,6 +15,8 @@ import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.model.BankSeal;
 import io.quorate.protocol.model.Close;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Epochs;
+import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Levels;
 import io.quorate.protocol.wire.CloseBinding;
 import io.quorate.protocol.wire.Decision;
@@ -46,6 +48,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What site a says of itself, while its three peers serve their lists over TLS. */
 class SealWatchTest {
@@ -133,6 +136,41 @@ class SealWatchTest {
                 .contains(BANK + "/day.csv", "dataset refill a");
         store(seal, "a");
         assertThat(counts().whyNotToApprove(plan.build())).isEmpty();
+    }
+
+    /** If b lies, c's word alone would be left, which proves no acknowledgement. */
+    @Test
+    void aLeaverApprovesOnlyOnceThreeOthersHoldEachFileThatNoCloseNames() throws IOException {
+        BankSeal seal = deliver(file("day.csv", "one"), "a", "b", "c");
+        EpochPlan plan = EpochPlan.newBuilder().setFaults(1).setLeaving("a").build();
+        assertThat(counts().whyNotToApprove(plan))
+                .hasValueSatisfying(reason -> assertThat(reason).contains(BANK + "/day.csv", "only b, c"));
+
+        close(List.of(seal.digest()), List.of());
+        assertThat(counts().whyNotToApprove(plan)).isEmpty();
+
+        BankSeal late = deliver(file("late.csv", "two").setIsCorrection(true), "a", "b", "c");
+        assertThat(counts().whyNotToApprove(plan)).isPresent();
+        store(late, "d");
+        assertThat(counts().whyNotToApprove(plan)).isEmpty();
+    }
+
+    /** Sites a, b and c acknowledged it after the approvals. Then a left, and b denies it. */
+    @Test
+    @ExpectedToFail(
+            value = "nothing tells it from a file that was never acknowledged",
+            withExceptions = AssertionError.class)
+    void aFileThatWasAcknowledgedDuringAChangeIsKeptBesideALiar() throws IOException {
+        BankSeal seal = deliver(file("day.csv", "one"), "c");
+        EpochPlan.Builder plan = EpochPlan.newBuilder().setEpoch(1).setFaults(1).setLeaving("a");
+        plan.getJoiningBuilder().setName("e");
+        Federation next = Epochs.after(federation.federation(), plan.build(), List.of(), ByteString.EMPTY);
+        List<SealCount.Listed> none = List.of();
+
+        SealCount count = new SealCount(
+                next, Map.of("b", none, "c", List.of(new SealCount.Listed(seal, true)), "d", none, "e", none));
+
+        assertThat(count.toKeep(bank -> Optional.empty())).hasSize(1);
     }
 
     @Test
