@@ -24,12 +24,13 @@ final class CompletionCommand implements Runnable {
     public void run() {
         CommandLine root = command.root().commandLine();
         // The launcher gives these to other classpaths, so only their names are known here. A test compares them.
-        root.addSubcommand("site", group("found init check run stop rebuild receive"));
+        root.addSubcommand("site", group("found init check run stop rebuild receive approve withdraw"));
         root.addSubcommand(
                 "lab",
                 group(
                         "up down status generate write-night add-bank deliver damage cut partition kill pause resume restart"
-                                + " upgrade snapshot rollback wipe corrupt fill lie slow delay heal pack check"));
+                                + " upgrade add-site retire-site tolerate snapshot rollback"
+                                + " wipe corrupt fill lie slow delay heal pack check"));
         root.addSubcommand("demo", CommandSpec.create());
         String script = AutoComplete.bash(root.getCommandName(), root);
         main.terminal().result(Json.object("script", script), List.of(script));

@@ -42,7 +42,7 @@ class ModuleRulesIT {
         "protocol, ''",
         "generator, ''",
         "store, protocol.wire protocol.model",
-        "transport, protocol.wire protocol.model",
+        "transport, protocol.wire protocol.model protocol.evidence",
         "exchange, kernel",
         "engine, api kernel sandbox store exchange protocol.wire protocol.model protocol.evidence",
         "coordinator, protocol store transport",
