@@ -93,7 +93,7 @@ class ChangeOfSitesIT {
             lab.run(look).expect(0);
         }
         lab.run("dataset adopt sealed --delivered sealed").expect(0);
-        lab.commit("settled", "--input sealed --job settlement");
+        lab.commit("settled", "--input sealed --job statements");
         lab.runAs(bank, "get settled %s --only %s", lab.file("statement"), "bank=" + code)
                 .expect(0);
         lab.commit("last", COUNT + " --prefer h");
