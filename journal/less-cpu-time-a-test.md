@@ -46,6 +46,22 @@ Coordinators that hash Hadoop's 50 MB of jars for each job keep the second compi
 
 An archive changes no class's bytes. The JVM ignores one whose jars differ in size or time, and the lab names each after its JDK and classpath.
 
+## The whole run
+
+On cab7cd58 and 26 cores, the build and the archives took 58 s, and the tests 1,976 s. The cores worked 44,164 s, 86% of the time. The 71,060 s of before included some other work, and `EnduranceIT` now failed early, so the gain is less than 38%.
+
+| Classes | Core-seconds that they reported, before | Now |
+|---|---|---|
+| The simulation and the model | 10,029 | 6,888 |
+| `OutsideCheckIT` | 7,910 | 4,507 |
+| Hadoop's jobs | 6,194 | 4,834 |
+| All others | 30,120 | 20,329 |
+
+The drills took 539 s for 1,350, and the longest test of `ApacheHadoopIT` 174 s for 222, against a limit of 300 s for each command.
+
+**25 minutes are not shown.** The classes reserved 47,200 core-seconds, so we reckon 28 minutes on 32 cores, and 24 if no core ever idled. The rest must come from both ends:
+the five runs on eight cores reserve 14,000 core-seconds and report 5,900, and Hadoop's tasks still cost 1.35 s each. We took no more cores from them, since only whole runs could show that they stay steady.
+
 ## What did not pay
 
 | Tried | Result |
