@@ -29,7 +29,7 @@ final class CompletionCommand implements Runnable {
                 "lab",
                 group(
                         "up down status generate write-night add-bank deliver damage cut partition kill pause resume restart"
-                                + " upgrade snapshot rollback wipe corrupt fill lie slow delay heal pack check"));
+                                + " upgrade tolerate snapshot rollback wipe corrupt fill lie slow delay heal pack check"));
         root.addSubcommand("demo", CommandSpec.create());
         String script = AutoComplete.bash(root.getCommandName(), root);
         main.terminal().result(Json.object("script", script), List.of(script));
