@@ -283,9 +283,12 @@ class SlicingTest {
         assertDamaged(Tasks.job(Plan.map(() -> KEY_AND_VALUE).reduce(Tasks.copying()), 1), pieces);
     }
 
+    /** With ample memory all is read before the reducer starts. With little, the damage is met while it runs, or after. */
     private void assertDamaged(LoadedJob job, List<Frame> pieces) {
-        assertThatThrownBy(() -> reduceLast(job, pieces, resources(ROOMY, Slicing.NONE)))
-                .isInstanceOf(DamagedSegmentException.class);
+        for (long memoryBytes : List.of(ROOMY, 32L << 10)) {
+            assertThatThrownBy(() -> reduceLast(job, pieces, resources(memoryBytes, Slicing.NONE)))
+                    .isInstanceOf(DamagedSegmentException.class);
+        }
     }
 
     @Test

@@ -395,7 +395,7 @@ class SecurityIT {
                         .isOk())
                 .isTrue();
         assertThat(Footprint.of(coordinator).openFiles()).isLessThan(coordinatorBefore.openFiles() + 700);
-        assertThat(Footprint.of(engine).threads()).isLessThan(engineBefore.threads() + 120);
+        assertThat(Footprint.of(engine).allThreads()).isLessThan(engineBefore.allThreads() + 120);
         lab.commit("besieged", "--input prey --job wordcount --prefer a,b --via a");
     }
 

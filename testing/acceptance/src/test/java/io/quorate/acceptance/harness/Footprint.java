@@ -62,6 +62,10 @@ public record Footprint(long heapBytes, long threads, long openFiles, long class
                 .orElseThrow();
     }
 
+    public long allThreads() {
+        return threads + pooledThreads;
+    }
+
     private static long number(String histogram, String pattern) {
         Matcher found = Pattern.compile(pattern).matcher(histogram);
         return found.find() ? Long.parseLong(found.group(1)) : 0;
