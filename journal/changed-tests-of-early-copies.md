@@ -1,6 +1,6 @@
 # Are the changed tests as strict as before?
 
-Early copies, lasting prepared maps, epochs and a quicker test run changed some 60 existing tests and harnesses. A model that had written none of them read every difference from fabc0131 to 2bd36c15, and commit fabc0131 itself.
+Early copies, lasting prepared maps, epochs and a quicker test run changed some 60 existing tests and harnesses. A model that had written none of them read every difference from fabc0131 to b231917a, and commit fabc0131 itself.
 It ran only what the tables say that it ran.
 
 ## Weaker, and restored
@@ -19,6 +19,7 @@ It ran only what the tables say that it ran.
 | `HarmfulTaskTest`, a killed engine | Stale files must be gone once the machine has joined, and no longer once the engine has started. The executor now deletes them, as it finds out which to keep |
 | `PackedPairsTest`, random forms | Its cases with ample memory no longer merge slice by slice. Those with less do, and so does the partition of six times the memory |
 | `confine` | Most labs' coordinators use only the first compiler, and their engines compile without profiles. The `shipped` classes still run as users' do |
+| `ModuleRulesIT` | `transport` may now use `protocol.evidence`, so that the federation's file can check its epochs. That package lies in `receipt`, as the two that it could use before do |
 
 ## As strict
 
