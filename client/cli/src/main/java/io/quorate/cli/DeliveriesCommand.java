@@ -1,5 +1,6 @@
 package io.quorate.cli;
 
+import com.google.common.collect.Iterables;
 import com.google.gson.JsonObject;
 import io.quorate.client.DeliveryClient;
 import io.quorate.client.NightDeliveries;
@@ -68,7 +69,7 @@ final class DeliveriesCommand implements Runnable {
                 notes.add("no site holds " + Units.count(delivered.lostFiles(), "file") + " of the close of " + bank);
             }
             SortedMap<String, List<String>> lacking = new TreeMap<>();
-            for (SealedFile file : files) {
+            for (SealedFile file : Iterables.concat(files, delivered.corrections())) {
                 report.sitesThatLack(file)
                         .forEach(site -> lacking.computeIfAbsent(site, first -> new ArrayList<>())
                                 .add(file.path()));

@@ -63,7 +63,8 @@ final class ExpectCommand extends Subcommand {
         List<String> sites = client.expect(root, lines, due.orElseGet(Instant::now));
         terminal.result(
                 Json.object("root", root, "sites", sites),
-                List.of("the consoles of " + String.join(", ", sites) + " follow the deliveries under " + root));
+                List.of("the consoles of " + String.join(", ", sites) + " follow the deliveries "
+                        + night.map(name -> "of night " + name).orElse("under " + root)));
         return DONE;
     }
 

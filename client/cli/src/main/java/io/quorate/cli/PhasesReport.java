@@ -126,11 +126,13 @@ final class PhasesReport {
     }
 
     private static String describe(PhaseTimes.Late late, PhaseTimes phase) {
+        if (phase.machines() == 1 && (late.why() == PhaseTimes.Why.MORE_WORK || late.why() == PhaseTimes.Why.WAITING)) {
+            return late.machine() + " alone";
+        }
         return late.machine() + ": " + late.why()
                 + switch (late.why()) {
                     case SLOWER -> " (" + percent(late.speed()) + " of the usual speed)";
-                    case MORE_WORK ->
-                        phase.machines() == 1 ? " (all of it)" : " (" + percent(late.work()) + " of the usual)";
+                    case MORE_WORK -> " (" + percent(late.work()) + " of the usual)";
                     case FAULT, WAITING -> "";
                 };
     }

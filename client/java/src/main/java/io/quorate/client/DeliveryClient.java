@@ -149,7 +149,7 @@ public final class DeliveryClient implements AutoCloseable {
         Deadline deadline = Patience.after(Client.FOREVER);
         Optional<String> own = epochs.file().bankOf(identity.name());
         if (own.isEmpty() && nights.isRemoved(night, deadline)) {
-            throw QuorateException.refused("night " + night + " was removed");
+            throw removed(night);
         }
         Map<String, Close> closes = own.isEmpty()
                 ? nights.closesOf(night, deadline)
@@ -157,8 +157,27 @@ public final class DeliveryClient implements AutoCloseable {
                         .bound(deadline)
                         .map(close -> Map.of(close.bank(), close))
                         .orElse(Map.of());
-        return SealCensus.take(sites, epochs.file(), night, List.of(), deadline)
-                .report(own.map(Set::of).orElseGet(epochs.file()::banks), closes);
+        SealCensus census = SealCensus.take(sites, epochs.file(), night, List.of(), deadline);
+        if (own.isPresent() && census.entries().isEmpty() && isKnownAsRemoved(night, deadline)) {
+            throw removed(night);
+        }
+        return census.report(own.map(Set::of).orElseGet(epochs.file()::banks), closes);
+    }
+
+    private static QuorateException removed(String night) {
+        return QuorateException.refused("night " + night + " was removed");
+    }
+
+    /** Sites of the release before level 10 of the wire remove no night, and refuse a bank the question. */
+    private boolean isKnownAsRemoved(String night, Deadline deadline) {
+        try {
+            return nights.isRemoved(night, deadline);
+        } catch (QuorateException failure) {
+            if (failure.kind() != QuorateException.Kind.REFUSED) {
+                throw failure;
+            }
+            return false;
+        }
     }
 
     /**

@@ -10,6 +10,9 @@ public final class DatasetAdvice {
     /** A site cannot tell a correction of delivered files from damage, so it names the way out of each. */
     public static String toRestore(BindDataset dataset) {
         String name = dataset.getName();
+        if (dataset.hasNight()) {
+            return "run `quorate dataset refill SITE` to carry the sealed files over from another site";
+        }
         if (!dataset.getBase().isEmpty()) {
             return "refill its base %s if the site lacks that too, then run the same `quorate dataset derive %s` again"
                     .formatted(dataset.getBase(), name);

@@ -174,6 +174,14 @@ class BankDeskTest {
                     .build();
             assertFails(() -> bank.offer(offer), PERMISSION_DENIED, "may only");
         }
+        String removal = "night-removal/night";
+        assertThat(bank.lookup(LookupRequest.newBuilder().setName(removal).build())
+                        .getDoubt())
+                .isEqualTo("asked");
+        OfferRequest removing = OfferRequest.newBuilder()
+                .setProposal(Proposal.newBuilder().setName(removal))
+                .build();
+        assertFails(() -> bank.offer(removing), PERMISSION_DENIED, "may only");
         assertFails(() -> bank.describeSite(Nothing.getDefaultInstance()), PERMISSION_DENIED, "the role 'read'");
     }
 
