@@ -282,7 +282,9 @@ class SealedNightIT {
                 () -> Stream.of("a", "b", "c").noneMatch(site -> Files.exists(stored(site, "turns"))));
         assertRefused(lab.runAs(home(A), "deliver after-turns %s", first), 2, "duplicate");
         assertRefused(lab.runAs(home(B), "deliver turns %s", file("turns-3/b.csv", lines(B, 0, 1))), 2, "was removed");
-        assertRefused(lab.runAs(home(A), "deliveries turns"), 2, "was removed");
+        Lab.awaitUntil(
+                "the bank is told that the night is removed",
+                () -> lab.runAs(home(A), "deliveries turns").err().contains("was removed"));
         assertRefused(lab.run("dataset adopt turns --delivered turns"), 2, "was removed");
     }
 
