@@ -36,5 +36,16 @@ The rest is votes that were lost or that a new disk lacks, and messages about di
 
 ## The tests
 
-`TrafficScenarioTest` has the first two seeds, which pass. It also has 711122 and `--wide 706521`, which still exceed the floor, and are expected to fail.
-Seed 701236 now keeps to it: plain, and with a queue, replaced disks, wide jobs, little memory or guessing liars.
+`TrafficScenarioTest` has the first two seeds and 711122, which pass.
+
+Seeds 711122 and `--wide 706521` were first the tests of what remains, and expected to fail. But any change of the protocol moves a seed's faults, and these missed by little.
+At cab7cd58 both kept to the floor, which failed the build. At b231917a the first sends 0.90 of it, and the second 1.10 again. Two directed scenarios, which miss by far, took their place:
+
+| Scenario | Share of the floor, run to its end | Without the faults |
+|---|---|---|
+| A job in six stripes while three quarters of all messages are lost | 2.13 | 0.29 |
+| A stuck job while all sites restart 100 times | 3.16, and 0.03 for each further time | 0.22 |
+
+With half of all messages lost, the first sends 0.96, or 1.17 if its tasks take 20 s and not 1 s.
+
+Seed 701236 now keeps to the floor: plain, and with a queue, replaced disks, wide jobs, little memory or guessing liars.

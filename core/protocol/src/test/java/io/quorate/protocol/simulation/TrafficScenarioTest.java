@@ -176,15 +176,34 @@ class TrafficScenarioTest {
 
     /** In this seed nearly half of all messages are lost, and disks are replaced. */
     @Test
-    @ExpectedToFail(value = "each vote that is lost must be sent again", withExceptions = AssertionError.class)
     void aSmallJobKeepsToTheFloorWhileHalfOfAllMessagesAreLost() {
         new SeededRun(711_122).run();
     }
 
+    /** The oracle objects as soon as the bound is passed. */
     @Test
-    @ExpectedToFail(value = "each fault has votes sent again", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "each vote that is lost must be sent again", withExceptions = Violation.class)
+    void aSmallJobKeepsToTheFloorWhileMostMessagesAreLost() {
+        Scenario scenario = new Scenario();
+        scenario.world.network().weather = new Network.Weather(0.75, 0, 0, 0, 0);
+
+        scenario.run(scenario.stripedJob("night", 6, List.of(4, 2)).writing(100, 100));
+    }
+
+    /** The job is stuck, and so stays open. The oracle objects as soon as the bound is passed. */
+    @Test
+    @ExpectedToFail(value = "each fault has votes sent again", withExceptions = Violation.class)
     void aSmallJobKeepsToTheFloorThroughALongSeriesOfFaults() {
-        new SeededRun(706_521).withWideJobs().run();
+        Scenario scenario = new Scenario();
+        FakeJob job = scenario.stripedJob("night", 6, List.of(1)).writing(1_000, 1_000);
+        scenario.submit(job.nondeterministicAt(Scenario.FIRST_REDUCE));
+        scenario.pass(30_000);
+
+        for (int turn = 0; turn < 100; turn++) {
+            scenario.world.nodes().forEach(Node::crash);
+            scenario.world.nodes().forEach(Node::start);
+            scenario.pass(5_000);
+        }
     }
 
     @Test
