@@ -115,6 +115,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [suspected-machines](suspected-machines.md) | What may a site do about a silent machine before it gives that machine up? |
 | [early-copies](early-copies.md) | How do records move before the last map has ended? |
 | [the-gaps-around-a-scan](the-gaps-around-a-scan.md) | Why did all workers idle before and after a scan? |
+| [the-night-with-early-copies](the-night-with-early-copies.md) | How near to its limit is the night on 400 machines, and what stands in the way? |
 | [a-thousand-machines](a-thousand-machines.md) | What breaks first between 250 and 1,000 machines a site? |
 
 ## Operating
@@ -221,6 +222,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [checking-the-fixes](checking-the-fixes.md) | What did the fixes after the second release cost, and what did outside testers find in them? |
 | [eased-rules-of-the-simulation](eased-rules-of-the-simulation.md) | Did three eased rules of the simulation hide a fault? |
 | [unexplained-failures](unexplained-failures.md) | Which failures have no proven cause? |
+| [changed-tests-of-early-copies](changed-tests-of-early-copies.md) | Are the changed tests as strict, and can the new caches give a wrong answer? An outside model's verdicts |
 | [less-cpu-time-a-test](less-cpu-time-a-test.md) | Where did the tests' CPU time go, and what did each change to the JVMs' starts gain? |
 | [wrong-results-that-stay](wrong-results-that-stay.md) | Which known wrong results have a proof, and what would mend the others? |
 | [the-tracer-without-perl](the-tracer-without-perl.md) | What would it take to replace the sandbox's Perl? |

@@ -68,18 +68,4 @@ Site c was last: its reused maps took until 24 s where the others' took until 4,
 
 So the order of the gaps is: 46 s of idle workers around the scan, 42 s of reduces that wait for the scan's end, and a takeover of 35 to 48 s whose maps leave half of the cores idle.
 
-## The question of the takeover
-
-Written before the run. A takeover's maps left half of the cores idle. On one host the set-aside records never meet a capped disk or a machine of 4 GiB, so a lab cannot say whether the workers
-wait for their disks or for their head. Four sites of eight such workers, each with the same 8 GB, maps and partitions, have the full night's load on a worker and a twelfth of it on a head.
-What is still idle there is the workers' own; the rest is the head's.
-
-The next question, also written before its run: do early copies fit beside the scan on such a worker, whose core is two thirds busy, and in its memory? They are off on one host, and only the tunnel shows what they cost. Four sites of 16 workers answer it.
-
-Sixteen workers cannot show what a head does with 90,000 maps, nor what early copies cost among 100 holders. One site of 100 workers with f = 0 can. With 4 GB a worker, splits of half the size and 2,000 partitions,
-its workers copy and reduce exactly as many cells as those of one site of four.
-
-## The question of the second run at full size
-
-Written before the run. With early copies and the shorter gaps, how near to the limit is the night on 4 x 100 workers, with a site lost late? Does any standby start without a fault, at high priority and with the machines that happen to be slow?
-Neither smaller run has both a head's load of 90,000 maps and the votes, set-aside records and takeover of four sites.
+[The next runs](the-night-with-early-copies.md) went after those.
