@@ -79,3 +79,13 @@ The guess was that the second compiler, which takes 30% of the client's CPU for 
 - **One client does not fill 10 Gbit/s on four cores.** From the two sizes, a further GB costs it 13 to 15 core-seconds on this host, so 750 MB/s would take about ten cores. It checks a whole file before it sends a byte.
 - A file of up to 256 MiB is one part, so one thread compresses it and one connection carries it. Smaller parts would be spread over machines, and a split of 128 MiB would no longer be local.
 - Small files need calls that take many seals at once, and one sync for all of them.
+
+## Duplicates that no refill carries
+
+A site refuses a bank's file if that bank has sent the same bytes before. For a removed night, all that it keeps for this is one mark for each file, under `quorate-seals/.sent`.
+
+In a trial, a night was closed and removed. Three of four sites then lost their stores in turn, and each was refilled as the guide says. They acknowledged the night's bytes again, for another night.
+
+A refill carries the files of the nights that the other sites list, and the marks come back with those files. A removed night is no longer listed, and no call hands out its marks. A mend needs such a call, and has not been tried.
+
+`BankDeskTest.aRefilledSiteStillRefusesWhatARemovedNightHasSettled` shows it for one site. It plays the refill's part itself, so a mend must add its call there too.

@@ -68,6 +68,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One site's rules for banks, over TLS, whatever a bank's own client would have checked. */
 class BankDeskTest {
@@ -318,13 +319,7 @@ class BankDeskTest {
     @Test
     void aRemovedNightGoesOnceNoDatasetNeedsItWhichFreesTheQuotaAndOnlyWhatWasNeverClosed() throws IOException {
         BankSeal settled = deliver("of-a", seal("of-a", file(A, "night", "day.csv", "settled")));
-        Proposal value = Proposal.newBuilder()
-                .setClose(CloseBinding.newBuilder()
-                        .setRequest(close("of-a", settled).signed()))
-                .build();
-        register.put(
-                "close/night." + A,
-                Decision.newBuilder().setProposal(value.toByteString()).build());
+        bindClose(settled);
         for (int file = 0; file < 5; file++) {
             deliver("of-a", seal("of-a", file(A, "slip", file + ".csv", "unsettled " + file)));
         }
@@ -353,6 +348,39 @@ class BankDeskTest {
                 "duplicate");
         assertFails(() -> desk("of-a").listNights(NightsWanted.getDefaultInstance()), PERMISSION_DENIED, "read");
         assertFails(() -> desk("site").admitSeal(next.signed()), PERMISSION_DENIED, "clients");
+    }
+
+    /** The first store stands for a peer's. A refill carries the files of the nights that a peer lists. */
+    @Test
+    @ExpectedToFail(value = "no refill carries a removed night's marks", withExceptions = AssertionError.class)
+    void aRefilledSiteStillRefusesWhatARemovedNightHasSettled() throws IOException {
+        BankSeal settled = deliver("of-a", seal("of-a", file(A, "night", "day.csv", "settled")));
+        bindClose(settled);
+        register.put("night-removal/night", Decision.getDefaultInstance());
+        new NightSweeper(store, names, Timing.DEFAULT).sweep(0);
+        List<BankSeal> carried = desk("operator").listNights(NightsWanted.getDefaultInstance()).getNightsList().stream()
+                .map(night -> SealsWanted.newBuilder().setNight(night).build())
+                .flatMap(wanted -> desk("operator").listSeals(wanted).getFilesList().stream())
+                .map(held -> BankSeal.read(held.getSeal()).orElseThrow())
+                .toList();
+
+        stop();
+        store = Store.open(folder.resolve("new-store").toString(), Map.of(), StoreKey.random());
+        start();
+        carried.forEach(seal -> deliver("operator", seal));
+
+        BankSeal again = seal("of-a", file(A, "next", "again.csv", "settled"));
+        assertFails(() -> deliver("of-a", again), INVALID_ARGUMENT, "duplicate");
+    }
+
+    private void bindClose(BankSeal seal) {
+        Proposal value = Proposal.newBuilder()
+                .setClose(
+                        CloseBinding.newBuilder().setRequest(close("of-a", seal).signed()))
+                .build();
+        register.put(
+                "close/night." + A,
+                Decision.newBuilder().setProposal(value.toByteString()).build());
     }
 
     private void start() throws IOException {
