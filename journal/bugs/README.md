@@ -310,6 +310,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [Probes were announced in the other stripes](probes-were-announced-in-other-stripes.md)
 - [`prune` removed a dataset that a job had begun to read](prune-removed-a-dataset-in-use.md)
 - [`prune` trusted the client's clock](prune-trusted-the-clients-clock.md)
+- [The simulation never refilled the dataset that it prunes](pruned-dataset-was-never-refilled.md)
 - [A late purge deleted a dataset that had just been put](purge-of-a-reused-upload.md)
 - [A purge took the repairs of a dataset that stayed](purge-took-another-datasets-repairs.md)
 - [A sound machine stayed in quarantine beside machines that could not work](quarantine-outlasted-bad-machines.md)

@@ -24,6 +24,7 @@ final class Workload {
     private final FakeDataset dataset;
     private final List<String> holders;
     private final List<FakeJob> jobs = new ArrayList<>();
+    private final List<FakeDataset> others = new ArrayList<>(List.of(SPARE, RIVAL_SPARE));
 
     /** Adopts the dataset. Every other request is made within the given time of {@link #start}. */
     Workload(World world, int withinMillis) {
@@ -66,7 +67,7 @@ final class Workload {
 
     /** With both rivals for the second name, whichever of them was bound. */
     List<FakeDataset> datasets() {
-        return Stream.concat(inputs().stream(), Stream.of(SPARE, RIVAL_SPARE)).toList();
+        return Stream.concat(inputs().stream(), others.stream()).toList();
     }
 
     List<String> holders() {
@@ -82,6 +83,7 @@ final class Workload {
     void raceAJobWithAnExpiry() {
         FakeDataset old = FakeDataset.of("old", "old", 1);
         FakeJob racer = new FakeJob("racer", "racer", old, List.of(1));
+        others.add(old);
         world.client().adopt(old, world.federation().sites());
         world.define(racer);
         int atMillis = dice.below(withinMillis);
