@@ -49,3 +49,8 @@ A job of 42 tiny files, some compressed, empty or without a last line feed, had 
 Read-ahead of unhashed files, blobs from the driver and sealed files were only read, not tried.
 
 One gap costs time only. If a job ends while an engine is down, that engine never hears which of its prepared maps lost a vote, and the next job votes them out again.
+
+## Judged later
+
+Another model, which had not written it, judged one more change. Before a seeded run demands that every site is ready, it refills their datasets, and it had left out the one that a pruning run adopts.
+Seed 19 wiped stores while that dataset was still bound, so those sites rightly said `needs input`. The list now has that dataset, and is used for nothing else. The demand, the seeds and the faults are the same.

@@ -69,3 +69,17 @@ The script that cuts waits for the console's count of open reduces, which went f
 4. **`prepare` waits for the slowest site**, though three would do.
 
 The caps on these disks are separate for reads and writes. A worker writes 0.8 GB during the scan, to make room for its copies, which a shared disk would pay with about 13 s.
+
+## On one host
+
+Three alternating turns of `FAULTS=last-statement testing/bench/one-turn`, on JDK 25 and a quiet machine. Every answer was right.
+
+| Seconds, and core-seconds a GB | `e1d4f033` | `acc16ebf` |
+|---|---|---|
+| A site dark at its last statement | 8.56, 9.73, 15.3 | 7.35, 7.33, 7.61 |
+| No fault | 6.70, 7.44, 7.13 | 6.02, 6.31, 6.48 |
+| Its CPU time | 9.76, 11.2, 10.6 | 9.26, 9.43, 10.1 |
+| The expert's Spark | 5.48, 5.94, 5.55 | It died |
+
+**None of this work helped one host**, which [took 7.33 s before](slots-and-one-queue.md#on-one-host): its executors share a host and copy nothing, and its segments are large. Its CPU time alone is 5 s of all 32 cores.
+The peer died because settlement has asked for its file's path since files are sealed, and the peer's context had none. That is mended; no test runs the peers.

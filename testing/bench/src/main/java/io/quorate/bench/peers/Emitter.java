@@ -31,9 +31,10 @@ interface Emitter extends Context {
         throw new UnsupportedOperationException();
     }
 
+    /** Settlement asks only whether the file is sealed, and the peers read plain nights. */
     @Override
     default String inputPath() {
-        throw new UnsupportedOperationException();
+        return "";
     }
 
     @Override
