@@ -99,6 +99,7 @@ classes already come from an archive. A task's do not, since its class path diff
 | 15fe071f | 32 | 42 | Failed: 37 of 6,938 tests, in five classes, none by a time limit. A fixture's part lacked the length that the store now compares (32), a count of ports lacked the exchange's (3), two classes shared a name, and a trial could not move its output between mounts, which the private `/tmp` showed |
 | 7133a845 | 32 | 45 | Failed: 1 of 6,957 tests. `EnduranceIT` found that the exchange held the buffers of closed files |
 | cab7cd58, [with less CPU time](less-cpu-time-a-test.md) | 26 | 34 | Failed: 9 of 7,124 tests, in seven classes, none by a time limit. Other work filled the six other cores |
+| b231917a | 26 | 36 | Failed: 2 of 7,148 tests. A seed no longer showed its known bug, and a seeded run [did not refill one dataset](bugs/pruned-dataset-was-never-refilled.md). Other work filled the six other cores |
 
 With that mended, `EnduranceIT` failed on its count of threads when it ran beside a whole run. A driver had 209 after 300 jobs and 268 after 1,000, but also 255 after the first 100, so nothing leaked.
 Two of Spark's pools start a thread for each removed broadcast, up to 100, and end it after a minute. A job now has one stage, so they are full only at about 100 jobs a minute, which is this test's pace.

@@ -83,3 +83,8 @@ Three alternating turns of `FAULTS=last-statement testing/bench/one-turn`, on JD
 
 **None of this work helped one host**, which [took 7.33 s before](slots-and-one-queue.md#on-one-host): its executors share a host and copy nothing, and its segments are large. Its CPU time alone is 5 s of all 32 cores.
 The peer died because settlement has asked for its file's path since files are sealed, and the peer's context had none. That is mended; no test runs the peers.
+
+## The harsher setting
+
+The question, written before the run: does one site end the night in the setting that [stalled](where-the-time-goes.md), with 124 workers, 13 GB each, and one copy of each block, so that nobody can read a slow machine's input for it?
+With f = 0 it reduces every stripe, so its exchange has far more than fits in memory. No smaller run has that many holders.
