@@ -88,3 +88,10 @@ The peer died because settlement has asked for its file's path since files are s
 
 The question, written before the run: does one site end the night in the setting that [stalled](where-the-time-goes.md), with 124 workers, 13 GB each, and one copy of each block, so that nobody can read a slow machine's input for it?
 With f = 0 it reduces every stripe, so its exchange has far more than fits in memory. No smaller run has that many holders.
+
+**It ends, in 380 s for a limit of 207**, or 1.84 times that: `prepare` 267, `adopt` 2.1 and `submit` 111. That is one run of 9bd12601, with `--split-size 17800K --partitions 4000`. The answer was right, and no task ran twice.
+
+| Phase, from each command's start at the site | Half | 90% | Last | Computing | Sending | Disk | Waiting | Why the last were last |
+|---|---|---|---|---|---|---|---|---|
+| Scan | 254 | 262 | 264 | 20% | 0 | 48 | 33: processor 28 | No tail |
+| Reduces | 98 | 102 | 103 | 26 | 22 | 0 | 52: processor 42 | No tail |
