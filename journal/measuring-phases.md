@@ -19,7 +19,7 @@ Time off the processor is not all blocking. On one core a task also queues behin
 What nothing explains is shown as `other`, and is not guessed at. The lab's `slow` sleeps, and appears there.
 
 Readings ride on whatever an executor next says to the driver, so the planner knows nothing of them and a run costs no further message. The coordinator adds them up, since it outlives the engine,
-and only it knows which stripes are the site's own. It keeps a row for each machine, round and stripe, and 40,000 rows in all. They are not journaled: a job on 1,000 machines would add some 100 KB for good.
+and only it knows which stripes are the site's own. It keeps a row for each machine, round and stripe, and 40,000 rows in all, of at most 200 jobs. Without that second bound a coordinator grew by 1.5 KB with each tiny job, and `EnduranceIT` failed in one run of two. They are not journaled: a job on 1,000 machines would add some 100 KB for good.
 
 ## Why a machine was last
 

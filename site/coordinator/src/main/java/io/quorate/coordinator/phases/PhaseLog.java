@@ -29,6 +29,9 @@ public final class PhaseLog {
     /** About 10 MB. A job on 100 machines has some 700 rows, so the last 50 such jobs are known. */
     static final int MOST_ROWS = 40_000;
 
+    /** Tiny jobs would fill the rows only after thousands, and grow the heap with each until then. */
+    static final int MOST_SUBJECTS = 200;
+
     /** What a subject costs without any row, as so many rows. */
     private static final int ROWS_OF_A_SUBJECT = 5;
 
@@ -170,8 +173,10 @@ public final class PhaseLog {
 
     private void grow(int added) {
         rows += added;
-        for (Iterator<Subject> oldest = subjects.values().iterator(); rows > MOST_ROWS; oldest.remove()) {
+        Iterator<Subject> oldest = subjects.values().iterator();
+        while (rows > MOST_ROWS || subjects.size() > MOST_SUBJECTS) {
             rows -= ROWS_OF_A_SUBJECT + oldest.next().rows.size();
+            oldest.remove();
         }
     }
 

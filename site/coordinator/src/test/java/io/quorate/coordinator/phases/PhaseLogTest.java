@@ -276,4 +276,14 @@ class PhaseLogTest {
         assertThat(phasesOf("night")).isEmpty();
         assertThat(phasesOf("huge").get(0).getMachines()).isBetween(PhaseLog.MOST_ROWS - 100, PhaseLog.MOST_ROWS);
     }
+
+    @Test
+    void tinyJobsAreForgottenByTheirNumber() {
+        for (int job = 0; job <= PhaseLog.MOST_SUBJECTS; job++) {
+            usualMachines(MAPS.toBuilder().setJobId("tiny-" + job).build(), 1);
+        }
+
+        assertThat(phasesOf("tiny-0")).isEmpty();
+        assertThat(phasesOf("tiny-1")).hasSize(1);
+    }
 }
