@@ -20,3 +20,9 @@ A model that searched the journal listed these. A model that mended the engine g
 | An `adopt` of very many files [was stopped after eight minutes](ten-times-the-night.md), where later ones took under four | A busy disk is a guess. Not tried again |
 | With one site dead, [nothing was acknowledged for twelve minutes](outside-check.md) (seed 61207) | A bug of the lab was mended. The seed was not run again, so the fix is unconfirmed |
 | CI refused commit c6108da7 for an unnamed error in the engine's tier 2 | [Three tests ended so on a starved host](bugs/a-test-held-the-wrong-task.md), and were mended, one by an inferred cause. That any of them was CI's is not shown |
+
+## A silent holder's map was not made again
+
+`SilentMachineTest.aSuspectsMapsAreMadeAgainThoughItIsNeverGivenUpAndTheJobGoesOnWhenItWakes` failed once, in the whole run of 722c477b. It had passed in the two runs before, the second with the same engine.
+The executor that held map 0 was stopped, and counted as silent 2 s later. The reduces were asked for on the other machine, yet no second attempt of that map was reported in two minutes.
+The driver's threads were idle. Its log does not say whether the reduces had started, or whom they waited for. The cause is not known, and the test is unchanged.
