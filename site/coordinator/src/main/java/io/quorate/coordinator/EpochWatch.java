@@ -16,6 +16,7 @@ import io.quorate.transport.SiteEntry;
 import io.quorate.transport.wire.PeerServiceGrpc;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import io.quorate.protocol.wire.PlanApproval;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
@@ -34,9 +35,9 @@ final class EpochWatch {
 
     private static final long COUNT_MILLIS = 5_000;
 
-    private record Count(EpochPlan plan, Optional<String> obstacle, long atMillis) {}
+    private record Count(PlanApproval approval, long atMillis) {}
 
-    private record News(Optional<EpochEnd> end, Set<String> peersAhead) {}
+    private record News(Optional<EpochEnd> end, Set<String> peersAhead, Optional<PlanApproval> pending) {}
 
     private final SiteConfiguration site;
     private final CoreLoop loop;
@@ -73,12 +74,13 @@ final class EpochWatch {
     void look() {
         Optional<EpochPlan> plan = readApproval()
                 .filter(wanted -> wanted.getEpoch() > inForce.get().federation().epoch());
-        Event.FromOperator approval = new Event.FromOperator(plan, plan.flatMap(this::obstacleTo));
+        Event.FromOperator approval = new Event.FromOperator(plan);
         var unused = loop.call(core -> {
                     core.handle(approval, CoreLoop.nowMillis());
-                    return new News(core.epochEnd(), core.takePeersAhead());
+                    return new News(core.epochEnd(), core.takePeersAhead(), core.planStanding().pending());
                 })
                 .thenAccept(news -> {
+                    news.pending().ifPresent(this::countIfDue);
                     news.end()
                             .ifPresent(end -> threads.execute(
                                     () -> inForce.get().after(end).ifPresent(this::ended)));
@@ -88,25 +90,24 @@ final class EpochWatch {
                 });
     }
 
-    /** By the last count for this plan. The next begins once that is old. */
-    private Optional<String> obstacleTo(EpochPlan plan) {
-        Optional<Count> last = count.filter(it -> it.plan().equals(plan));
-        if (last.filter(it -> CoreLoop.nowMillis() - it.atMillis() < COUNT_MILLIS)
-                        .isEmpty()
-                && isCounting.compareAndSet(false, true)) {
-            threads.execute(() -> countFor(plan));
+    private void countIfDue(PlanApproval approval) {
+        boolean isRecent = count.filter(
+                        last -> last.approval().equals(approval) && CoreLoop.nowMillis() - last.atMillis() < COUNT_MILLIS)
+                .isPresent();
+        if (!isRecent && isCounting.compareAndSet(false, true)) {
+            threads.execute(() -> countFor(approval));
         }
-        return last.isPresent() ? last.get().obstacle() : Optional.of("it is counting the sealed files");
     }
 
-    private void countFor(EpochPlan plan) {
+    private void countFor(PlanApproval approval) {
         Optional<String> obstacle = Optional.of("it cannot count its sealed files");
         try {
-            obstacle = seals.whyNotToApprove(plan);
+            obstacle = seals.whyNotToApprove(approval.getPlan());
         } catch (IOException | UncheckedIOException | CompletionException failure) {
             LOG.debug("could not count the sealed files: {}", failure.toString());
         } finally {
-            count = Optional.of(new Count(plan, obstacle, CoreLoop.nowMillis()));
+            var unused = loop.post(new Event.SealsCounted(approval, obstacle));
+            count = Optional.of(new Count(approval, CoreLoop.nowMillis()));
             isCounting.set(false);
         }
     }

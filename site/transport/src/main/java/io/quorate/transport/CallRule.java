@@ -59,6 +59,7 @@ record CallRule(ClientRole role, int requestBytes, int atOnce, int unseenBytes) 
             Map.entry("Download", new CallRule(CONFINED, NAME_BYTES, READS, WORK_BYTES)),
             Map.entry("DescribeFolder", new CallRule(CONFINED, NAME_BYTES, READS, WORK_BYTES)),
             Map.entry("ShowEpochEnd", new CallRule(CONFINED, NAME_BYTES, WRITES, WORK_BYTES)),
+            Map.entry("ShowPlan", new CallRule(BANK, NAME_BYTES, QUESTIONS, CALL_BYTES)),
             Map.entry("TrySeals", SEALS),
             Map.entry("AdmitSeal", SEALS),
             Map.entry("AcknowledgeSeal", SEALS),

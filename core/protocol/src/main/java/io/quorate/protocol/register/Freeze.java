@@ -3,6 +3,7 @@ package io.quorate.protocol.register;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.wire.EpochChange;
 import io.quorate.protocol.wire.EpochPlan;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.RegisterFreeze;
@@ -11,10 +12,14 @@ import java.util.stream.Stream;
 
 /**
  * Which attempt at a {@link Handover} is under way, and whether this site has promised, or may have, to support no value
- * on any other name until that attempt is put off. Attempt 0 binds the plan.
+ * on any other name until that attempt has failed. One attempt announces a plan, a later one confirms it, and only those after
+ * that can end the epoch. Any of them may call the plan off instead.
  */
 final class Freeze {
     static final String KEY = "register/freeze";
+
+    /** A plan is bound so often before a site signs a statement: it is announced, and confirmed. */
+    private static final int BINDINGS_TO_CONFIRM = 2;
 
     private final Context context;
     private final DecisionLog log;
@@ -22,6 +27,8 @@ final class Freeze {
     private RegisterFreeze saved;
     private int attempt;
     private Optional<EpochPlan> plan = Optional.empty();
+    private int bindings;
+    private int putOffs;
     private Optional<Proposal> end = Optional.empty();
 
     Freeze(Context context, DecisionLog log, Recovered journal) {
@@ -53,8 +60,18 @@ final class Freeze {
         return Names.ofAttempt(nextEpoch, attempt);
     }
 
+    /** Announced or confirmed. */
     Optional<EpochPlan> plan() {
-        return plan;
+        return end.map(value -> value.getHandover().getClosing().getPlan()).or(() -> plan);
+    }
+
+    boolean isConfirmed() {
+        return bindings >= BINDINGS_TO_CONFIRM;
+    }
+
+    /** Since the plan was last bound. */
+    int putOffs() {
+        return putOffs;
     }
 
     /** The value that has ended the epoch. */
@@ -63,7 +80,12 @@ final class Freeze {
     }
 
     boolean isFrozen() {
-        return end.isPresent() || (saved.getThrough() > 0 && attempt <= saved.getThrough());
+        return end.isPresent() || mayEndBy(saved.getThrough());
+    }
+
+    /** Whether that attempt, or an open one before it, can be one in which sites sign statements. */
+    private boolean mayEndBy(int last) {
+        return attempt <= last && bindings + (last - attempt) >= BINDINGS_TO_CONFIRM;
     }
 
     /** Whether the site will have to catch up again in the next epoch, unless this attempt is put off. */
@@ -107,18 +129,31 @@ final class Freeze {
     }
 
     private void note(Proposal value) {
-        if (value.hasEpoch()) {
-            plan = Optional.of(value.getEpoch().getPlan());
-        } else if (value.hasHandover()) {
+        if (value.hasHandover()) {
             end = Optional.of(value);
         }
-        while (log.value(nameOfAttempt()).filter(bound -> !bound.hasHandover()).isPresent()) {
+        for (Optional<Proposal> bound = failure(); bound.isPresent(); bound = failure()) {
+            if (bound.get().hasEpoch()) {
+                follow(bound.get().getEpoch());
+            } else {
+                putOffs++;
+            }
             attempt++;
         }
     }
 
+    private Optional<Proposal> failure() {
+        return log.value(nameOfAttempt()).filter(bound -> !bound.hasHandover());
+    }
+
+    private void follow(EpochChange change) {
+        plan = Optional.of(change.getPlan()).filter(unused -> change.hasPlan());
+        bindings = plan.isPresent() ? bindings + 1 : 0;
+        putOffs = 0;
+    }
+
     private void dropSettledLoss() {
-        if (saved.getAttemptAtLoss() < attempt) {
+        if (end.isEmpty() && !mayEndBy(saved.getAttemptAtLoss())) {
             save(saved.toBuilder().clearAttemptAtLoss());
         }
     }

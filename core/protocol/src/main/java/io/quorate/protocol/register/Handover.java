@@ -14,9 +14,11 @@ import io.quorate.protocol.wire.Signed;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * Ends an epoch. Once a plan is bound, the sites let all that is under way end. Each then signs the list of its decisions,
+ * Ends an epoch. Once a plan is confirmed, the sites let all that is under way end. Each then signs the list of its decisions,
  * and {@link Freeze freezes}. A quorum's signatures on one list show that it has every value that can ever be decided in
  * this epoch. An attempt that gets no such quorum is put off, which thaws all. docs/internals/epochs.md has the reasons.
  */
@@ -83,18 +85,17 @@ final class Handover {
         if (freeze.end().isPresent()) {
             return Optional.empty();
         }
-        freeze.plan().ifPresent(plan -> approvals.uphold(plan, nowMillis));
-        Optional<Proposal> value = attempt == 0 ? approvals.advance(nowMillis) : tryToClose(nowMillis);
-        if (freeze.isFrozen() && attempt > 0) {
+        Optional<Proposal> value = approvals.advance(nowMillis).or(() -> tryToClose(nowMillis));
+        if (freeze.isFrozen() && freeze.plan().isPresent()) {
             frozenSinceMillis = Math.min(frozenSinceMillis, nowMillis);
             if (value.isEmpty() && nowMillis - frozenSinceMillis >= patienceMillis()) {
                 value = Optional.of(named().setPutOff(true).build());
             }
         }
-        // Only a handover replaces an offer, so that the rounds are not stirred up without end.
+        // Only a put-off is replaced, so that the rounds are not stirred up without end.
         if (value.isEmpty()
                 || (offered.isPresent()
-                        && (offered.get().hasHandover() || !value.get().hasHandover()))) {
+                        && (!offered.get().hasPutOff() || value.get().hasPutOff()))) {
             return Optional.empty();
         }
         offered = value;
@@ -102,7 +103,7 @@ final class Handover {
     }
 
     private Optional<Proposal> tryToClose(long nowMillis) {
-        if (!isUnderWay(nowMillis) || whyNotToClose().isPresent()) {
+        if (!freeze.isConfirmed() || whyNotToClose().isPresent()) {
             return Optional.empty();
         }
         if (!freeze.isFrozen()) {
@@ -119,9 +120,14 @@ final class Handover {
         });
     }
 
-    /** A handover that cannot end would hold up all work for good, so the operators can pause it. */
-    private boolean isUnderWay(long nowMillis) {
-        return freeze.plan().filter(plan -> approvals.isUpheld(plan, nowMillis)).isPresent();
+    /**
+     * False while a plan may be bound that this site has forgotten. It then doubts the attempt's name, or has been shown a polka
+     * on it.
+     */
+    boolean knowsThePlan() {
+        String name = freeze.nameOfAttempt();
+        return instances.doubtOn(name).isEmpty()
+                && instances.find(name).filter(Instance::hasPolka).isEmpty();
     }
 
     private RegisterMessage.Builder envelopeFor(Signed statement) {
@@ -157,11 +163,13 @@ final class Handover {
         String name = value.getName();
         if (freeze.isOfHandover(name)) {
             boolean isOverdue = name.equals(Names.ofAttempt(site.federation().epoch() + 1, attempt))
+                    && attempt == freeze.attempt()
+                    && freeze.plan().isPresent()
                     && nowMillis - attemptSinceMillis >= patienceMillis();
             return Optional.of("the attempt may yet succeed").filter(unused -> value.hasPutOff() && !isOverdue);
         }
         // While jobs end and copies are made, an operator may have to cancel or remove something.
-        boolean isHeld = isUnderWay(nowMillis)
+        boolean isHeld = freeze.isConfirmed()
                 && (value.hasJob()
                         || value.hasDataset()
                         || site.host().whyNotToHandOver().isEmpty());
@@ -185,21 +193,22 @@ final class Handover {
         if (freeze.end().isPresent()) {
             return "the epoch has ended";
         }
-        if (freeze.plan().isEmpty()) {
-            return approvals.describe(nowMillis);
+        return Stream.concat(describeClosing(nowMillis).stream(), approvals.describe(nowMillis).stream())
+                .collect(Collectors.joining("; "));
+    }
+
+    private Optional<String> describeClosing(long nowMillis) {
+        if (!freeze.isConfirmed()) {
+            return freeze.plan().map(unused -> "it is announced");
         }
-        if (!isUnderWay(nowMillis)) {
-            return "it is paused until %d operators approve it again, and no other change can be made before it"
-                    .formatted(site.federation().witnesses());
-        }
-        return "new jobs and datasets wait, since "
+        return Optional.of("new jobs and datasets wait, since "
                 + whyNotToClose()
                         .orElseGet(() -> "only %s of %d sites have signed the handover"
                                 .formatted(
                                         statements
                                                 .signersOf(closing(), nowMillis)
                                                 .size(),
-                                        site.federation().quorum()));
+                                        site.federation().quorum())));
     }
 
     private Closing closing() {
@@ -233,7 +242,7 @@ final class Handover {
     }
 
     private long patienceMillis() {
-        return FIRST_PATIENCE_MILLIS << Math.min(MAX_DOUBLINGS, Math.max(0, attempt - 1));
+        return FIRST_PATIENCE_MILLIS << Math.min(MAX_DOUBLINGS, freeze.putOffs());
     }
 
     private Proposal.Builder named() {

@@ -16,6 +16,7 @@ import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Unpadded;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.EpochPlan;
+import io.quorate.protocol.wire.PlanApproval;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.RegisterMessage;
 import io.quorate.protocol.wire.RegisterMessage.Want;
@@ -63,8 +64,8 @@ public final class Register {
         /** Whether the site's store holds every decision that the register has. */
         boolean isAllSaved();
 
-        /** Why the files are not ready for the plan that {@link Register#plan} gives. */
-        Optional<String> whyNotToApprove();
+        /** Why the files are not ready for the plan in it, which {@link Register#plan} gives. */
+        Optional<String> whyNotToApprove(PlanApproval approval);
 
         /** What is still under way that must not cross into the next epoch. It is asked often. */
         Optional<String> whyNotToHandOver();
@@ -221,6 +222,13 @@ public final class Register {
     /** The one that is bound for the next epoch, or else the one that this site's operator wants. */
     public Optional<EpochPlan> plan() {
         return handover.plan();
+    }
+
+    public PlanStanding planStanding() {
+        return new PlanStanding(
+                site.freeze().plan(),
+                isCaughtUp && handover.knowsThePlan(),
+                handover.approvals().pending());
     }
 
     /** The host must ask this before it finds a value valid, or takes one from a client. */

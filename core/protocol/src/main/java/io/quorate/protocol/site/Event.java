@@ -3,6 +3,7 @@ package io.quorate.protocol.site;
 import io.quorate.protocol.wire.EngineEvent;
 import io.quorate.protocol.wire.EpochPlan;
 import io.quorate.protocol.wire.PeerMessage;
+import io.quorate.protocol.wire.PlanApproval;
 import io.quorate.protocol.wire.StoreEvent;
 import java.util.Optional;
 
@@ -21,10 +22,13 @@ public sealed interface Event {
 
     record FromStore(StoreEvent event) implements Event {}
 
+    /** What the site's operator approves for the next epoch. After a start it is unknown. */
+    record FromOperator(Optional<EpochPlan> plan) implements Event {}
+
     /**
-     * What the site's operator approves for the next epoch. After a start it is nothing.
+     * The shell has counted the sealed files. It began after {@link SiteCore#planStanding} had shown this approval as pending.
      *
-     * @param obstacle why the files that only the shell counts are not ready for it
+     * @param obstacle why they are not ready for its plan
      */
-    record FromOperator(Optional<EpochPlan> plan, Optional<String> obstacle) implements Event {}
+    record SealsCounted(PlanApproval approval, Optional<String> obstacle) implements Event {}
 }

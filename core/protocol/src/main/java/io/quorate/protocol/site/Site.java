@@ -47,6 +47,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import io.quorate.protocol.wire.PlanApproval;
+import io.quorate.protocol.register.PlanStanding;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -85,7 +87,7 @@ public final class Site implements SiteCore {
     private final Set<String> peersAhead = new HashSet<>();
 
     private Optional<String> engineAbsence = Optional.of("it is starting");
-    private Optional<String> obstacleToPlan = Optional.empty();
+    private Optional<Event.SealsCounted> sealsCounted = Optional.empty();
     private boolean started;
 
     /** @param recentJobs see {@link Custody#RECENT_JOBS} */
@@ -146,7 +148,8 @@ public final class Site implements SiteCore {
             custody.onStoreEvent(store.event(), clock.millis());
         } else if (event instanceof Event.FromOperator operator) {
             register.setWantedPlan(operator.plan());
-            obstacleToPlan = operator.obstacle();
+        } else if (event instanceof Event.SealsCounted counted) {
+            sealsCounted = Optional.of(counted);
         } else if (event instanceof Event.EngineDetached detached) {
             engineAbsence = Optional.of(detached.reason());
             trust.machinesAlive(List.of());
@@ -490,6 +493,11 @@ public final class Site implements SiteCore {
     }
 
     @Override
+    public PlanStanding planStanding() {
+        return register.planStanding();
+    }
+
+    @Override
     public Set<String> takePeersAhead() {
         Set<String> taken = Set.copyOf(peersAhead);
         peersAhead.clear();
@@ -540,8 +548,15 @@ public final class Site implements SiteCore {
         }
 
         @Override
-        public Optional<String> whyNotToApprove() {
-            return started ? custody.whyNotToApprove().or(() -> obstacleToPlan) : Optional.of("it is catching up");
+        public Optional<String> whyNotToApprove(PlanApproval approval) {
+            if (!started || !custody.isPreparingFor(register.plan())) {
+                return Optional.of("it is catching up");
+            }
+            return custody.whyNotToApprove()
+                    .or(() -> sealsCounted
+                            .filter(count -> count.approval().equals(approval))
+                            .map(Event.SealsCounted::obstacle)
+                            .orElse(Optional.of("it is counting the sealed files")));
         }
 
         /** Custody knows of a job only once the queue has passed it on. */

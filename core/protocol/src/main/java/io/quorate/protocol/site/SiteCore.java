@@ -11,6 +11,7 @@ import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.SiteView;
 import io.quorate.protocol.wire.Specification;
 import java.util.List;
+import io.quorate.protocol.register.PlanStanding;
 import java.util.Optional;
 import java.util.Set;
 
@@ -75,6 +76,8 @@ public interface SiteCore {
     Optional<JobChart> jobChart(String jobId);
 
     SiteView view();
+
+    PlanStanding planStanding();
 
     /** Once this is present, the shell must start the site anew in the next epoch. Until then the site serves its peers. */
     Optional<EpochEnd> epochEnd();

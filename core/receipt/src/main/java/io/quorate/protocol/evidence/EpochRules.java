@@ -7,7 +7,7 @@ import com.google.protobuf.Message;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.SignatureVerifier;
 import io.quorate.protocol.wire.Closing;
-import io.quorate.protocol.wire.EpochPlan;
+import io.quorate.protocol.wire.PlanApproval;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Signed;
 import java.util.List;
@@ -17,39 +17,33 @@ import java.util.function.Function;
 /** What it takes to bind the names by which the verifier's epoch ends. */
 record EpochRules(SignatureVerifier verifier, Function<String, Optional<Proposal>> decided) {
 
-    /** The plan itself is not judged again, since a correct site is among those that approve it. */
-    Validity checkChange(Proposal proposal) throws Flaw {
-        EpochPlan plan = proposal.getEpoch().getPlan();
-        require(
-                plan.getEpoch() == next() && proposal.getName().equals(Names.ofAttempt(next(), 0)),
-                "the plan is not for the next epoch");
-        requireQuorum(proposal.getEpoch().getApprovalsList(), plan);
-        return new Validity.Valid();
-    }
-
-    Validity checkAttempt(Proposal proposal) throws Flaw {
+    /** The plan itself is not judged again, since a correct site is among those that have signed for it under this name. */
+    Validity check(Proposal proposal) throws Flaw {
         int attempt = opened(
-                Names.attemptIn(proposal.getName(), next()).filter(number -> number > 0),
+                Names.attemptIn(proposal.getName(), next()).filter(number -> number > 0 || proposal.hasEpoch()),
                 "the value belongs to a name of the next handover");
-        for (int earlier : List.of(0, attempt - 1)) {
-            if (decided.apply(Names.ofAttempt(next(), earlier)).isEmpty()) {
-                return new Validity.Needs(Names.ofAttempt(next(), earlier));
+        if (attempt > 0) {
+            String before = Names.ofAttempt(next(), attempt - 1);
+            Optional<Proposal> earlier = decided.apply(before);
+            if (earlier.isEmpty()) {
+                return new Validity.Needs(before);
             }
+            require(!earlier.get().hasHandover(), "the epoch has ended");
         }
-        require(!valueOf(attempt - 1).hasHandover(), "the epoch has ended");
-        if (proposal.hasHandover()) {
+        if (proposal.hasEpoch()) {
+            PlanApproval.Builder approval = PlanApproval.newBuilder().setName(proposal.getName());
+            if (proposal.getEpoch().hasPlan()) {
+                approval.setPlan(proposal.getEpoch().getPlan());
+            }
+            requireQuorum(proposal.getEpoch().getApprovalsList(), approval.build());
+        } else if (proposal.hasHandover()) {
             Closing closing = proposal.getHandover().getClosing();
             require(
-                    closing.getAttempt() == attempt
-                            && closing.getPlan().equals(valueOf(0).getEpoch().getPlan()),
-                    "the statements are of another attempt, or of another plan");
+                    closing.getAttempt() == attempt && closing.getPlan().getEpoch() == next(),
+                    "the statements are of another attempt");
             requireQuorum(proposal.getHandover().getStatementsList(), closing);
         }
         return new Validity.Valid();
-    }
-
-    private Proposal valueOf(int attempt) {
-        return decided.apply(Names.ofAttempt(next(), attempt)).orElseThrow();
     }
 
     private void requireQuorum(List<Signed> signatures, Message payload) throws Flaw {

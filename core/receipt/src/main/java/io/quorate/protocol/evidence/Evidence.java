@@ -82,8 +82,7 @@ public final class Evidence {
             case JOB -> checkJob(proposal, decided);
             case COMMITTED, FAILED, CANCELLED -> checkOutcome(proposal, decided);
             case LEVEL -> checkLevel(proposal);
-            case EPOCH -> new EpochRules(verifier, decided).checkChange(proposal);
-            case HANDOVER, PUT_OFF -> new EpochRules(verifier, decided).checkAttempt(proposal);
+            case EPOCH, HANDOVER, PUT_OFF -> new EpochRules(verifier, decided).check(proposal);
             case VALUE_NOT_SET -> throw new Flaw("the proposal has no value");
         };
     }

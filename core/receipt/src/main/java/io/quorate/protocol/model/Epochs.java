@@ -2,6 +2,8 @@ package io.quorate.protocol.model;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Sets;
+import java.util.Set;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.wire.EpochPlan;
 import io.quorate.protocol.wire.JoiningSite;
@@ -96,6 +98,12 @@ public final class Epochs {
                         .addAll(present.past())
                         .add(ended)
                         .build());
+    }
+
+    /** Whether these holders of a file are 2f+1 in the next epoch too. */
+    public static boolean areEnoughAfter(EpochPlan plan, Federation present, Set<String> holders) {
+        return Sets.difference(holders, Set.of(plan.getLeaving())).size()
+                > 2L * Math.max(plan.getFaults(), present.faults());
     }
 
     /** What a site signs for in a handover, in place of the list. */

@@ -64,7 +64,7 @@ public final class Names {
         return name.startsWith(EPOCH) || name.startsWith(HANDOVER);
     }
 
-    /** The name of an attempt to begin the epoch. Attempt 0 binds the plan. */
+    /** The name of an attempt to begin the epoch. Attempt 0 announces the first plan. */
     public static String ofAttempt(int epoch, int attempt) {
         return attempt == 0 ? EPOCH + epoch : HANDOVER + epoch + "." + attempt;
     }

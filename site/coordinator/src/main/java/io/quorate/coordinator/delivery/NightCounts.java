@@ -17,7 +17,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import io.quorate.protocol.model.Epochs;
 
 /** Counts the copies of sealed files, in this site's store and by its peers' word. Thread-safe. */
 public record NightCounts(
@@ -65,7 +67,8 @@ public record NightCounts(
 
     /** Those that this site lacks, and that too few others hold for another f sites to be lost. Empty if too few peers answer. */
     Optional<List<SealCount.Holders>> scarceIn(String night, List<SealCount.Listed> own, PeerSeals asked) {
-        return scarceIn(night, own, asked, federation.get().federation().faults(), Set.of());
+        int faults = federation.get().federation().faults();
+        return toKeepIn(night, own, asked, lackedBeside(own).and(file -> file.whole().size() <= 2 * faults));
     }
 
     /** Why sealed files must be carried before the plan may be carried out. It blocks, and throws while the site is catching up. */
@@ -74,7 +77,6 @@ public record NightCounts(
             return Optional.empty();
         }
         Optional<String> unknown = Optional.of("too few peers have said which sealed files they hold");
-        int faults = Math.max(plan.getFaults(), federation.get().federation().faults());
         try (PeerSeals asked = dial()) {
             Optional<Set<String>> nights = nightsAt(asked);
             if (nights.isEmpty()) {
@@ -84,7 +86,7 @@ public record NightCounts(
                     Sets.union(nights.get(), Set.copyOf(store.seals().nights())))) {
                 Optional<List<SealCount.Holders>> scarce = names.isRemoved(night)
                         ? Optional.of(List.of())
-                        : scarceIn(night, ownOf(night), asked, faults, Set.of(plan.getLeaving()));
+                        : scarceAfter(plan, night, asked);
                 if (scarce.isEmpty()) {
                     return unknown;
                 }
@@ -97,10 +99,10 @@ public record NightCounts(
     }
 
     private String describe(SealCount.Holders file, String night, EpochPlan plan) {
-        return plan.getLeaving().equals(self.name())
+        return plan.getLeaving().equals(self.name()) || file.whole().contains(self.name())
                 ? "of the sites that stay, only %s have the sealed file %s of night %s; run `quorate dataset refill` for the others"
                         .formatted(
-                                String.join(", ", Sets.difference(file.whole(), Set.of(self.name()))),
+                                String.join(", ", Sets.difference(file.whole(), Set.of(plan.getLeaving()))),
                                 file.seal().path(),
                                 night)
                 : "it lacks the sealed file %s of night %s, which too few of the sites that stay have; run `quorate dataset refill %s`"
@@ -113,21 +115,34 @@ public record NightCounts(
                 && names.closeOf(night, seal.content().getBank()).isPresent();
     }
 
-    private Optional<List<SealCount.Holders>> scarceIn(
-            String night, List<SealCount.Listed> own, PeerSeals asked, int faults, Set<String> leaving) {
-        Map<String, List<SealCount.Listed>> atPeers = asked.sealsOf(night, own);
-        // A site gives a path to one seal for good, so one that has a file's rival never signed for that file.
+    /** A file that no close names holds up every site, since only one of those that confirm may have counted after its delivery. */
+    private Optional<List<SealCount.Holders>> scarceAfter(EpochPlan plan, String night, PeerSeals asked)
+            throws IOException {
+        List<SealCount.Listed> own = ownOf(night);
+        Predicate<SealCount.Holders> isWantedHere =
+                plan.getLeaving().equals(self.name()) ? file -> false : lackedBeside(own);
+        return toKeepIn(
+                night,
+                own,
+                asked,
+                file -> !Epochs.areEnoughAfter(plan, federation.get().federation(), file.whole())
+                        && (isWantedHere.test(file) || !isInAClose(file.seal(), night)));
+    }
+
+    /** A site gives a path to one seal for good, so one that has a file's rival never signed for that file. */
+    private Predicate<SealCount.Holders> lackedBeside(List<SealCount.Listed> own) {
         Map<String, SealCount.Listed> byPath =
                 Maps.uniqueIndex(own, listed -> listed.seal().path());
+        return file -> !file.whole().contains(self.name())
+                && (file.listing().contains(self.name())
+                        || !byPath.containsKey(file.seal().path()));
+    }
+
+    private Optional<List<SealCount.Holders>> toKeepIn(
+            String night, List<SealCount.Listed> own, PeerSeals asked, Predicate<SealCount.Holders> isScarce) {
+        Map<String, List<SealCount.Listed>> atPeers = asked.sealsOf(night, own);
         return atPeers.size() < asked.enough()
                 ? Optional.empty()
-                : Optional.of(toKeep(night, own, atPeers).stream()
-                        .filter(file -> Sets.difference(file.whole(), leaving).size() <= 2 * faults
-                                && (leaving.contains(self.name())
-                                        ? !isInAClose(file.seal(), night)
-                                        : !file.whole().contains(self.name())))
-                        .filter(file -> file.listing().contains(self.name())
-                                || !byPath.containsKey(file.seal().path()))
-                        .toList());
+                : Optional.of(toKeep(night, own, atPeers).stream().filter(isScarce).toList());
     }
 }

@@ -28,6 +28,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import io.quorate.protocol.register.PlanStanding;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -328,8 +329,13 @@ class CoreLoopTest {
             return Optional.empty();
         }
 
-        @Override
-        public Set<String> takePeersAhead() {
+    @Override
+    public PlanStanding planStanding() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Set<String> takePeersAhead() {
             return Set.of();
         }
 

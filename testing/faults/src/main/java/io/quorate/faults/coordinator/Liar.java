@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import io.quorate.protocol.register.PlanStanding;
 import java.util.Optional;
 import java.util.Set;
 
@@ -160,6 +161,11 @@ final class Liar implements SiteCore {
     @Override
     public Optional<EpochEnd> epochEnd() {
         return core.epochEnd();
+    }
+
+    @Override
+    public PlanStanding planStanding() {
+        return core.planStanding();
     }
 
     @Override
