@@ -1,5 +1,7 @@
 package io.quorate.client;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.common.net.HostAndPort;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.Deadline;
@@ -100,6 +102,10 @@ public final class DeliveryClient implements AutoCloseable {
      */
     @CanIgnoreReturnValue
     public List<Delivered> deliver(DeliveryRequest request) {
+        return sites.acrossEpochs(() -> deliverInThisEpoch(request));
+    }
+
+    private List<Delivered> deliverInThisEpoch(DeliveryRequest request) {
         Closing closing = closingOf(request.night);
         String bank = closing.bank();
         if (request.files.isEmpty()) {
@@ -304,15 +310,19 @@ public final class DeliveryClient implements AutoCloseable {
         try {
             couriers.forEach(courier -> courier.start(parcels));
             dispatch.awaitQuorums(deadline);
+            List<Courier.Parcel> signed = dispatch.withQuorums();
+            BoundPlans plans = BoundPlans.await(sites, () -> Lists.transform(signed, dispatch::signersOf), deadline);
             dispatch.awaitTheRest(deadline);
-            return conclude(dispatch, parcels, folder);
+            return conclude(dispatch, parcels, signed, plans, folder);
         } finally {
             couriers.forEach(Courier::close);
         }
     }
 
     /** Keeps the acknowledgements that there are, also if some files have none. */
-    private List<Delivered> conclude(Dispatch dispatch, List<Courier.Parcel> parcels, Path folder) {
+    private List<Delivered> conclude(Dispatch dispatch, List<Courier.Parcel> parcels, List<Courier.Parcel> signed, BoundPlans plans, Path folder) {
+        Set<Courier.Parcel> inTime = Sets.newIdentityHashSet();
+        inTime.addAll(signed);
         int needed = sites.federation().correctMajority();
         List<Delivered> delivered = new ArrayList<>();
         Optional<RuntimeException> failure = dispatch.ownFailure();
@@ -322,13 +332,16 @@ public final class DeliveryClient implements AutoCloseable {
                 BankSeal seal = parcel.seal();
                 Replies<Signed> replies = dispatch.repliesOn(parcel);
                 isAnySigned |= !replies.answers().isEmpty();
-                if (replies.answers().size() >= needed) {
+                Optional<QuorateException> objection = inTime.contains(parcel)
+                        ? plans.objectionTo(seal.path(), replies.answers().keySet())
+                        : Optional.of(replies.shortfall(seal.path(), needed, sites.federation()));
+                if (objection.isEmpty()) {
                     Path kept = AcknowledgementFile.write(
                             folder, seal, replies.answers().values());
                     delivered.add(
                             new Delivered(SealedFile.of(seal, replies.answers().keySet()), kept, replies.missing()));
                 } else if (failure.isEmpty()) {
-                    failure = Optional.of(replies.shortfall(seal.path(), needed, sites.federation()));
+                    failure = Optional.of(objection.get());
                 }
             }
             AcknowledgementFile.sync(folder);

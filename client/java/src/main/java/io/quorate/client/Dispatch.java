@@ -1,5 +1,6 @@
 package io.quorate.client;
 
+import java.util.Set;
 import com.google.common.collect.Comparators;
 import io.grpc.Deadline;
 import io.quorate.protocol.wire.Signed;
@@ -102,6 +103,17 @@ final class Dispatch implements Courier.Listener {
                 || bySite.values().stream()
                         .allMatch(site -> site.endedFiles == parcels.size()
                                 || (moment.isExpired() && (!site.hasAnswered || site.trouble.isPresent()))));
+    }
+
+    /** The files that 2f+1 sites have signed for so far. */
+    synchronized List<Courier.Parcel> withQuorums() {
+        return parcels.stream()
+                .filter(parcel -> signersOf(parcel).size() >= sites.federation().correctMajority())
+                .toList();
+    }
+
+    synchronized Set<String> signersOf(Courier.Parcel parcel) {
+        return replies.get(parcel).answers().keySet();
     }
 
     synchronized Optional<RuntimeException> ownFailure() {

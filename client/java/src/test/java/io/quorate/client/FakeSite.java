@@ -1,5 +1,7 @@
 package io.quorate.client;
 
+import io.quorate.transport.wire.BoundPlan;
+import io.quorate.transport.wire.EpochServiceGrpc;
 import com.google.protobuf.ByteString;
 import io.grpc.Metadata;
 import io.grpc.ServerBuilder;
@@ -136,6 +138,7 @@ final class FakeSite {
     /** What its clock shows. It dates every decision at {@link #DECIDED_AT}. */
     volatile Instant now = DECIDED_AT;
 
+    volatile BoundPlan plan = BoundPlan.getDefaultInstance();
     volatile String doubt = "";
     volatile boolean unsaved;
     volatile boolean savedByQuorum = true;
@@ -179,6 +182,12 @@ final class FakeSite {
     }
 
     ServerBuilder<?> serveOn(ServerBuilder<?> server) {
+        server.addService(new EpochServiceGrpc.EpochServiceImplBase() {
+            @Override
+            public void showPlan(Nothing request, StreamObserver<BoundPlan> reply) {
+                stream(List.of(plan), reply);
+            }
+        });
         return server.addService(new Questions()).addService(new Transfers()).intercept(new ServerInterceptor() {
             @Override
             public <Q, R> ServerCall.Listener<Q> interceptCall(

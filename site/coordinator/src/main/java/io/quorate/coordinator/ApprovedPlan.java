@@ -64,7 +64,7 @@ final class ApprovedPlan {
         }
         DurableFiles.sync(state);
         out.println(
-                "the site approves no change now; an approval that it has already sent may still be used, and a change that has begun pauses once all but f of the operators have withdrawn");
+                "the site approves no change now; an approval that it has already sent may still be used, and a change that has begun is called off once a quorum of the sites do not approve it");
     }
 
     private static Map<String, String> parse(List<String> options) {

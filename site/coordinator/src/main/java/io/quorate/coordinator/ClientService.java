@@ -216,7 +216,7 @@ final class ClientService extends ClientServiceGrpc.ClientServiceImplBase {
         }
     }
 
-    private static <T> void answer(StreamObserver<T> reply, CompletableFuture<T> result) {
+    static <T> void answer(StreamObserver<T> reply, CompletableFuture<T> result) {
         // A client that has its answer from other sites hangs up; without a handler, gRPC would throw.
         ((ServerCallStreamObserver<T>) reply).setOnCancelHandler(() -> {});
         var unused = result.whenComplete((value, failure) -> {

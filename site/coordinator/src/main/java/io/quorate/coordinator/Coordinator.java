@@ -173,7 +173,7 @@ final class Coordinator implements CoreShell {
                 .intercept(Servers.within(context.level()::permits))
                 .intercept(EpochHeader.telling(site.federation().federation().epoch()))
                 .addService(peers.service())
-                .addService(Servers.forClients(new EpochDesk(site.federation())))
+                .addService(Servers.forClients(new EpochDesk(site.federation(), loop)))
                 .addService(Servers.forClients(watched))
                 .addService(Servers.forClients(new DoctorService(site, new StoreProbe(files, handlers), members)))
                 .addService(Servers.forClients(new ClientService(

@@ -48,6 +48,7 @@ final class HandoverChaos {
     private final Map<Node, Integer> firstEpochs = new HashMap<>();
     private final int followsOneIn;
     private final int losesOneIn;
+    private final double withdrawals;
     private boolean isStormy = true;
 
     HandoverChaos(int sites, int faults, List<EpochPlan> plans, long seed) {
@@ -71,6 +72,7 @@ final class HandoverChaos {
         List.copyOf(network.nodes).forEach(this::admit);
         followsOneIn = pick(List.of(2, 20, 100));
         losesOneIn = pick(List.of(10, 40, 200));
+        withdrawals = pick(List.of(0.0, 0.0, 0.4));
         double loss = pick(List.of(0.0, 0.05, 0.3));
         int lateOneIn = pick(List.of(3, 10, 100));
         network.crashBeforeSync = pick(List.of(0.0, 0.01));
@@ -182,8 +184,10 @@ final class HandoverChaos {
     }
 
     private void approveAndFollow(Node node) {
-        if (node.epoch() < plans.size() && (!isStormy || random.nextInt(40) == 0)) {
-            node.step(register -> register.setWantedPlan(Optional.of(plans.get(node.epoch()))));
+        if (node.epoch() < plans.size() && (!isStormy || random.nextInt(withdrawals > 0 ? 10 : 40) == 0)) {
+            boolean withdraws = isStormy && random.nextDouble() < withdrawals;
+            Optional<EpochPlan> wanted = Optional.of(plans.get(node.epoch())).filter(unused -> !withdraws);
+            node.step(register -> register.setWantedPlan(wanted));
         }
         if (!node.isUp() || (isStormy && random.nextInt(followsOneIn) != 0)) {
             return;

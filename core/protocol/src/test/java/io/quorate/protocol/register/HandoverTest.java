@@ -25,6 +25,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class HandoverTest {
     private static final String JOB = Names.JOB + "old";
 
+    private static final String CONFIRMATION = Names.ofAttempt(1, 1);
+
     private final Network network = Network.caughtUp(4, 1);
     private final Node a = network.node("a");
     private final Node b = network.node("b");
@@ -41,21 +43,21 @@ class HandoverTest {
         d.crash();
         a.isAllSaved = false;
         approve("+e");
-        network.millisToDecide(Names.ofAttempt(1, 1));
-        assertThat(a.register().value(Names.ofAttempt(1, 1)).filter(Proposal::hasPutOff))
+        network.millisToDecide(Names.ofAttempt(1, 2));
+        assertThat(a.register().value(Names.ofAttempt(1, 2)).filter(Proposal::hasPutOff))
                 .isPresent();
 
         a.isAllSaved = true;
-        assertThat(awaitEnd(a).decided()).hasSize(2);
+        assertThat(awaitEnd(a).decided()).hasSize(3);
     }
 
     @Test
-    @ExpectedToFail(value = "a plan is bound once", withExceptions = AssertionError.class)
-    void aChangeThatIsPausedCanGiveWayToAnother() {
+    void aChangeThatCannotEndGivesWayToAnotherWithoutTheHelpOfASiteThatIsGone() {
         network.nodes.forEach(node -> node.isAllSaved = false);
         approve("+e");
-        network.millisToDecide(Names.ofAttempt(1, 0));
+        network.millisToDecide(CONFIRMATION);
 
+        d.crash();
         approve("-d+f");
         network.run(60_000);
         network.nodes.forEach(node -> node.isAllSaved = true);
@@ -63,12 +65,63 @@ class HandoverTest {
         assertThat(awaitEnd(a).follow(network.verifier).orElseThrow().sites()).containsExactly("a", "b", "c", "f");
     }
 
-    /** Its statement may be with a liar. Its peers do not even know that the plan is bound. */
+    @Test
+    void fewerThanAQuorumCallNothingOffAndNeitherDoSitesThatHaveJustStarted() {
+        network.nodes.forEach(node -> node.isAllSaved = false);
+        approve("+e");
+        network.millisToDecide(CONFIRMATION);
+
+        network.nodes.forEach(Node::start);
+        withdraw(a, b);
+        network.run(60_000);
+        assertThat(network.nodes).allMatch(node -> boundAt(node).isPresent());
+
+        withdraw(c);
+        network.run(5_000);
+        assertThat(network.nodes).allMatch(node -> boundAt(node).isEmpty());
+    }
+
+    @Test
+    void sitesThatHaveSignedAStatementBindNamesAgainOnceTheChangeIsCalledOff() {
+        network.hold(packet -> packet.message().hasClosing());
+        approve("+e");
+        network.millisToDecide(CONFIRMATION);
+        network.run(1_000);
+        assertThat(a.register().site().freeze().isFrozen()).isTrue();
+
+        withdraw(a, b, c);
+        network.run(2_000);
+        assertThat(a.register().site().freeze().isFrozen()).isFalse();
+        bind(JOB);
+        a.wipe();
+        network.referee.forgetful.add("a");
+        assertThat(network.runUntil(a::isCaughtUp, 5_000)).isTrue();
+        assertThat(a.register().site().freeze().isFrozen()).isFalse();
+    }
+
+    /** It may have confirmed the plan, so a bank must not take its word that there is none. */
+    @Test
+    void aSiteThatMayHaveForgottenAnAnnouncementDoesNotDenyIt() {
+        assertThat(a.register().planStanding().isKnown()).isTrue();
+        network.referee.forgetful.add("a");
+        network.hold(packet -> packet.message().hasStanding());
+        approve("-d+e");
+        network.run(1_000);
+
+        a.wipe();
+        network.run(30_000);
+
+        assertThat(boundAt(a)).isEmpty();
+        assertThat(a.register().planStanding().isKnown()).isFalse();
+    }
+
+    /** Its statement may be with a liar. Its peers do not even know that the plan is confirmed. */
     @Test
     void aSiteThatMayHaveSignedBeforeItLostItsDiskSupportsNoValue() {
         network.referee.liars.add("d");
         network.referee.forgetful.add("a");
         network.hold(packet -> packet.to() != a
+                && packet.to().register().isDecided(Names.ofAttempt(1, 0))
                 && (packet.message().getStanding().hasPrecommit()
                         || packet.message().hasFetched()));
         List<RegisterMessage> sent = new ArrayList<>();
@@ -92,7 +145,7 @@ class HandoverTest {
         d.wipe();
         a.wipe();
         assertThat(network.runUntil(a.register()::mayVote, 5_000)).isTrue();
-        assertThat(a.register().isDecided(Names.ofAttempt(1, 0))).isFalse();
+        assertThat(a.register().isDecided(CONFIRMATION)).isFalse();
         String name = network.nameProposedBy("a");
         sent.clear();
         a.offer(name, "new");
@@ -126,7 +179,7 @@ class HandoverTest {
         network.run(60_000);
 
         assertThat(List.of(b, e)).noneMatch(node -> node.register().mayVote());
-        assertThat(b.register().catchUpStatus()).contains("it lacks 2 decision(s) of earlier epochs");
+        assertThat(b.register().catchUpStatus()).contains("it lacks 3 decision(s) of earlier epochs");
         enter(next, a);
         assertThat(network.runUntil(() -> b.isCaughtUp() && e.isCaughtUp(), 5_000))
                 .isTrue();
@@ -209,6 +262,16 @@ class HandoverTest {
     private void approve(String change) {
         EpochPlan plan = Plans.parse(change, 1, Network::keyOf).get(0);
         network.nodes.forEach(node -> node.step(register -> register.setWantedPlan(Optional.of(plan))));
+    }
+
+    private void withdraw(Node... nodes) {
+        for (Node node : nodes) {
+            node.step(register -> register.setWantedPlan(Optional.empty()));
+        }
+    }
+
+    private static Optional<EpochPlan> boundAt(Node node) {
+        return node.register().planStanding().bound();
     }
 
     private EpochEnd awaitEnd(Node node) {

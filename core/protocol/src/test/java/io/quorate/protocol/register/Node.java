@@ -1,5 +1,6 @@
 package io.quorate.protocol.register;
 
+import io.quorate.protocol.wire.PlanApproval;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
@@ -218,7 +219,7 @@ final class Node implements Register.Host {
     }
 
     @Override
-    public Optional<String> whyNotToApprove() {
+    public Optional<String> whyNotToApprove(PlanApproval approval) {
         return Optional.empty();
     }
 

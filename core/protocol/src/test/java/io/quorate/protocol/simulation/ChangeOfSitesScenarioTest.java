@@ -28,7 +28,7 @@ class ChangeOfSitesScenarioTest {
         FakeJob open = scenario.submit(scenario.job("open").taking(20_000));
         scenario.awaitAttempts("a", 1);
         Operators operators = new Operators(world, "+e", scenario.dataset);
-        scenario.await(() -> world.oracle().valueOf(Names.EPOCH + 1).isPresent());
+        scenario.await(this::isPlanBound);
         scenario.pass(1_000);
         FakeJob meanwhile = scenario.submit(scenario.job("meanwhile"));
         scenario.pass(10_000);
@@ -130,11 +130,8 @@ class ChangeOfSitesScenarioTest {
         assertThat(world.oracle().boundJob("meanwhile")).isNull();
 
         operators.approves = "a"::equals;
-        List.of("b", "c", "d")
-                .forEach(site ->
-                        scenario.site(site).deliver(new Event.FromOperator(Optional.empty(), Optional.empty())));
         scenario.awaitCommit(meanwhile);
-        assertThat(changeAt("c")).contains("paused");
+        assertThat(changeAt("c")).isEmpty();
 
         world.network().drops = (from, message) -> false;
         operators.approves = site -> true;
@@ -257,8 +254,9 @@ class ChangeOfSitesScenarioTest {
         assertThat(Receipts.verify(world.keys().verifier(), receipt)).isInstanceOf(Receipts.Proven.class);
     }
 
+    /** Confirmed, and so holding up new jobs. */
     private boolean isPlanBound() {
-        return world.oracle().valueOf(Names.EPOCH + 1).isPresent();
+        return world.oracle().valueOf(Names.ofAttempt(1, 1)).isPresent();
     }
 
     private String changeAt(String site) {

@@ -1,5 +1,7 @@
 package io.quorate.protocol.simulation;
 
+import io.quorate.protocol.wire.PlanApproval;
+import java.util.stream.Collectors;
 import static io.quorate.protocol.simulation.Violation.Promise.CAUGHT_UP_FIRST;
 import static io.quorate.protocol.simulation.Violation.Promise.NO_FALSE_FAILURE;
 import static io.quorate.protocol.simulation.Violation.Promise.NO_UNVOTED_RESULT;
@@ -363,7 +365,12 @@ final class Oracle {
                 Names.OUTCOME + requestIn(value.getCancelled()).getCancelJob().getId();
             case COMMITTED, FAILED -> Names.OUTCOME + subject;
             case LEVEL -> Names.LEVEL + subject;
-            case EPOCH -> Names.EPOCH + value.getEpoch().getPlan().getEpoch();
+            case EPOCH -> value.getEpoch().getApprovalsList().stream()
+                    .flatMap(signed -> world.keys().contentOf(signed, PlanApproval.class).stream())
+                    .filter(approval -> approval.getPlan().equals(value.getEpoch().getPlan()))
+                    .map(PlanApproval::getName)
+                    .distinct()
+                    .collect(Collectors.joining(" and "));
             case HANDOVER, PUT_OFF -> Names.HANDOVER + subject;
             case VALUE_NOT_SET -> "";
         };

@@ -155,22 +155,16 @@ class SealWatchTest {
         assertThat(counts().whyNotToApprove(plan)).isEmpty();
     }
 
-    /** Sites a, b and c acknowledged it after the approvals. Then a left, and b denies it. */
+    /** Sites a, b and d signed for it just before d's leave was announced. Site c had counted already, and b will deny it. */
     @Test
-    @ExpectedToFail(
-            value = "nothing tells it from a file that was never acknowledged",
-            withExceptions = AssertionError.class)
-    void aFileThatWasAcknowledgedDuringAChangeIsKeptBesideALiar() throws IOException {
-        BankSeal seal = deliver(file("day.csv", "one"), "c");
-        EpochPlan.Builder plan = EpochPlan.newBuilder().setEpoch(1).setFaults(1).setLeaving("a");
-        plan.getJoiningBuilder().setName("e");
-        Federation next = Epochs.after(federation.federation(), plan.build(), List.of(), ByteString.EMPTY);
-        List<SealCount.Listed> none = List.of();
+    void aFileThatWasAcknowledgedDuringAChangeHoldsUpEvenASiteThatHasIt() throws IOException {
+        BankSeal seal = deliver(file("day.csv", "one"), "a", "b", "d");
+        EpochPlan plan = EpochPlan.newBuilder().setFaults(1).setLeaving("d").build();
+        assertThat(counts().whyNotToApprove(plan))
+                .hasValueSatisfying(reason -> assertThat(reason).contains(BANK + "/day.csv", "only a, b"));
 
-        SealCount count = new SealCount(
-                next, Map.of("b", none, "c", List.of(new SealCount.Listed(seal, true)), "d", none, "e", none));
-
-        assertThat(count.toKeep(bank -> Optional.empty())).hasSize(1);
+        store(seal, "c");
+        assertThat(counts().whyNotToApprove(plan)).isEmpty();
     }
 
     @Test
