@@ -8,7 +8,8 @@
  *
  * -DADD, -DREPLACE, -DRETIRE   four sites become five, stay four, or five become four
  * -DROUNDS=1..2                rounds explored in the old epoch
- * -DATTEMPTS=1..2              attempts at the handover
+ * -DATTEMPTS=1..4              attempts at the handover
+ * -DWITHDRAWALS                a plan may be called off, and announced and confirmed again: plan.pml has the evidence
  * -DLOSSES                     sites of the old epoch lose their disks, one after another
  * -DLEAKS                      the departed site's key signs anything once the handover is bound
  * -DBUG_...                    a planted bug: see testing/model/check
@@ -52,7 +53,7 @@ typedef Site {
     byte lock;
     byte prevotes;      /* like the next, a set of polkas' numbers */
     byte precommits;
-    byte attempt;       /* the first that it does not know to have failed. Attempt 0 binds the plan */
+    byte attempt;       /* the first that it does not know to have failed. The plan is announced before attempt 0 */
     byte seen;          /* so many attempts' names it has seen, open or decided */
     byte through;       /* it is frozen through this attempt, unless that is 0 */
     byte statements;    /* of the present attempt: a set of lists, each 0 for the empty one, or a value + 1 */
@@ -61,6 +62,7 @@ typedef Site {
 
 Site site[4];
 byte attempt;           /* the first that has not failed */
+byte bindings[ATTEMPTS + 1];    /* in each attempt: 1 if a plan is announced, and 2 if it is confirmed */
 bit hasEnded;
 byte listed;
 hidden byte best;
@@ -100,8 +102,10 @@ inline check() {
 
 #ifdef BUG_VOTES_AFTER_STATEMENT
 #define MAY_VOTE IS_OLD
+#elif defined(BUG_FROZEN_ONLY_IF_CONFIRMED)
+#define MAY_VOTE (IS_OLD && (me.attempt > me.through || bindings[me.attempt] < 2))
 #else
-#define MAY_VOTE (IS_OLD && (me.through == 0 || me.attempt > me.through))
+#define MAY_VOTE (IS_OLD && (me.attempt > me.through || bindings[me.attempt] + me.through - me.attempt < 2))
 #endif
 #define UNLOCKS(r, v) ((r) >= ROUND_AFTER(me.lock) && POLKA(POLKA_OF(r, v)))
 #define LOCK_PERMITS(v) (me.lock == 0 || VALUE_OF(me.lock) == (v) || UNLOCKS(1, v))
@@ -148,7 +152,7 @@ inline learnOfFailure() {
 
 inline state(list) {
     d_step {
-        IS_OLD && !hasEnded && attempt > 0 && me.attempt == attempt && MAY_STATE(list) ->
+        IS_OLD && !hasEnded && bindings[attempt] == 2 && me.attempt == attempt && MAY_STATE(list) ->
         me.through = (me.through > attempt -> me.through : attempt);
         me.statements = me.statements | (1 << list)
     }
@@ -204,6 +208,9 @@ end:
     :: state(0)
     :: state(1)
     :: state(2)
+#ifdef BUG_A_WITHDRAWAL_THAWS
+    :: me.through = 0
+#endif
     :: voteAnew(0)
     :: voteAnew(1)
 #ifdef LOSSES
@@ -218,10 +225,10 @@ end:
     od
 }
 
-/* Binds the plan, or puts an attempt off. */
-inline beginAttempt() {
+inline beginAttempt(next) {
     d_step {
         !hasEnded && attempt < ATTEMPTS && MAY_BE_BOUND ->
+        bindings[attempt + 1] = next;
         attempt++;
 #ifndef BUG_STATEMENTS_OUTLIVE_THEIR_ATTEMPT
         site[0].statements = 0; site[1].statements = 0; site[2].statements = 0; site[3].statements = 0
@@ -241,10 +248,14 @@ inline handOver(list) {
 }
 
 init {
-    atomic { run act(0); run act(1); run act(2); run act(3) };
+    atomic { bindings[0] = 1; run act(0); run act(1); run act(2); run act(3) };
 end:
     do
-    :: beginAttempt()
+    /* Announces or confirms the plan, or puts an attempt off. */
+    :: beginAttempt((bindings[attempt] == 0 -> 1 : 2))
+#ifdef WITHDRAWALS
+    :: beginAttempt(0)
+#endif
     :: handOver(0)
     :: handOver(1)
     :: handOver(2)

@@ -1,5 +1,6 @@
 package io.quorate.client;
 
+import io.quorate.protocol.wire.Manifest;
 import com.google.common.primitives.Longs;
 import io.grpc.Channel;
 import io.grpc.Deadline;
@@ -128,28 +129,30 @@ final class Delivery {
     }
 
     private BitSet missingAt(SiteConnection site) {
+        MissingFilesRequest.Builder request =
+                MissingFilesRequest.newBuilder().setManifestDigest(local.manifestDigest());
+        jobId.ifPresent(request::setJobId);
+        return missingAt(site, request.build(), local.manifest());
+    }
+
+    /** Uploads the manifest if the site lacks it. */
+    static BitSet missingAt(SiteConnection site, MissingFilesRequest request, Manifest manifest) {
         try {
-            return askMissing(site);
+            return askMissing(site, request);
         } catch (StatusRuntimeException e) {
             if (e.getStatus().getCode() != Status.Code.NOT_FOUND) {
                 throw e;
             }
         }
         try (UploadStream upload = new UploadStream(site)) {
-            upload.send(
-                    UploadPiece.newBuilder().setBlob(local.manifestDigest()),
-                    local.manifest().toByteString());
+            upload.send(UploadPiece.newBuilder().setBlob(request.getManifestDigest()), manifest.toByteString());
             upload.finish();
         }
-        return askMissing(site);
+        return askMissing(site, request);
     }
 
-    private BitSet askMissing(SiteConnection site) {
-        MissingFilesRequest.Builder request =
-                MissingFilesRequest.newBuilder().setManifestDigest(local.manifestDigest());
-        jobId.ifPresent(request::setJobId);
-        return BitSet.valueOf(
-                site.files().missingFiles(request.build()).getFiles().toByteArray());
+    private static BitSet askMissing(SiteConnection site, MissingFilesRequest request) {
+        return BitSet.valueOf(site.files().missingFiles(request).getFiles().toByteArray());
     }
 
     /** Those that a derived dataset has from its base are not on this machine. */

@@ -1,5 +1,6 @@
 package io.quorate.client;
 
+import java.util.concurrent.atomic.AtomicReference;
 import io.grpc.Deadline;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -19,16 +20,21 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
-/** Gives one site a bound dataset again, with no local copy: uploaded files come from the other sites. */
+/** Gives one site a bound dataset again, with no local copy: files come from the other sites. */
 record Refill(Sites sites, BindDataset dataset, Manifest manifest, Priority priority) {
     Refilled at(String site, Deadline deadline) {
         AtomicBoolean wereFilesSent = new AtomicBoolean();
+        AdoptedFiles adopted = new AdoptedFiles(sites, dataset, manifest);
+        AtomicReference<Optional<String>> uncarried = new AtomicReference<>(Optional.empty());
         LastingTrouble trouble = new LastingTrouble(sites.patience().report());
         try (QuorumCall<Optional<String>> quorumCall = sites.quorumCall(
                 List.of(site),
-                each -> trouble.watch(() -> isDelivered()
-                        ? lackInDelivered(each, deadline)
-                        : lackIn(each, deliver(each, wereFilesSent), copy -> manifest)))) {
+                each -> trouble.watch(() -> {
+                    uncarried.set(adopted.carryTo(each, () -> wereFilesSent.set(true)));
+                    return isDelivered()
+                            ? lackInDelivered(each, deadline)
+                            : lackIn(each, deliver(each, wereFilesSent), copy -> manifest);
+                }))) {
             Replies<Optional<String>> replies = quorumCall.await(so -> so.allHeard() && trouble.isShown(), deadline);
             Optional<String> lack = replies.answers().containsKey(site)
                     ? replies.answers().get(site)
@@ -36,7 +42,7 @@ record Refill(Sites sites, BindDataset dataset, Manifest manifest, Priority prio
             String remedy = isDelivered()
                     ? "; deliver its files to " + dataset.getRoot() + " as they were, and repeat this"
                     : "";
-            return new Refilled(wereFilesSent.get(), lack.map(words -> words + remedy));
+            return new Refilled(wereFilesSent.get(), lack.map(words -> words + uncarried.get().map(why -> " (" + why + ")").orElse("") + remedy));
         }
     }
 

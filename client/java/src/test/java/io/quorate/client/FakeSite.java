@@ -336,6 +336,10 @@ final class FakeSite {
         @Override
         public void missingFiles(MissingFilesRequest request, StreamObserver<MissingFilesReply> out) {
             ByteString blob = blobs.get(request.getManifestDigest());
+            if (!request.getAdoptedIn().isEmpty()) {
+                stream(List.of(MissingFilesReply.getDefaultInstance()), out);
+                return;
+            }
             if (blob == null) {
                 out.onError(Status.NOT_FOUND.withDescription("no manifest").asException());
                 return;

@@ -1,5 +1,6 @@
 package io.quorate.store;
 
+import java.io.FileNotFoundException;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.io.BufferedOutputStream;
@@ -62,6 +63,16 @@ final class Draft implements AutoCloseable {
     void name(String path) throws IOException {
         sync();
         nameSynced(path);
+    }
+
+    /** Leaves the draft unnamed if a file or folder has that name. */
+    void nameIfFree(String path) throws IOException {
+        sync();
+        try {
+            var unused = volume.modifiedEpochMillis(path);
+        } catch (FileNotFoundException free) {
+            nameSynced(path);
+        }
     }
 
     void syncSoFar() throws IOException {

@@ -406,7 +406,12 @@ public final class Inputs {
 
     /** Takes one of a manifest's files, for {@link StorePaths#uploadRoot}. It replaces a damaged one. */
     public Upload upload(ByteString manifestDigest, ManifestFile file) throws IOException {
-        return new FileUpload(StorePaths.input(StorePaths.uploadRoot(manifestDigest), file.getPath()), file);
+        return new FileUpload(StorePaths.input(StorePaths.uploadRoot(manifestDigest), file.getPath()), file, /* replaces= */ true);
+    }
+
+    /** Takes an adopted file, which names its root. Whatever has its name already belongs to whoever delivered it, and stays. */
+    public Upload restore(ManifestFile file) {
+        return new FileUpload(StorePaths.input(file.getRoot(), file.getPath()), file, /* replaces= */ false);
     }
 
     /** The only input that a site ever deletes: adopted files belong to whoever delivered them. */
@@ -425,12 +430,14 @@ public final class Inputs {
     private final class FileUpload extends Upload {
         private final String path;
         private final ManifestFile file;
+        private final boolean replaces;
         private Optional<Draft> draft = Optional.empty();
         private final ChunkSums sums = new ChunkSums();
         private final byte[] chunk = new byte[CHUNK_BYTES];
         private long writtenBytes;
 
-        FileUpload(String path, ManifestFile file) {
+        FileUpload(String path, ManifestFile file, boolean replaces) {
+            this.replaces = replaces;
             this.path = path;
             this.file = file;
         }
@@ -469,13 +476,17 @@ public final class Inputs {
                 throw mismatch();
             }
             // Not every file system replaces a file in one step, so a good copy is left alone.
-            if (isAlreadyThere()) {
+            if (replaces && isAlreadyThere()) {
                 return;
             }
             if (writtenBytes <= CHUNK_BYTES) {
                 draft().write(chunk, 0, (int) writtenBytes);
             }
-            draft().name(path);
+            if (replaces) {
+                draft().name(path);
+            } else {
+                draft().nameIfFree(path);
+            }
         }
 
         private boolean isAlreadyThere() throws IOException {

@@ -29,10 +29,14 @@ class UpkeepIT {
         lab.run("lab wipe d").expect(0);
         lab.run("lab restart d --wait").expect(0);
 
-        JsonObject first = lab.run("dataset refill d --json").expect(4).json();
-        assertThat(first.get("refilled")).hasToString("[\"derived\",\"put\"]");
-        assertThat(first.getAsJsonObject("lacking").get("adopted").getAsString())
+        JsonObject first = lab.run("dataset refill d --json").expect(0).json();
+        assertThat(first.get("refilled")).hasToString("[\"adopted\",\"derived\",\"put\"]");
+        assertThat(store(3).resolve("inbox/bank")).hasContent("x\n");
+        Files.writeString(store(3).resolve("inbox/bank"), "y\n");
+        JsonObject second = lab.run("dataset refill d --json").expect(4).json();
+        assertThat(second.getAsJsonObject("lacking").get("adopted").getAsString())
                 .contains("deliver its files to inbox");
+        assertThat(store(3).resolve("inbox/bank")).hasContent("y\n");
         deliver(3);
         lab.run("dataset refill d").expect(0);
         lab.run("dataset refill nowhere").expect(2);

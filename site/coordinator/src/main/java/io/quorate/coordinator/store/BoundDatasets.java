@@ -1,5 +1,14 @@
 package io.quorate.coordinator.store;
 
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import io.quorate.store.StoredFile;
+import io.quorate.protocol.wire.Manifest;
+import io.quorate.protocol.model.Nights;
+import io.quorate.protocol.model.FileNames;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.grpc.Status;
@@ -42,7 +51,7 @@ final class BoundDatasets {
 
     /**
      * Only a binding may say what belongs under another dataset's root: a manifest alone would let a client overwrite
-     * any dataset. Delivered files are neither read nor written for a client.
+     * any dataset.
      */
     ManifestFile locate(BoundFile wanted) throws IOException {
         BindDataset dataset = find(wanted.getDataset());
@@ -50,8 +59,49 @@ final class BoundDatasets {
                 .file(dataset.getManifestDigest(), wanted.getFile())
                 .orElseThrow(() -> Statuses.invalid("the manifest has no file number " + wanted.getFile()));
         String root = Manifests.rootOf(file, dataset.getRoot());
-        checkArgument(RequestRules.isUploadRoot(root), "%s was delivered, not uploaded", file.getPath());
+        if (!RequestRules.isUploadRoot(root)) {
+            checkArgument(isAdopted(root, file), "%s is sealed, or has a hidden name", file.getPath());
+            requireCarriable(dataset.getName());
+        }
         return file.toBuilder().setRoot(root).build();
+    }
+
+    /** The positions of the adopted files of whose names the store has nothing. */
+    BitSet absentAdopted(String name) throws IOException {
+        BindDataset dataset = find(name);
+        return worker.manifests().withRoom(maxBytes -> {
+            Manifest manifest = worker.manifests().read(dataset.getManifestDigest(), maxBytes);
+            Map<String, Set<String>> present = new HashMap<>();
+            BitSet absent = new BitSet();
+            for (int index = 0; index < manifest.getFilesCount(); index++) {
+                ManifestFile file = manifest.getFiles(index);
+                String root = Manifests.rootOf(file, dataset.getRoot());
+                if (isAdopted(root, file)) {
+                    if (!present.containsKey(root)) {
+                        present.put(root, pathsUnder(root, maxBytes));
+                    }
+                    absent.set(index, !present.get(root).contains(file.getPath()));
+                }
+            }
+            return absent;
+        });
+    }
+
+    private Set<String> pathsUnder(String root, long maxBytes) throws IOException {
+        return worker.store().inputs().list(root, maxBytes).stream()
+                .map(StoredFile::path)
+                .collect(Collectors.toSet());
+    }
+
+    private static boolean isAdopted(String root, ManifestFile file) {
+        return !RequestRules.isUploadRoot(root) && !Nights.isRoot(root) && !FileNames.isHidden(file.getPath());
+    }
+
+    /** The folder may be in use for another night, which a file of a dataset that is over would join. */
+    private void requireCarriable(String dataset) {
+        checkArgument(
+                host.callerRole().includes(ClientRole.OPERATE), "carrying adopted files takes the role 'operate'");
+        checkArgument(host.decision(Names.REMOVAL + dataset).join().isEmpty(), "dataset %s was removed", dataset);
     }
 
     private BindDataset find(String name) throws IOException {

@@ -118,7 +118,9 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
     public void missingFiles(MissingFilesRequest request, StreamObserver<MissingFilesReply> reply) {
         BitSet missing;
         try {
-            missing = missingFiles(request);
+            missing = request.getAdoptedIn().isEmpty()
+                    ? missingFiles(request)
+                    : boundDatasets.absentAdopted(request.getAdoptedIn());
         } catch (IOException | RuntimeException failure) {
             reply.onError(Statuses.of(failure));
             return;

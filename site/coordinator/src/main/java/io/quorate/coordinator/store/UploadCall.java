@@ -1,5 +1,6 @@
 package io.quorate.coordinator.store;
 
+import io.quorate.protocol.evidence.RequestRules;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.stub.StreamObserver;
@@ -130,6 +131,9 @@ final class UploadCall implements StreamObserver<UploadPiece> {
         ManifestFile file = piece.hasBoundFile()
                 ? new BoundDatasets(worker, host).locate(piece.getBoundFile())
                 : fileOf(piece.getDatasetFile());
+        if (piece.hasBoundFile() && !RequestRules.isUploadRoot(file.getRoot())) {
+            return new Incoming(worker.store().inputs().restore(file), Optional.empty());
+        }
         ByteString manifestDigest = piece.hasBoundFile()
                 ? StorePaths.manifestOfUpload(file.getRoot())
                 : piece.getDatasetFile().getManifestDigest();

@@ -1,5 +1,6 @@
 package io.quorate.coordinator.store;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -201,6 +202,32 @@ class SiteFilesTest implements SiteFiles.Host {
         upload(List.of(boundPiece(0, "f0")));
         assertThat(folder.resolve(ancestor).resolve("f0")).hasContent("f0");
         assertThat(blocking().missingFiles(request).getFiles()).isEmpty();
+    }
+
+    @Test
+    void anOperatorRestoresOnlyTheAdoptedFilesThatAreAbsentAndOnlyWhileTheirDatasetLasts() throws Exception {
+        ByteString derived = store.blobs()
+                .put(Manifests.of(Stream.of(".lock", "f1", "f2", "f3")
+                                .map(name -> fileOf(name).toBuilder().setRoot("inbox").build())
+                                .toList())
+                        .toByteString());
+        bind(BindDataset.newBuilder().setName("corrected").setManifestDigest(derived));
+        Path inbox = Files.createDirectories(folder.resolve("inbox"));
+        Files.writeString(inbox.resolve("f2"), "tonight's");
+        MissingFilesRequest request =
+                MissingFilesRequest.newBuilder().setAdoptedIn("corrected").build();
+        assertThat(blocking().missingFiles(request).getFiles().toByteArray()).containsExactly(0b1010);
+
+        role = ClientRole.OPERATE;
+        assertFails(() -> upload(List.of(boundPiece(0, ".lock"))), Status.Code.INVALID_ARGUMENT);
+        assertFails(() -> upload(List.of(boundPiece(1, "xx"))), Status.Code.INVALID_ARGUMENT);
+        upload(List.of(boundPiece(1, "f1"), boundPiece(2, "f2")));
+        decisions.put("removal/corrected", Decision.getDefaultInstance());
+        assertFails(() -> upload(List.of(boundPiece(3, "f3"))), Status.Code.INVALID_ARGUMENT);
+
+        assertThat(inbox.toFile().list()).containsExactlyInAnyOrder("f1", "f2");
+        assertThat(inbox.resolve("f1")).hasContent("f1");
+        assertThat(inbox.resolve("f2")).hasContent("tonight's");
     }
 
     @ParameterizedTest
