@@ -108,7 +108,7 @@ groups:
   - name: quorate-data
     rules:
       - alert: QuorateDeliveryNeedsAttention
-        expr: max by (root, expected, state) (quorate_delivery_state{state=~"late|refused|after_close"}) > 0
+        expr: max by (root, expected, state) (quorate_delivery_state{state=~"late|refused|after_close|unknown"}) > 0
         for: 2m
         labels: {severity: page}
         annotations:

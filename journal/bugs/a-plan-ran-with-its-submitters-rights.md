@@ -17,7 +17,7 @@ Only a few numbers come back (`PlanOutline`), never an object.
 |---|---|
 | A task's sandbox | It shows the submitter's files and key, and needs bubblewrap 0.11, Perl and a tracer at every client |
 | A security manager | Java 24 has none |
-| Refusing without bubblewrap | Clients on macOS, or in a container, could submit no jar |
+| Refusing without bubblewrap, with no way on | Clients on macOS, or in a container, could submit no jar |
 | Having the sites plan | A new message, and a vote before the job is bound |
 
 ## The test
@@ -30,7 +30,10 @@ The first submission of a jar with its parameters starts a JVM. Built-in, stream
 
 ## What remains
 
-A client that cannot make this sandbox plans in its own JVM, as before: `andItsFilesAreSafeToo` is expected to fail. A Hadoop driver is meant to use its user's files.
+A Hadoop driver is meant to use its user's files.
+
+At first a client that could not make this sandbox planned in its own JVM. It now refuses, and so does `try --jar`, unless the user gives `--trust-jar`. That keeps macOS usable at the price of one option.
+A jar on the program's own class path needs none, since the program runs it already. That covers built-in, streaming, Hadoop and SQL jobs. Having the sites plan would need no option, but a vote before each binding.
 
 ## A slip
 

@@ -25,4 +25,4 @@ It may still hash files, which runs no job's code. Without a sandbox the machine
 
 ## What it costs
 
-A site with a sandbox whose workers all have the coordinator's user, on its machine, no longer computes. Keys that are shared with a machine without the `state` folder are not noticed.
+A site with a sandbox whose workers all have the coordinator's user, on its machine, no longer computes. The probe [has since been given the keys' own path](secrets-that-a-job-could-read.md) too.

@@ -26,12 +26,7 @@ Both are now the NameNode's. And a file counted as new after an upgrade or a cha
 
 ## What remains
 
-The wait rests on Linux's default of 30 s for a dirty page, and on disks that keep up. No client of HDFS can see either, so only the setting is a guarantee. Not all DataNodes are asked.
-`WritebackTest.theWaitAloneDoesNotMakeADeliveryCountAsWritten` is expected to fail. It shows that the site signs on time alone, and cuts no power. Passing it takes one of the options above, a copy or a refusal.
-
-## The test
-
-`WritebackTest` and `HashedBlocksTest`.
+The wait rested on Linux's default of 30 s for a dirty page, and on disks that keep up. No client of HDFS can see either, so [a refusal has replaced it](../deliveries-that-hdfs-has-synced.md), and its tests are gone with it.
 
 ## What it costs
 

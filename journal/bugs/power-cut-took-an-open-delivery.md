@@ -30,12 +30,9 @@ An open file whose last block no DataNode serves is listed as empty, and reading
 
 ## What remains
 
-Files that were closed just before the DataNodes were restarted with the setting are not waited for. `WritebackTest.filesThatWereClosedBeforeTheSettingWasTurnedOnAreStillWaitedFor` is expected to fail.
-Waiting whenever a site or a DataNode has just started would close it, and would delay every night that follows a restart. No power was cut to show it.
-
-From reading only: a site counts a file that is open and longer than it was bound as one that is being appended to, though it may have been delivered again. And a lease recovery that is forced by hand closes a file without a sync.
-A model that read the fix added these: `refill` reports success for an open file if the folder also has a temporary name, or a hundred other open files come first; the site's own check still sees it.
-The refill of a derived dataset is refused while a file of its base is appended to. A file that is opened for an append counts as no copy until the next check.
+Files that were closed just before the DataNodes got the setting, open files that are longer than they were bound, and refills that overlooked an open file [were dealt with later](../deliveries-that-hdfs-has-synced.md).
+From reading only: a lease recovery that is forced by hand closes a file without a sync.
+The refill of a derived dataset is refused while a file of its base is appended to. A file that is opened for an append counts as no copy until it is closed.
 
 ## The test
 

@@ -24,8 +24,9 @@ That costs up to 15 more manifests on disk for a correction, until it is removed
 
 ## What remains
 
-A replaced or dropped file still shows as `after_close` at a site that lacks the adopted dataset's manifest: if it has lost its store or was away since before the removal, if an earlier release deleted it, or if no dataset within 16 corrections of it is left.
-`DeliveriesTest.evenOnceTheAdoptedDatasetsManifestIsDeleted` is expected to fail. These cures were weighed, and not built:
+A site may lack the adopted dataset's manifest: if it has lost its store or was away since before the removal, if an earlier release deleted it, or if no dataset within 16 corrections of it is left.
+It then showed a replaced or dropped file as `after_close`. It now shows `unknown`, also for a file that really is late, and the example's alert fires for that state too, so no late file is silenced.
+A file that a known dataset inherits with other bytes is still `after_close`. These ways to know more were weighed, and not built:
 
 | Option | Why not |
 |---|---|

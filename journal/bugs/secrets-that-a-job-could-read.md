@@ -16,8 +16,9 @@ A task reads what its executor can, and an embedded executor is the engine. The 
 A task's sandbox covers that file.
 The key is still in the executors' memory, where only [the scan](../isolating-jobs.md) keeps a job from it.
 
-The second way stays open. We had the probe try the keys' own file too, and undid that: it tells the engine and every executor where the keys lie, which `SecurityIT.secretsAreOnlyWhereTheyMustBe` forbids.
+The probe now tries the keys' own file too. We had once undone that, since `SecurityIT.secretsAreOnlyWhereTheyMustBe` forbade telling the engine where the keys lie.
+That rule protected nothing: a process that cannot read the file gains nothing from its path, and one that can finds it by a search. So the rule went.
 
 ## The tests
 
-`ChildSandboxTest.aJobCannotReadTheKeyThatAuthenticatesInput` failed before. `SiteConfigurationTest.anExecutorThatCanReadTheKeysAloneIsNoticedToo` is expected to fail.
+`ChildSandboxTest.aJobCannotReadTheKeyThatAuthenticatesInput` and `SiteConfigurationTest.anExecutorThatCanReadTheKeysAloneIsNoticedToo` failed before.

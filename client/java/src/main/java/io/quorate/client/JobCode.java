@@ -92,9 +92,11 @@ public record JobCode(Path jar, String className) {
 
     /**
      * Loads the job as an engine will, so that a mistake shows before the ID is bound. Code that is not this program's own runs
-     * in a sandbox, if the machine makes one. The result is good only for what a {@link PlanOutline} has.
+     * in a sandbox. The result is good only for what a {@link PlanOutline} has.
+     *
+     * @param isTrusted it may run in this JVM if the machine makes no sandbox
      */
-    Plan plan(Map<String, String> parameters, SortedMap<String, Path> files) {
+    Plan plan(Map<String, String> parameters, SortedMap<String, Path> files, boolean isTrusted) {
         try {
             new JarFile(jar.toFile()).close();
         } catch (ZipException e) {
@@ -109,11 +111,18 @@ public record JobCode(Path jar, String className) {
             }
         });
         try {
-            Optional<Plan> confined =
-                    isSameAsOnClassPath() ? Optional.empty() : PlanningSandbox.plan(jars, className, parameters);
-            return confined.isPresent()
-                    ? confined.get()
-                    : JarPlanning.of(jars, className, parameters).inThisJvm();
+            if (!isSameAsOnClassPath()) {
+                Optional<Plan> confined = PlanningSandbox.plan(jars, className, parameters);
+                if (confined.isPresent()) {
+                    return confined.get();
+                }
+                if (!isTrusted) {
+                    throw QuorateException.refused("the plan of " + className + " would run with your rights, since"
+                            + " this machine makes no sandbox with bubblewrap. Install that, or if you trust " + jar
+                            + ", add --trust-jar (in Java, JobRequest.trustJar)");
+                }
+            }
+            return JarPlanning.of(jars, className, parameters).inThisJvm();
         } catch (InvalidJobException e) {
             throw QuorateException.refused(Untrusted.line(e.getMessage()));
         } catch (IOException e) {

@@ -59,7 +59,7 @@ final class JobProgram {
     private Plan makePlan() {
         Plan made = RECENT_PLANS.getIfPresent(code);
         if (made == null) {
-            made = request.code.plan(request.parameters, request.files);
+            made = request.code.plan(request.parameters, request.files, request.isJarTrusted);
             RECENT_PLANS.put(code, made);
         }
         return made;

@@ -38,6 +38,7 @@ public final class JobRequest {
     long leastDefaultSplitBytes = 1;
     boolean separateSplits;
     boolean checksums;
+    boolean isJarTrusted;
     OptionalLong expectedBytes = OptionalLong.empty();
     Optional<String> via = Optional.empty();
     Optional<Intent> intent = Optional.empty();
@@ -158,6 +159,16 @@ public final class JobRequest {
     @CanIgnoreReturnValue
     public JobRequest layoutDefault(String name, String value) {
         layoutDefaults.put(name, value);
+        return this;
+    }
+
+    /**
+     * Lets the job's {@code plan} run in this JVM, with its rights, on a machine that makes no sandbox with bubblewrap. Such a
+     * machine otherwise refuses a jar that is not on this program's class path.
+     */
+    @CanIgnoreReturnValue
+    public JobRequest trustJar() {
+        isJarTrusted = true;
         return this;
     }
 

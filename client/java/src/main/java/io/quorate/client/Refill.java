@@ -10,11 +10,9 @@ import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
 import java.nio.file.Path;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -42,7 +40,8 @@ record Refill(Sites sites, BindDataset dataset, Manifest manifest, Priority prio
 
     /**
      * Only the bound bytes of the files that jobs read count. A survey cannot judge a file that has grown, nor a folder with
-     * something in it that could not be adopted, such as a broken link. The site then reads the bound bytes by name.
+     * something in it that could not be adopted, such as a broken link. The site then reads the bound bytes by name,
+     * and refuses if a power cut could take them.
      */
     private Optional<String> lackInDelivered(SiteConnection site, Deadline deadline) {
         SiteChecksums checksums = new SiteChecksums(sites, dataset.getRoot(), priority, deadline);
@@ -57,22 +56,19 @@ record Refill(Sites sites, BindDataset dataset, Manifest manifest, Priority prio
             checksums.verifyAt(site, needed);
             return Optional.empty();
         }
-        Set<String> open = new HashSet<>(survey.reply().getOpenPathsList());
-        Optional<String> lack = lackIn(site, survey, copy -> {
+        if (survey.reply().getOpenPathsCount() > 0) {
+            // The site names only some of those that are open.
+            checksums.verifyAt(site, needed);
+            return Optional.empty();
+        }
+        return lackIn(site, survey, copy -> {
             Map<String, Long> lengths = Datasets.lengthsIn(copy);
             Map<Boolean, List<ManifestFile>> byGrowth = needed.stream()
                     .collect(Collectors.partitioningBy(
                             file -> lengths.getOrDefault(file.getPath(), 0L) > file.getLengthBytes()));
             checksums.verifyAt(site, byGrowth.get(true));
-            // As the site does, this takes a longer file for one that is being appended to.
-            byGrowth.get(true).forEach(file -> open.remove(file.getPath()));
             return Manifest.newBuilder().addAllFiles(byGrowth.get(false)).build();
         });
-        return lack.or(() -> needed.stream()
-                .map(ManifestFile::getPath)
-                .filter(open::contains)
-                .findFirst()
-                .map(path -> "the writer of " + path + " has not closed it"));
     }
 
     /** @param required given the site's copy, the files that it must have exactly. Any others take nothing from it */

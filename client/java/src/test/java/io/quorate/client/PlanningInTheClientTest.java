@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PlanningInTheClientTest {
     public static final class MakesAFolder implements Job {
@@ -49,7 +48,7 @@ class PlanningInTheClientTest {
 
         public static void main(String[] arguments) {
             Plan plan = new JobCode(Path.of(arguments[0]), MakesAFolder.class.getName())
-                    .plan(Map.of("folder", arguments[1]), ImmutableSortedMap.of());
+                    .plan(Map.of("folder", arguments[1]), ImmutableSortedMap.of(), Boolean.getBoolean("trusted"));
             System.out.println("rounds: " + plan.rounds().size());
         }
     }
@@ -73,7 +72,7 @@ class PlanningInTheClientTest {
     void aJobsPlanCannotChangeItsSubmittersFiles() throws Exception {
         requireASandbox();
 
-        Plan plan = code.plan(Map.of("folder", made.toString()), ImmutableSortedMap.of());
+        Plan plan = code.plan(Map.of("folder", made.toString()), ImmutableSortedMap.of(), false);
 
         assertThat(made).doesNotExist();
         assertThat(plan.partitions(64)).containsExactly(64, 8, 1);
@@ -93,7 +92,7 @@ class PlanningInTheClientTest {
         Files.setAttribute(closed, "unix:uid", 4242);
         Files.setAttribute(closed, "unix:mode", 0700);
 
-        Plan plan = code.plan(Map.of("folder", made.toString()), ImmutableSortedMap.of());
+        Plan plan = code.plan(Map.of("folder", made.toString()), ImmutableSortedMap.of(), false);
 
         assertThat(plan.rounds()).hasSize(3);
         assertThat(made).doesNotExist();
@@ -147,29 +146,41 @@ class PlanningInTheClientTest {
     void aPlanThatFailsOrEndsItsJvmIsRefused() throws Exception {
         requireASandbox();
 
-        assertThatThrownBy(() -> code.plan(Map.of(), ImmutableSortedMap.of()))
+        assertThatThrownBy(() -> code.plan(Map.of(), ImmutableSortedMap.of(), false))
                 .isInstanceOf(QuorateException.class)
                 .hasMessageContainingAll("MakesAFolder", "folder");
-        assertThatThrownBy(() -> code.plan(Map.of("exit", "0"), ImmutableSortedMap.of()))
+        assertThatThrownBy(() -> code.plan(Map.of("exit", "0"), ImmutableSortedMap.of(), false))
                 .isInstanceOf(QuorateException.class)
                 .hasMessageContaining("its JVM has ended");
     }
 
     @Test
-    void aClientWithoutBubblewrapStillPlans() throws IOException {
-        assertThat(planWithoutBubblewrap()).contains("rounds: 3");
-    }
-
-    @Test
-    @ExpectedToFail(value = "Java cannot confine code by itself", withExceptions = AssertionError.class)
-    void andItsFilesAreSafeToo() throws IOException {
-        planWithoutBubblewrap();
+    void aClientWithoutBubblewrapRunsNoStrangersPlan() throws IOException {
+        assertThat(planWithoutBubblewrap("", false)).contains("bubblewrap", "--trust-jar");
 
         assertThat(made).doesNotExist();
     }
 
-    private String planWithoutBubblewrap() throws IOException {
-        ProcessBuilder builder = submitter(Path.of(System.getProperty("java.home")), "");
+    @Test
+    void itStillPlansAJarThatIsTrustedOrItsOwn() throws IOException {
+        assertThat(planWithoutBubblewrap("", true)).contains("rounds: 3");
+        assertThat(planWithoutBubblewrap(code.jar() + File.pathSeparator, false))
+                .contains("rounds: 3");
+    }
+
+    @Test
+    void aTrustedJarIsStillConfinedWhereItCanBe() throws Exception {
+        requireASandbox();
+
+        assertThat(code.plan(Map.of("folder", made.toString()), ImmutableSortedMap.of(), true)
+                        .rounds())
+                .hasSize(3);
+        assertThat(made).doesNotExist();
+    }
+
+    private String planWithoutBubblewrap(String beforeClassPath, boolean isTrusted) throws IOException {
+        ProcessBuilder builder = submitter(Path.of(System.getProperty("java.home")), beforeClassPath);
+        builder.command().add(1, "-Dtrusted=" + isTrusted);
         builder.environment().put("PATH", made.getParent().toString());
         return outputOf(builder);
     }

@@ -9,6 +9,7 @@ import io.quorate.coordinator.engine.Sandbox;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Levels;
 import io.quorate.store.StoreKey;
+import io.quorate.transport.Identity;
 import io.quorate.transport.TomlSettings;
 import io.quorate.transport.Units;
 import io.quorate.transport.Versions;
@@ -86,7 +87,9 @@ final class EngineSection {
                 new TreeMap<>(engine.table("environment").passThrough());
         Optional<Sandbox> sandbox = sandbox(engine, folder, scratch, store, List.of(state, keys));
         if (properties.containsKey("master")) {
-            // A cluster's executors are outside the sandbox. One that can read this file can read the keys too.
+            // A cluster's executors are outside the sandbox, so each is asked whether it can read these.
+            properties.put(
+                    "keys.file", keys.resolve(Identity.FILE).toAbsolutePath().toString());
             properties.put(
                     "private.file",
                     EngineSettings.propertiesIn(folder).toAbsolutePath().toString());

@@ -125,7 +125,7 @@ final class SiteCheck {
         }
     }
 
-    /** Notes only: a site that loses files in a power cut is one of the f. */
+    /** Notes only: a site can run, and take uploads and sealed files, without the setting. */
     private void checkPowerCuts() {
         try (Store store = site.openStore()) {
             for (URI page : store.someDataNodePages()) {
@@ -133,16 +133,24 @@ final class SiteCheck {
                 switch (DataNodeSync.at(page)) {
                     case ON -> fine(dataNode + " syncs delivered files; others were not asked");
                     case OFF ->
-                        out.println("note     " + dataNode + " does not sync delivered files, so this site waits 45 s"
-                                + " before it signs for them; set " + DataNodeSync.SETTING
-                                + " to true at every DataNode");
-                    case UNKNOWN ->
-                        out.println("note     " + dataNode + " does not show whether " + DataNodeSync.SETTING
-                                + " is true, as it should be");
+                        out.println("note     " + dataNode + " does not sync delivered files, so this site adopts none;"
+                                + " set " + Store.SYNC_ON_CLOSE + " to true at every DataNode, restart them, and run"
+                                + " `sync` on their machines");
+                    case UNKNOWN -> {
+                        if (!store.isSaidToSyncOnClose()) {
+                            out.println("note     " + dataNode + " does not show " + Store.SYNC_ON_CLOSE
+                                    + ", so this site adopts no delivered files; if it is true at every DataNode, say"
+                                    + " so under [store.hadoop]");
+                        }
+                    }
                 }
             }
+            if (store.unsyncedMark().isSet()) {
+                out.println("note     a DataNode once did not sync, so this site adopts no delivered files until you "
+                        + store.unsyncedMark().remedy());
+            }
         } catch (IOException e) {
-            out.println("note     no DataNode could be asked whether " + DataNodeSync.SETTING + " is true (" + e + ")");
+            out.println("note     no DataNode could be asked whether " + Store.SYNC_ON_CLOSE + " is true (" + e + ")");
         }
         out.println(
                 "note     a default NameNode can lose its image in a power cut, so run `quorate site recover-namenode`"

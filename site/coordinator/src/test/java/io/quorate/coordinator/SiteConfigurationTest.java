@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SiteConfigurationTest {
     private static final String SITE = """
@@ -168,18 +167,18 @@ class SiteConfigurationTest {
                 .containsEntry("sandboxed", "true");
         assertThat(read(SITE.replace("cores = 4", cluster)).engine().properties())
                 .containsEntry("sandboxed", "false");
-        assertThat(read(SITE).engine().properties()).doesNotContainKey("private.file");
+        assertThat(read(SITE).engine().properties()).doesNotContainKeys("private.file", "keys.file");
     }
 
     /** No state folder has been made here, as on a machine with which only the keys' folder is shared. */
     @Test
-    @ExpectedToFail(value = "no executor may be told where the keys are", withExceptions = AssertionError.class)
     void anExecutorThatCanReadTheKeysAloneIsNoticedToo() throws IOException {
         EngineSettings engine = read(SITE.replace("cores = 4", "master = 'yarn'\nsandbox = 'bubblewrap'"))
                 .engine();
 
-        assertThat(Files.isReadable(Path.of(engine.properties().get("private.file"))))
-                .isEqualTo(Files.isReadable(folder.resolve("keys-a").resolve(Identity.FILE)));
+        assertThat(Path.of(engine.properties().get("keys.file")))
+                .isReadable()
+                .isEqualTo(folder.resolve("keys-a").resolve(Identity.FILE));
     }
 
     @ParameterizedTest

@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The engine's properties file.
@@ -58,6 +59,7 @@ public record EngineProperties(
             "store.site",
             "work",
             "private.file",
+            "keys.file",
             "sandboxed",
             "master",
             "cores",
@@ -105,7 +107,9 @@ public record EngineProperties(
                 spark,
                 keeping(properties),
                 new KeyProbe(
-                        optional(properties, "private.file").orElse(""),
+                        Stream.of("keys.file", "private.file")
+                                .flatMap(key -> optional(properties, key).stream())
+                                .toList(),
                         Boolean.parseBoolean(properties.getProperty("sandboxed"))),
                 new MachineSettings(
                         absolute(required(properties, "store")),

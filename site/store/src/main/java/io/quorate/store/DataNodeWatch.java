@@ -1,12 +1,17 @@
 package io.quorate.store;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import java.net.URI;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -46,6 +51,8 @@ public final class DataNodeWatch {
     private final Probe probe;
     private final Executor threads;
     private final Map<DatanodeInfo, Watched> nodes = new ConcurrentHashMap<>();
+    private final Cache<DatanodeInfo, Boolean> holdersOfCells =
+            CacheBuilder.newBuilder().expireAfterWrite(FORGET_SILENT_AFTER).build();
     private final AtomicBoolean hasChange = new AtomicBoolean();
 
     DataNodeWatch(Probe probe) {
@@ -74,6 +81,24 @@ public final class DataNodeWatch {
     /** Whether a DataNode has ceased or begun to serve since the last call. Earlier listings are then out of date. */
     public boolean takeChange() {
         return hasChange.getAndSet(false);
+    }
+
+    /** The web pages of the DataNodes that listings have named, less the silent ones. */
+    List<URI> pages() {
+        Set<DatanodeInfo> named = new HashSet<>(holdersOfCells.asMap().keySet());
+        nodes.forEach((node, watched) -> {
+            if (watched.isServing) {
+                named.add(node);
+            } else {
+                named.remove(node);
+            }
+        });
+        return named.stream().map(HdfsReplicas::pageOf).toList();
+    }
+
+    /** For a block of an erasure-coded file, from which no probe can read. */
+    void noteHoldersOfCells(LocatedBlock block) {
+        Stream.of(block.getLocations()).forEach(node -> holdersOfCells.put(node, true));
     }
 
     /** Asks those holders of these blocks that it does not know yet, side by side. One after another they take a large site seconds. */

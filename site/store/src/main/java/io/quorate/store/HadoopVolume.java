@@ -66,6 +66,8 @@ class HadoopVolume implements Volume {
     /** The file system keeps files as replicated blocks, and says what has become of them. */
     private final boolean hasBlocks;
 
+    private final boolean isSaidToSyncOnClose;
+
     private volatile boolean isFit;
     private volatile Optional<FileSystem> probing = Optional.empty();
     private volatile Optional<DataNodeWatch> dataNodes = Optional.empty();
@@ -84,6 +86,7 @@ class HadoopVolume implements Volume {
         // nothing.
         configuration.set("fs.s3a.input.stream.type", "classic");
         settings.forEach(configuration::set);
+        this.isSaidToSyncOnClose = Boolean.parseBoolean(settings.get(Store.SYNC_ON_CLOSE));
         ShortPages.askForTwoKeysAtLeast(configuration);
         this.base = MountTable.resolve(location, configuration);
         // An instance of its own: Hadoop's shared ones are closed by whoever closes first.
@@ -260,6 +263,11 @@ class HadoopVolume implements Volume {
     @Override
     public boolean hasDataNodes() {
         return hasBlocks;
+    }
+
+    @Override
+    public boolean isSaidToSyncOnClose() {
+        return isSaidToSyncOnClose;
     }
 
     @Override

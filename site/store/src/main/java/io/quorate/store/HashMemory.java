@@ -12,7 +12,6 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -88,26 +87,6 @@ public final class HashMemory {
             }
         }
         return unchanged;
-    }
-
-    /**
-     * How long ago, at least and by the store's clock, all the listed files of an HDFS were hashed. Empty unless they still have
-     * the blocks that they had then. Their owner and mode may have changed.
-     */
-    public Optional<Duration> sinceBlocksWereHashed(String root, List<StoredFile> listing) throws IOException {
-        Map<String, HashedFile> remembered = rememberedUnder(root);
-        boolean areAllKnown = listing.stream().allMatch(file -> {
-            HashedFile then = remembered.get(file.path());
-            return then != null
-                    && then.getFile().getLengthBytes() == file.lengthBytes()
-                    && (file.lengthBytes() == 0
-                            || Stamp.parse(file.stamp()).hasTheBlocksOf(Stamp.parse(then.getStamp())));
-        });
-        if (listing.isEmpty() || !areAllKnown) {
-            return Optional.empty();
-        }
-        long nowMillis = StoreClock.epochMillis(volume);
-        return Optional.of(Duration.ofMillis(nowMillis - volume.modifiedEpochMillis(StorePaths.hashed(root))));
     }
 
     private Map<String, HashedFile> rememberedUnder(String root) throws IOException {

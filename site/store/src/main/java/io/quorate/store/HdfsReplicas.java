@@ -19,6 +19,7 @@ import org.apache.hadoop.fs.LocatedFileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.RemoteIterator;
 import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 
@@ -47,8 +48,12 @@ final class HdfsReplicas {
         return in.getAllBlocks().stream()
                 .limit(1)
                 .flatMap(block -> Stream.of(block.getLocations()))
-                .map(node -> URI.create("http://" + node.getInfoAddr()))
+                .map(HdfsReplicas::pageOf)
                 .toList();
+    }
+
+    static URI pageOf(DatanodeInfo node) {
+        return URI.create("http://" + node.getInfoAddr());
     }
 
     /** See {@link Volume#foldersOnOneDisk}. A file of which the NameNode has given up a block is not among them: waiting would not mend it. */
@@ -106,6 +111,12 @@ final class HdfsReplicas {
             FileStatus entry = entries.next();
             page.add(entry);
             blocks.putAll(entry.getPath(), watchedBlocksOf(entry));
+            if (watch.isPresent()
+                    && entry.isErasureCoded()
+                    && entry instanceof HdfsLocatedFileStatus file
+                    && file.getLocatedBlocks() != null) {
+                file.getLocatedBlocks().getLocatedBlocks().forEach(watch.get()::noteHoldersOfCells);
+            }
         }
         watch.ifPresent(known -> known.meet(blocks));
         return page;

@@ -1,8 +1,6 @@
 package io.quorate.store;
 
-import com.google.common.base.Splitter;
 import java.io.Serializable;
-import java.util.List;
 
 /**
  * What a file system shows of a file without reading it. Either part is empty if it is not known.
@@ -27,15 +25,6 @@ public record Stamp(String identity, String version) implements Serializable {
     /** Whether equal stamps mean equal bytes. */
     public boolean isTrusted() {
         return !identity.isEmpty();
-    }
-
-    /** On HDFS a version begins with the time and the last block. What follows says only who may read the file. */
-    boolean hasTheBlocksOf(Stamp other) {
-        return isTrusted() && identity.equals(other.identity) && timeAndBlock().equals(other.timeAndBlock());
-    }
-
-    private List<String> timeAndBlock() {
-        return Splitter.on(' ').splitToStream(version).limit(2).toList();
     }
 
     /** Whether the two are known to be of different files, or of different versions of one. */

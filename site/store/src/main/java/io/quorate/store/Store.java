@@ -16,6 +16,9 @@ import java.util.function.BooleanSupplier;
  * read from it is believed without its digest, and nothing is called saved before it is synced.
  */
 public final class Store implements Closeable {
+    /** Has a DataNode sync the blocks of writers that do not ask for it. */
+    public static final String SYNC_ON_CLOSE = "dfs.datanode.synconclose";
+
     private final Volume volume;
     private final StoreKey key;
     private final ReadAheads readAheads;
@@ -161,6 +164,21 @@ public final class Store implements Closeable {
 
     public boolean hasDataNodes() {
         return volume.hasDataNodes();
+    }
+
+    /** Whether the settings that the store was opened with say that all DataNodes have {@link #SYNC_ON_CLOSE}. */
+    public boolean isSaidToSyncOnClose() {
+        return volume.isSaidToSyncOnClose();
+    }
+
+    public UnsyncedMark unsyncedMark() {
+        return new UnsyncedMark(volume);
+    }
+
+    /** The web pages of the DataNodes that listings have named, less the silent ones. Before any listing, those of a few. */
+    public List<URI> dataNodePages() throws IOException {
+        List<URI> listed = watchDataNodes().map(DataNodeWatch::pages).orElse(List.of());
+        return listed.isEmpty() ? someDataNodePages() : listed;
     }
 
     /** The web pages of a few DataNodes: those that take a trial file. None unless the store is an HDFS. */

@@ -145,6 +145,11 @@ interface Volume extends Closeable {
         return false;
     }
 
+    /** See {@link Store#isSaidToSyncOnClose}. */
+    default boolean isSaidToSyncOnClose() {
+        return false;
+    }
+
     /** See {@link Store#watchDataNodes}. */
     default Optional<DataNodeWatch> watchDataNodes() throws IOException {
         return Optional.empty();

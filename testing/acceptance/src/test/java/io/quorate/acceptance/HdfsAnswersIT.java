@@ -90,8 +90,9 @@ class HdfsAnswersIT extends RightAnswers {
             flushAt(4, "unclosed/bank", true, writers);
             // The sites list their files again for the job, while the writers append to them.
             lab().commit("unclosed", "--input unclosed --job wordcount --partitions 1");
-            assertThat(lackAfterRefillOfA("unclosed")).isEmpty();
+            assertThat(lackAfterRefillOfA("unclosed")).contains("bank has not closed it");
         }
+        assertThat(lackAfterRefillOfA("unclosed")).isEmpty();
         assertThat(lab().result("unclosed")).isEqualTo("first\t1\nsecond\t1\n");
         lab().commit("closed-since", "--input unclosed --job wordcount --partitions 1");
         assertThat(lab().result("closed-since")).isEqualTo("first\t1\nsecond\t1\n");
@@ -107,6 +108,10 @@ class HdfsAnswersIT extends RightAnswers {
         lab().run("dataset adopt again again").expect(0);
         try (Closer writers = Closer.create()) {
             flushAt(1, "again/bank", false, writers);
+            assertThat(lackAfterRefillOfA("again")).contains("bank has not closed it");
+            try (Closer besideIt = Closer.create()) {
+                flushAt(1, "again/late._COPYING_", false, besideIt);
+            }
             assertThat(lackAfterRefillOfA("again")).contains("bank has not closed it");
             JsonObject derived = lab().run("dataset derive again-c1 --from again --without other --json")
                     .expect(0)

@@ -506,7 +506,7 @@ class SecurityIT {
         }
         assertThat(Stream.of(sparks, token, signingKey, tlsKey, storeKey))
                 .noneMatch(secret -> shown.stream().anyMatch(text -> text.contains(secret)));
-        assertThat(Lab.commandLine(process("engine")) + Lab.read(folder.resolve("state/engine/engine.properties")))
+        assertThat(Lab.commandLine(process("engine")))
                 .doesNotContain(folder.resolve("identity").toString());
     }
 

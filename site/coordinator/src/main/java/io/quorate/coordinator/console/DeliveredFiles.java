@@ -36,6 +36,9 @@ final class DeliveredFiles {
     /** The newest dataset has these as they were delivered, or a correction on the way to it has replaced or dropped them. */
     private final Set<String> accountedFor = new HashSet<>();
 
+    /** A dataset has inherited these as they were adopted, so other bytes under such a name came later. */
+    private final Set<String> inherited = new HashSet<>();
+
     private final Set<String> refused;
     private boolean isClosed;
 
@@ -57,6 +60,9 @@ final class DeliveredFiles {
             String path = bound.getPath();
             if (!isClosed) {
                 addToNewest(datasetRoot, bound);
+            }
+            if (Manifests.rootOf(bound, datasetRoot).equals(told.getRoot())) {
+                inherited.add(path);
             }
             if (files.containsKey(path)
                     && !accountedFor.contains(path)
@@ -83,10 +89,13 @@ final class DeliveredFiles {
         return accountedFor.contains(file.path()) && !inNewestDataset.contains(file.path());
     }
 
-    /** @param hasResult the night's job has then accepted the refused files, under another limit */
-    List<Delivery> deliveries(boolean hasResult, Instant now) {
+    /**
+     * @param hasResult the night's job has then accepted the refused files, under another limit
+     * @param unbound the state of a file of which the datasets that were added say nothing
+     */
+    List<Delivery> deliveries(boolean hasResult, State unbound, Instant now) {
         Function<StoredFile, State> stateOf = file -> isClosed && !accountedFor.contains(file.path())
-                ? State.AFTER_CLOSE
+                ? (inherited.contains(file.path()) ? State.AFTER_CLOSE : unbound)
                 : refused.contains(file.path()) && !hasResult ? State.REFUSED : State.IN;
         State missing =
                 isClosed || now.toEpochMilli() >= told.getExpected().getDueEpochMillis() ? State.LATE : State.AWAITED;

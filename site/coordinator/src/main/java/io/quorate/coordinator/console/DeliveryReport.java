@@ -27,6 +27,8 @@ record DeliveryReport(
         AFTER_CLOSE,
         /** A file would stop the job. */
         REFUSED,
+        /** A file is in no dataset that this site knows, but it lacks the manifest of the adopted one. */
+        UNKNOWN,
         LATE,
         AWAITED,
         IN
@@ -35,7 +37,7 @@ record DeliveryReport(
     /**
      * @param expected a glob, or empty for the files that match none. In a sealed night, a bank's code
      * @param state that of its most pressing file
-     * @param examples some of its files that are refused or came after the close
+     * @param examples some of its files that have that state, unless it is in
      * @param lacking by site, some of a bank's sealed files that the site does not have
      */
     record Delivery(

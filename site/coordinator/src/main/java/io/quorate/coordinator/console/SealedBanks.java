@@ -25,16 +25,20 @@ record SealedBanks(NightSurvey survey, Optional<Instant> due, Optional<Set<Strin
     /** Enough to see a pattern. {@code quorate deliveries} names them all. */
     private static final int MAX_EXAMPLES = 5;
 
-    /** The most pressing first. */
-    List<Delivery> deliveries(Instant now) {
+    /**
+     * The most pressing first.
+     *
+     * @param ifUnbound the state of a bank that has closed, and has a file that is not bound
+     */
+    List<Delivery> deliveries(State ifUnbound, Instant now) {
         return survey.banks().entrySet().stream()
-                .map(bank -> deliveryOf(bank.getKey(), bank.getValue(), now))
+                .map(bank -> deliveryOf(bank.getKey(), bank.getValue(), ifUnbound, now))
                 .sorted(Comparator.comparing(Delivery::state)
                         .thenComparing(each -> each.lacking().isEmpty()))
                 .toList();
     }
 
-    private Delivery deliveryOf(String code, NightSurvey.Bank bank, Instant now) {
+    private Delivery deliveryOf(String code, NightSurvey.Bank bank, State ifUnbound, Instant now) {
         List<String> unbound = due.isEmpty() || bound.isEmpty()
                 ? List.of()
                 : pathsOf(
@@ -48,7 +52,7 @@ record SealedBanks(NightSurvey survey, Optional<Instant> due, Optional<Set<Strin
                 due.filter(time -> bound.isPresent() || now.isAfter(time)).isPresent();
         State state;
         if (bank.isClosed()) {
-            state = unbound.isEmpty() ? State.IN : State.AFTER_CLOSE;
+            state = unbound.isEmpty() ? State.IN : ifUnbound;
         } else {
             state = isOverdue ? State.LATE : State.AWAITED;
         }

@@ -1,6 +1,8 @@
 package io.quorate.coordinator.console;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import io.quorate.coordinator.console.DeliveryReport.State;
 import io.quorate.coordinator.delivery.NightSurvey;
 import io.quorate.coordinator.delivery.NightSurveys;
 import io.quorate.protocol.model.JobInputs;
@@ -108,7 +110,7 @@ record WatchedNight(Deliveries told, List<Bound> lineage, Set<String> removed, O
             DeliveredFiles files = new DeliveredFiles(told, listing, bytes.lookAt(told.getRoot(), listing));
             for (Bound bound : lineage) {
                 BindDataset each = bound.request().getBindDataset();
-                if (removed.contains(bound.subject()) && !store.blobs().exists(each.getManifestDigest())) {
+                if (!hasManifest(store, bound)) {
                     continue;
                 }
                 files.addDataset(
@@ -120,7 +122,7 @@ record WatchedNight(Deliveries told, List<Bound> lineage, Set<String> removed, O
                 problem = Optional.of(
                         "more files would stop the job than a console follows; quorate prepare names the worst");
             } else {
-                deliveries = files.deliveries(result.isPresent(), now);
+                deliveries = files.deliveries(result.isPresent(), stateOfUnbound(store), now);
             }
         } catch (IOException | RuntimeException e) {
             // The console changes nothing, so neither a store's failure nor its own is a reason to stop the site.
@@ -135,7 +137,7 @@ record WatchedNight(Deliveries told, List<Bound> lineage, Set<String> removed, O
             Set<String> paths = new HashSet<>();
             for (Bound bound : lineage) {
                 ByteString manifest = bound.request().getBindDataset().getManifestDigest();
-                if (!removed.contains(bound.subject()) || store.blobs().exists(manifest)) {
+                if (hasManifest(store, bound)) {
                     store.blobs()
                             .readManifest(manifest, MAX_LIST_BYTES)
                             .getFilesList()
@@ -145,10 +147,23 @@ record WatchedNight(Deliveries told, List<Bound> lineage, Set<String> removed, O
             NightSurvey survey = surveys.of(Nights.ofRoot(told.getRoot()), lineage.isEmpty());
             SealedBanks banks =
                     new SealedBanks(survey, due(), Optional.of(paths).filter(any -> !lineage.isEmpty()));
-            return reportOf(banks.deliveries(now), Optional.empty(), now);
+            return reportOf(banks.deliveries(stateOfUnbound(store), now), Optional.empty(), now);
         } catch (IOException | RuntimeException e) {
             return reportOf(List.of(), Optional.of(ConsoleTexts.oneLine(e.toString())), now);
         }
+    }
+
+    private boolean hasManifest(Store store, Bound dataset) throws IOException {
+        return !removed.contains(dataset.subject())
+                || store.blobs().exists(dataset.request().getBindDataset().getManifestDigest());
+    }
+
+    /** Only the adopted dataset's manifest tells a late file from one that a correction has replaced or dropped. */
+    private State stateOfUnbound(Store store) throws IOException {
+        Bound oldest = Iterables.getLast(lineage, null);
+        return oldest == null || (baseOf(oldest).isEmpty() && hasManifest(store, oldest))
+                ? State.AFTER_CLOSE
+                : State.UNKNOWN;
     }
 
     private DeliveryReport reportOf(List<DeliveryReport.Delivery> deliveries, Optional<String> problem, Instant now) {

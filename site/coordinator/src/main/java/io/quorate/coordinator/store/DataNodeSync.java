@@ -2,6 +2,7 @@ package io.quorate.coordinator.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.quorate.store.Store;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -12,18 +13,16 @@ import java.util.regex.Pattern;
 public enum DataNodeSync {
     ON,
     OFF,
-    /** The page is closed to this user, or is not served over plain HTTP. */
+    /** The page is closed to this user, is not served over plain HTTP, or did not come in time. */
     UNKNOWN;
-
-    public static final String SETTING = "dfs.datanode.synconclose";
 
     private static final int PATIENCE_MILLIS = 3_000;
 
     /** All of Hadoop's settings take about 200 KB. */
     private static final int PAGE_BYTES = 4 << 20;
 
-    private static final Pattern IS_ON =
-            Pattern.compile("<name>" + Pattern.quote(SETTING) + "</name>\\s*<value>\\s*(?i:true)\\s*</value>");
+    private static final Pattern IS_ON = Pattern.compile(
+            "<name>" + Pattern.quote(Store.SYNC_ON_CLOSE) + "</name>\\s*<value>\\s*(?i:true)\\s*</value>");
 
     public static DataNodeSync at(URI page) {
         try {

@@ -9,6 +9,7 @@ import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.model.Nights;
 import io.quorate.protocol.model.Signer;
 import io.quorate.protocol.wire.HoldingStatement;
+import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.SurveyFiles;
 import io.quorate.protocol.wire.Surveyed;
 import io.quorate.store.HashMemory;
@@ -20,8 +21,10 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
 
 /** Has the engine hash a folder for a client, and signs that this site holds what was found. Thread-safe. */
 final class DatasetHashing {
@@ -29,7 +32,7 @@ final class DatasetHashing {
     private final Signer signer;
     private final SiteFiles.Host host;
     private final Executor syncing;
-    private final Writeback writeback;
+    private final SyncingDataNodes dataNodes;
     private final Map<SurveyFiles, Survey> surveys = new HashMap<>();
 
     /** A listing is kept as digests only, since it can be large and a survey can take hours. */
@@ -43,7 +46,7 @@ final class DatasetHashing {
         this.signer = signer;
         this.host = host;
         this.syncing = syncing;
-        this.writeback = new Writeback(worker.store()::someDataNodePages);
+        this.dataNodes = new SyncingDataNodes(worker.store());
     }
 
     CompletableFuture<SurveyReply> answer(SurveyRequest request) throws IOException {
@@ -91,8 +94,7 @@ final class DatasetHashing {
                         .build())
                 .thenApply(surveyed -> {
                     if (surveyed.getOpenPathsCount() > 0) {
-                        throw Statuses.invalid("the writer of " + root + "/" + surveyed.getOpenPaths(0)
-                                + " has not closed it, so a power cut could take it; once it is closed, repeat this");
+                        throw notClosed(root, surveyed.getOpenPaths(0));
                     }
                     return replyTo(surveyed, ByteString.EMPTY);
                 });
@@ -131,36 +133,42 @@ final class DatasetHashing {
     }
 
     /** Completes once the files would outlast a power cut. */
-    private CompletableFuture<Surveyed> durableSurveyOf(SurveyFiles request) throws IOException {
-        if (!mayBeUnsynced(request.getRoot())) {
-            return surveyOf(request);
-        }
-        writeback.askDataNodes();
-        EarlierHashing earlier = new EarlierHashing(worker, request.getRoot());
-        if (writeback.mayWait()) {
-            earlier.recall();
-        }
-        return surveyOf(request)
-                .thenCompose(surveyed ->
-                        whenDurable(surveyed, earlier.knows(surveyed)).thenApplyAsync(written -> surveyed, syncing));
+    private CompletableFuture<Surveyed> durableSurveyOf(SurveyFiles request) {
+        return ifDurable(request.getRoot(), surveyOf(request));
     }
 
-    /** Returns at once. The adoption that follows a preparation then need not find out whether it must wait. */
-    void askDataNodes(String root) {
-        if (mayBeUnsynced(root)) {
-            writeback.askDataNodes();
+    /**
+     * For work whose answer vouches for files under the root. It fails if a power cut could take them even once they are closed.
+     * The DataNodes are asked beside the work, so their answers are usually there in time.
+     */
+    <T> CompletableFuture<T> ifDurable(String root, CompletableFuture<T> work) {
+        if (!mayBeUnsynced(root)) {
+            return work;
+        }
+        var unused = dataNodes.confirm();
+        return work.thenCompose(answer -> dataNodes.confirm().thenApply(confirmed -> answer));
+    }
+
+    /** Refuses to vouch for these files of the root while a writer has one open. */
+    void requireClosed(String root, List<ManifestFile> files) throws IOException {
+        if (files.isEmpty() || !mayBeUnsynced(root)) {
+            return;
+        }
+        Set<String> paths = files.stream().map(ManifestFile::getPath).collect(Collectors.toSet());
+        List<StoredFile> listing = worker.manifests()
+                .withRoom(maxBytes -> worker.store()
+                        .inputs()
+                        .listBound(root, files, maxBytes, worker.manifests().hasMoreRoomThan(maxBytes)));
+        for (StoredFile file : listing) {
+            if (file.isAtRisk() && paths.contains(file.path())) {
+                throw notClosed(root, file.path());
+            }
         }
     }
 
-    /** The wait begins with the first call, so files that were prepared early need none when they are adopted. */
-    CompletableFuture<?> whenDurable(Surveyed files) {
-        return whenDurable(files, Writeback.Known.NOT_ALL);
-    }
-
-    private CompletableFuture<?> whenDurable(Surveyed files, Writeback.Known known) {
-        return mayBeUnsynced(files.getRoot()) && files.getError().isEmpty()
-                ? writeback.whenWritten(files, known)
-                : CompletableFuture.completedFuture(files);
+    private static RuntimeException notClosed(String root, String path) {
+        return Statuses.invalid("the writer of " + root + "/" + path
+                + " has not closed it, so a power cut could take it; once it is closed, repeat this");
     }
 
     /** The site syncs an upload or a sealed file as it writes it, and a local file as it hashes it. */

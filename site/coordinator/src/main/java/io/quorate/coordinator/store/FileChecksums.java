@@ -7,7 +7,10 @@ import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.wire.ChecksumFiles;
 import io.quorate.protocol.wire.Checksummed;
 import io.quorate.protocol.wire.EngineCommand;
+import io.quorate.protocol.wire.ManifestFile;
+import java.io.IOException;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 
@@ -17,11 +20,23 @@ final class FileChecksums {
     private static final int MAX_COMMANDS = 8;
 
     private final SiteFiles.Host host;
+    private final DatasetHashing surveys;
     private final Semaphore places = new Semaphore(MAX_COMMANDS);
     private final SecureRandom requests = new SecureRandom();
 
-    FileChecksums(SiteFiles.Host host) {
+    FileChecksums(SiteFiles.Host host, DatasetHashing surveys) {
+        this.surveys = surveys;
         this.host = host;
+    }
+
+    /** A refill names the root in each file, and takes the answer for a sound copy. So that must outlast a power cut. */
+    CompletableFuture<Checksummed> answerClient(ChecksumFiles request) throws IOException {
+        String root = DatasetHashing.checkRoot(request.getRoot());
+        List<ManifestFile> refilled = request.getFilesList().stream()
+                .filter(file -> file.getRoot().equals(root))
+                .toList();
+        surveys.requireClosed(root, refilled);
+        return refilled.isEmpty() ? answer(request) : surveys.ifDurable(root, answer(request));
     }
 
     CompletableFuture<Checksummed> answer(ChecksumFiles request) {

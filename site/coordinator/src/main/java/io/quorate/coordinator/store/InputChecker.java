@@ -159,8 +159,8 @@ final class InputChecker {
                     found.setChangedPath(file.getPath());
                 }
             }
-            if (present == file.getLengthBytes() && open.contains(file.getPath())) {
-                // It is being delivered again, and is no copy until it is closed. A longer one is being appended to.
+            if (present >= file.getLengthBytes() && open.contains(file.getPath())) {
+                // It is being delivered again, or an append has reopened its last block. A power cut could take either.
                 found.setUnprovenPath(file.getPath());
             }
             if (present >= file.getLengthBytes()) {

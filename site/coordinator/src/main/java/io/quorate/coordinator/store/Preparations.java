@@ -110,19 +110,14 @@ final class Preparations {
             surveys.withRoomFor(
                     root, maxBytes -> surveys.filesUnder(root, maxBytes).size());
         }
-        surveys.askDataNodes(root);
-        return run(
-                        root,
-                        request.getSpecification(),
-                        id -> EngineCommand.newBuilder()
-                                .setPrepare(request.toBuilder().setRequest(id)))
-                .thenApply(event -> {
-                    // No client binds a dataset with this reply, so it only starts the wait.
-                    var unused = surveys.whenDurable(event.getPrepared().getSurveyed());
-                    return surveys.replyTo(event.getPrepared().getSurveyed(), ByteString.EMPTY).toBuilder()
-                            .setPrepared(event.getPrepared())
-                            .build();
-                });
+        CompletableFuture<EngineEvent> preparing = run(
+                root,
+                request.getSpecification(),
+                id -> EngineCommand.newBuilder().setPrepare(request.toBuilder().setRequest(id)));
+        return surveys.ifDurable(root, preparing)
+                .thenApply(event -> surveys.replyTo(event.getPrepared().getSurveyed(), ByteString.EMPTY).toBuilder()
+                        .setPrepared(event.getPrepared())
+                        .build());
     }
 
     /** Until the engine answers, neither the job's blobs nor what is known of the root's files is tidied away. */

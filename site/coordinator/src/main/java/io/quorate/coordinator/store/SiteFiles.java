@@ -88,7 +88,7 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
         this.worker = worker;
         this.host = host;
         this.surveys = new DatasetHashing(worker, signer, host, syncing);
-        this.checksums = new FileChecksums(host);
+        this.checksums = new FileChecksums(host, surveys);
         this.derivedSurveys = new DerivedSurveys(worker, signer, surveys, checksums);
         this.preparations = new Preparations(worker, host, surveys, syncing);
         this.downloads = new Downloads(worker, host);
@@ -178,7 +178,7 @@ public final class SiteFiles extends FileServiceGrpc.FileServiceImplBase {
 
     @Override
     public void checksum(ChecksumFiles request, StreamObserver<Checksummed> reply) {
-        answerAt(request.getPriority(), reply, () -> checksums.answer(request));
+        answerAt(request.getPriority(), reply, () -> checksums.answerClient(request));
     }
 
     @Override

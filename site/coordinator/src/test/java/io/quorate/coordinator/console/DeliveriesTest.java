@@ -33,7 +33,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DeliveriesTest {
     private static final Instant DUE = Instant.ofEpochMilli(100);
@@ -287,14 +286,24 @@ class DeliveriesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a site that has lost that manifest does not know the file as it was delivered",
-            withExceptions = AssertionError.class)
-    void evenOnceTheAdoptedDatasetsManifestIsDeleted() throws IOException {
+    void withoutTheAdoptedDatasetsManifestItIsUnknownAndSoIsALateOne() throws IOException {
         correctTwice();
         removeWithItsManifest("night");
+        assertThat(states(DUE)).containsExactly("b/* UNKNOWN [b/1]", "a/* IN []");
 
-        assertThat(states(DUE)).containsExactly("a/* IN []", "b/* IN []");
+        deliver("a/3", "late", 200);
+        assertThat(states(DUE)).containsExactly("a/* UNKNOWN [a/3]", "b/* UNKNOWN [b/1]");
+
+        deliver("a/1", "changed", 200);
+        assertThat(states(DUE)).containsExactly("a/* AFTER_CLOSE [a/1]", "b/* UNKNOWN [b/1]");
+    }
+
+    @Test
+    void soItIsIfThatDatasetIsTooOldToBeFound() throws IOException {
+        correctTwice();
+        datasets.removeIf(dataset -> dataset.subject().equals("night"));
+
+        assertThat(states(DUE)).containsExactly("b/* UNKNOWN [b/1]", "a/* IN []");
     }
 
     @Test

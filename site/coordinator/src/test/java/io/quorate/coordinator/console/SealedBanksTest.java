@@ -38,7 +38,7 @@ class SealedBanksTest {
 
     @Test
     void aBankIsInOnceItHasClosedAndEachSiteThatLacksItsFileIsNamed() {
-        assertThat(new SealedBanks(survey, Optional.of(DUE), Optional.empty()).deliveries(DUE))
+        assertThat(new SealedBanks(survey, Optional.of(DUE), Optional.empty()).deliveries(State.AFTER_CLOSE, DUE))
                 .extracting(Delivery::expected, Delivery::state, Delivery::files, Delivery::lacking)
                 .containsExactly(
                         tuple(OPEN, State.AWAITED, 1, Map.of()),
@@ -59,7 +59,7 @@ class SealedBanksTest {
     }
 
     private List<State> states(Optional<Instant> due, Optional<Set<String>> bound, Instant now) {
-        return Lists.transform(new SealedBanks(survey, due, bound).deliveries(now), Delivery::state);
+        return Lists.transform(new SealedBanks(survey, due, bound).deliveries(State.AFTER_CLOSE, now), Delivery::state);
     }
 
     private static SealCount.Holders file(String bank, String... sites) {

@@ -63,7 +63,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
@@ -480,34 +479,6 @@ class SiteFilesTest implements SiteFiles.Host {
         }
         assertThat(south.blobs().exists(digest)).isFalse();
         assertThat(south.canary().takeLoss()).isFalse();
-    }
-
-    @Test
-    void filesCountAsHashedBeforeOnlyWhileTheyKeepTheirStamps() throws Exception {
-        Path file = Files.writeString(
-                Files.createDirectories(folder.resolve("inbox")).resolve("bank"), "bank");
-        List<StoredFile> listing = store.inputs().list("inbox");
-        Surveyed surveyed = Surveyed.newBuilder()
-                .setListingDigest(StoredFile.digestOf(listing))
-                .build();
-        EarlierHashing earlier = new EarlierHashing(worker, "inbox");
-        earlier.recall();
-        store.hashMemory()
-                .remember(
-                        "inbox",
-                        Manifests.of(List.of(fileOf("bank"))),
-                        Map.of("bank", listing.get(0).stamp()));
-        assertThat(earlier.knows(surveyed)).isEqualTo(Writeback.Known.NOT_ALL);
-        earlier.recall();
-        assertThat(earlier.knows(surveyed)).isEqualTo(Writeback.Known.LATELY);
-        Files.setLastModifiedTime(folder.resolve(StorePaths.hashed("inbox")), FileTime.fromMillis(1_000));
-        earlier.recall();
-        assertThat(earlier.knows(surveyed)).isEqualTo(Writeback.Known.FOR_LONG);
-
-        Files.copy(Files.move(file, folder.resolve("aside")), file, StandardCopyOption.COPY_ATTRIBUTES);
-        assertThat(earlier.knows(surveyed)).isEqualTo(Writeback.Known.NOT_ALL);
-        earlier.recall();
-        assertThat(earlier.knows(surveyed)).isEqualTo(Writeback.Known.NOT_ALL);
     }
 
     @Test

@@ -49,7 +49,7 @@ public record HdfsCluster(SiteSetup setup) {
         Map<String, String> settings =
                 HdfsCommands.dataNode(setup.folder().store().resolve(machine), address, 0, 0);
         settings.putAll(HdfsCommands.MACHINE_SOCKETS);
-        // As the guide says. Without it the site would wait before it signs for a delivery.
+        // As the guide says. Without it the site would sign for no delivery.
         settings.put("dfs.datanode.synconclose", "true");
         return launch(Role.DATANODE, machine, address.host(), settings);
     }

@@ -8,6 +8,7 @@ import { jobLink } from './job.js';
 const STATES = {
   after_close: ['bad', 'After the close', 'The newest dataset lacks it. Add it with quorate dataset derive, and supersede the job.'],
   refused: ['bad', 'Refused', 'It would stop the job, and quorate prepare says why. Have it sent again.'],
+  unknown: ['warn', 'Unknown', 'It came late, or was corrected: this site lacks the adopted dataset. Look at another site, or at quorate dataset files.'],
   late: ['warn', 'Late'],
   awaited: ['idle', 'Awaited'],
   in: ['good', 'In'],
