@@ -14,7 +14,8 @@ import java.util.Optional;
 record AdoptedFiles(Sites sites, BindDataset dataset, Manifest manifest) {
     /** Returns why some could not be carried. A trouble that may pass is thrown. */
     Optional<String> carryTo(SiteConnection site, Runnable onSent) {
-        if (Requests.rootsOf(dataset).stream().allMatch(root -> RequestRules.isUploadRoot(root) || Nights.isRoot(root))) {
+        if (Requests.rootsOf(dataset).stream()
+                .allMatch(root -> RequestRules.isUploadRoot(root) || Nights.isRoot(root))) {
             return Optional.empty();
         }
         try {

@@ -1,6 +1,5 @@
 package io.quorate.client;
 
-import io.quorate.protocol.wire.Manifest;
 import com.google.common.primitives.Longs;
 import io.grpc.Channel;
 import io.grpc.Deadline;
@@ -8,6 +7,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.quorate.protocol.evidence.RequestRules;
+import io.quorate.protocol.wire.Manifest;
 import io.quorate.transport.wire.DatasetFile;
 import io.quorate.transport.wire.MissingFilesRequest;
 import io.quorate.transport.wire.UploadPiece;

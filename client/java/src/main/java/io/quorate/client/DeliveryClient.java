@@ -320,7 +320,12 @@ public final class DeliveryClient implements AutoCloseable {
     }
 
     /** Keeps the acknowledgements that there are, also if some files have none. */
-    private List<Delivered> conclude(Dispatch dispatch, List<Courier.Parcel> parcels, List<Courier.Parcel> signed, BoundPlans plans, Path folder) {
+    private List<Delivered> conclude(
+            Dispatch dispatch,
+            List<Courier.Parcel> parcels,
+            List<Courier.Parcel> signed,
+            BoundPlans plans,
+            Path folder) {
         Set<Courier.Parcel> inTime = Sets.newIdentityHashSet();
         inTime.addAll(signed);
         int needed = sites.federation().correctMajority();

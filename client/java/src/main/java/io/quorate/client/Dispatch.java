@@ -1,6 +1,5 @@
 package io.quorate.client;
 
-import java.util.Set;
 import com.google.common.collect.Comparators;
 import io.grpc.Deadline;
 import io.quorate.protocol.wire.Signed;
@@ -10,6 +9,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;

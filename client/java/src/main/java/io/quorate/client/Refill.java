@@ -1,6 +1,5 @@
 package io.quorate.client;
 
-import java.util.concurrent.atomic.AtomicReference;
 import io.grpc.Deadline;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
@@ -40,7 +40,10 @@ record Refill(Sites sites, BindDataset dataset, Manifest manifest, Priority prio
             String remedy = isDelivered()
                     ? "; deliver its files to " + dataset.getRoot() + " as they were, and repeat this"
                     : "";
-            return new Refilled(wereFilesSent.get(), lack.map(words -> words + uncarried.get().map(why -> " (" + why + ")").orElse("") + remedy));
+            return new Refilled(
+                    wereFilesSent.get(),
+                    lack.map(words ->
+                            words + uncarried.get().map(why -> " (" + why + ")").orElse("") + remedy));
         }
     }
 

@@ -1,7 +1,5 @@
 package io.quorate.client;
 
-import io.quorate.transport.wire.BoundPlan;
-import io.quorate.transport.wire.EpochServiceGrpc;
 import com.google.protobuf.ByteString;
 import io.grpc.Metadata;
 import io.grpc.ServerBuilder;
@@ -36,12 +34,14 @@ import io.quorate.protocol.wire.SiteMoment;
 import io.quorate.protocol.wire.SiteView;
 import io.quorate.transport.wire.BlobDigests;
 import io.quorate.transport.wire.BoundFile;
+import io.quorate.transport.wire.BoundPlan;
 import io.quorate.transport.wire.ClientServiceGrpc;
 import io.quorate.transport.wire.DatesReply;
 import io.quorate.transport.wire.DatesRequest;
 import io.quorate.transport.wire.DescribeJobRequest;
 import io.quorate.transport.wire.DownloadPiece;
 import io.quorate.transport.wire.DownloadRequest;
+import io.quorate.transport.wire.EpochServiceGrpc;
 import io.quorate.transport.wire.FileServiceGrpc;
 import io.quorate.transport.wire.FolderOfJob;
 import io.quorate.transport.wire.FolderView;

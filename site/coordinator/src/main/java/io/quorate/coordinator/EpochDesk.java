@@ -1,18 +1,18 @@
 package io.quorate.coordinator;
 
 import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
 import io.quorate.coordinator.core.CoreLoop;
 import io.quorate.protocol.register.PlanStanding;
 import io.quorate.protocol.site.SiteCore;
 import io.quorate.transport.Caller;
-import io.quorate.transport.wire.BoundPlan;
-import io.quorate.transport.wire.Nothing;
-import io.grpc.stub.StreamObserver;
 import io.quorate.transport.EpochPages;
 import io.quorate.transport.FederationFile;
+import io.quorate.transport.wire.BoundPlan;
 import io.quorate.transport.wire.EpochEndPage;
 import io.quorate.transport.wire.EpochEndRequest;
 import io.quorate.transport.wire.EpochServiceGrpc;
+import io.quorate.transport.wire.Nothing;
 
 /** Shows a client with an older file how the epochs have ended, also while the site catches up, and a bank how this one may. */
 final class EpochDesk extends EpochServiceGrpc.EpochServiceImplBase {

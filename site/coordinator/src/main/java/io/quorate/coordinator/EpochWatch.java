@@ -9,6 +9,7 @@ import io.quorate.coordinator.delivery.NightCounts;
 import io.quorate.protocol.evidence.EpochEnd;
 import io.quorate.protocol.site.Event;
 import io.quorate.protocol.wire.EpochPlan;
+import io.quorate.protocol.wire.PlanApproval;
 import io.quorate.transport.Channels;
 import io.quorate.transport.EpochPages;
 import io.quorate.transport.FederationFile;
@@ -16,7 +17,6 @@ import io.quorate.transport.SiteEntry;
 import io.quorate.transport.wire.PeerServiceGrpc;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import io.quorate.protocol.wire.PlanApproval;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
@@ -77,7 +77,10 @@ final class EpochWatch {
         Event.FromOperator approval = new Event.FromOperator(plan);
         var unused = loop.call(core -> {
                     core.handle(approval, CoreLoop.nowMillis());
-                    return new News(core.epochEnd(), core.takePeersAhead(), core.planStanding().pending());
+                    return new News(
+                            core.epochEnd(),
+                            core.takePeersAhead(),
+                            core.planStanding().pending());
                 })
                 .thenAccept(news -> {
                     news.pending().ifPresent(this::countIfDue);
@@ -91,8 +94,8 @@ final class EpochWatch {
     }
 
     private void countIfDue(PlanApproval approval) {
-        boolean isRecent = count.filter(
-                        last -> last.approval().equals(approval) && CoreLoop.nowMillis() - last.atMillis() < COUNT_MILLIS)
+        boolean isRecent = count.filter(last ->
+                        last.approval().equals(approval) && CoreLoop.nowMillis() - last.atMillis() < COUNT_MILLIS)
                 .isPresent();
         if (!isRecent && isCounting.compareAndSet(false, true)) {
             threads.execute(() -> countFor(approval));

@@ -1,9 +1,9 @@
 package io.quorate.store;
 
-import java.io.FileNotFoundException;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.io.BufferedOutputStream;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.UUID;

@@ -406,7 +406,8 @@ public final class Inputs {
 
     /** Takes one of a manifest's files, for {@link StorePaths#uploadRoot}. It replaces a damaged one. */
     public Upload upload(ByteString manifestDigest, ManifestFile file) throws IOException {
-        return new FileUpload(StorePaths.input(StorePaths.uploadRoot(manifestDigest), file.getPath()), file, /* replaces= */ true);
+        return new FileUpload(
+                StorePaths.input(StorePaths.uploadRoot(manifestDigest), file.getPath()), file, /* replaces= */ true);
     }
 
     /** Takes an adopted file, which names its root. Whatever has its name already belongs to whoever delivered it, and stays. */

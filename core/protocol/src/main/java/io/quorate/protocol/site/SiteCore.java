@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Effects;
 import io.quorate.protocol.evidence.EpochEnd;
 import io.quorate.protocol.model.Corrections;
+import io.quorate.protocol.register.PlanStanding;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.JobChart;
 import io.quorate.protocol.wire.JobView;
@@ -11,7 +12,6 @@ import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.SiteView;
 import io.quorate.protocol.wire.Specification;
 import java.util.List;
-import io.quorate.protocol.register.PlanStanding;
 import java.util.Optional;
 import java.util.Set;
 

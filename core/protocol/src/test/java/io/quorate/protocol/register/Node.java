@@ -1,6 +1,5 @@
 package io.quorate.protocol.register;
 
-import io.quorate.protocol.wire.PlanApproval;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
@@ -16,6 +15,7 @@ import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.SignatureVerifier;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.JobBinding;
+import io.quorate.protocol.wire.PlanApproval;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.RegisterMessage;
 import java.util.ArrayList;

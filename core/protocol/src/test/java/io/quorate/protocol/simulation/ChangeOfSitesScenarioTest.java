@@ -4,12 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.protocol.evidence.Receipts;
 import io.quorate.protocol.model.Names;
-import io.quorate.protocol.site.Event;
 import io.quorate.protocol.wire.PeerMessage;
 import io.quorate.protocol.wire.Receipt;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -132,7 +132,8 @@ final class ChangingRun {
                 List<String> liars = world.byzantineSites();
                 plan.setLeaving(dice.pick(liars.isEmpty() || dice.chance(0.5) ? now.sites() : liars));
             }
-            if (dice.chance(0.7) && (now.size() < MOST_SITES || !plan.getLeaving().isEmpty())) {
+            if (dice.chance(0.7)
+                    && (now.size() < MOST_SITES || !plan.getLeaving().isEmpty())) {
                 String name = Character.toString('a' + world.nodes().size());
                 plan.getJoiningBuilder().setName(name).setSigningKey(Keys.keyOf(name));
             }
@@ -259,13 +260,19 @@ final class ChangingRun {
             return world.federation().epoch() > epoch && haveAllSettled();
         });
         demand("end every job", this::haveJobsEnded);
-        demand("keep every part", () -> world.oracle().acknowledgedParts().stream()
-                .allMatch(part -> operators.members().stream()
-                                .filter(node -> node.isByzantine() || node.store().holds(part))
-                                .count()
-                        > world.federation().faults()));
-        demand("learn every outcome", () -> correctMembers().stream()
-                .allMatch(node -> ids.stream().allMatch(id -> world.oracle().knows(node, Names.OUTCOME + id))));
+        demand(
+                "keep every part",
+                () -> world.oracle().acknowledgedParts().stream()
+                        .allMatch(part -> operators.members().stream()
+                                        .filter(node -> node.isByzantine()
+                                                || node.store().holds(part))
+                                        .count()
+                                > world.federation().faults()));
+        demand(
+                "learn every outcome",
+                () -> correctMembers().stream()
+                        .allMatch(node ->
+                                ids.stream().allMatch(id -> world.oracle().knows(node, Names.OUTCOME + id))));
         correctMembers().forEach(node -> ids.forEach(id -> requireReceipt(node, id)));
     }
 

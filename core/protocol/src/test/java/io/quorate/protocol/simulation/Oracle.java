@@ -1,7 +1,5 @@
 package io.quorate.protocol.simulation;
 
-import io.quorate.protocol.wire.PlanApproval;
-import java.util.stream.Collectors;
 import static io.quorate.protocol.simulation.Violation.Promise.CAUGHT_UP_FIRST;
 import static io.quorate.protocol.simulation.Violation.Promise.NO_FALSE_FAILURE;
 import static io.quorate.protocol.simulation.Violation.Promise.NO_UNVOTED_RESULT;
@@ -26,6 +24,7 @@ import io.quorate.protocol.wire.FailureStatement;
 import io.quorate.protocol.wire.JobProgress;
 import io.quorate.protocol.wire.NonceSeed;
 import io.quorate.protocol.wire.PeerMessage;
+import io.quorate.protocol.wire.PlanApproval;
 import io.quorate.protocol.wire.Precommit;
 import io.quorate.protocol.wire.Prevote;
 import io.quorate.protocol.wire.Proposal;
@@ -48,6 +47,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 
 /** Checks the safety promises at every step of every correct site, against what really happened in the fakes. */
 final class Oracle {
@@ -365,12 +365,14 @@ final class Oracle {
                 Names.OUTCOME + requestIn(value.getCancelled()).getCancelJob().getId();
             case COMMITTED, FAILED -> Names.OUTCOME + subject;
             case LEVEL -> Names.LEVEL + subject;
-            case EPOCH -> value.getEpoch().getApprovalsList().stream()
-                    .flatMap(signed -> world.keys().contentOf(signed, PlanApproval.class).stream())
-                    .filter(approval -> approval.getPlan().equals(value.getEpoch().getPlan()))
-                    .map(PlanApproval::getName)
-                    .distinct()
-                    .collect(Collectors.joining(" and "));
+            case EPOCH ->
+                value.getEpoch().getApprovalsList().stream()
+                        .flatMap(signed -> world.keys().contentOf(signed, PlanApproval.class).stream())
+                        .filter(approval ->
+                                approval.getPlan().equals(value.getEpoch().getPlan()))
+                        .map(PlanApproval::getName)
+                        .distinct()
+                        .collect(Collectors.joining(" and "));
             case HANDOVER, PUT_OFF -> Names.HANDOVER + subject;
             case VALUE_NOT_SET -> "";
         };

@@ -3,6 +3,7 @@ package io.quorate.coordinator.delivery;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.quorate.protocol.model.BankSeal;
+import io.quorate.protocol.model.Epochs;
 import io.quorate.protocol.wire.EpochPlan;
 import io.quorate.store.Store;
 import io.quorate.transport.FederationFile;
@@ -19,7 +20,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import io.quorate.protocol.model.Epochs;
 
 /** Counts the copies of sealed files, in this site's store and by its peers' word. Thread-safe. */
 public record NightCounts(
@@ -68,7 +68,8 @@ public record NightCounts(
     /** Those that this site lacks, and that too few others hold for another f sites to be lost. Empty if too few peers answer. */
     Optional<List<SealCount.Holders>> scarceIn(String night, List<SealCount.Listed> own, PeerSeals asked) {
         int faults = federation.get().federation().faults();
-        return toKeepIn(night, own, asked, lackedBeside(own).and(file -> file.whole().size() <= 2 * faults));
+        return toKeepIn(
+                night, own, asked, lackedBeside(own).and(file -> file.whole().size() <= 2 * faults));
     }
 
     /** Why sealed files must be carried before the plan may be carried out. It blocks, and throws while the site is catching up. */
@@ -84,9 +85,8 @@ public record NightCounts(
             }
             for (String night : new TreeSet<>(
                     Sets.union(nights.get(), Set.copyOf(store.seals().nights())))) {
-                Optional<List<SealCount.Holders>> scarce = names.isRemoved(night)
-                        ? Optional.of(List.of())
-                        : scarceAfter(plan, night, asked);
+                Optional<List<SealCount.Holders>> scarce =
+                        names.isRemoved(night) ? Optional.of(List.of()) : scarceAfter(plan, night, asked);
                 if (scarce.isEmpty()) {
                     return unknown;
                 }
@@ -143,6 +143,7 @@ public record NightCounts(
         Map<String, List<SealCount.Listed>> atPeers = asked.sealsOf(night, own);
         return atPeers.size() < asked.enough()
                 ? Optional.empty()
-                : Optional.of(toKeep(night, own, atPeers).stream().filter(isScarce).toList());
+                : Optional.of(
+                        toKeep(night, own, atPeers).stream().filter(isScarce).toList());
     }
 }

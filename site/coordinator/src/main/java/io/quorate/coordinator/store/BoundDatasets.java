@@ -1,14 +1,5 @@
 package io.quorate.coordinator.store;
 
-import java.util.BitSet;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
-import io.quorate.store.StoredFile;
-import io.quorate.protocol.wire.Manifest;
-import io.quorate.protocol.model.Nights;
-import io.quorate.protocol.model.FileNames;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.grpc.Status;
@@ -16,16 +7,25 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.ClientRole;
+import io.quorate.protocol.model.FileNames;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.model.Nights;
 import io.quorate.protocol.wire.BindDataset;
 import io.quorate.protocol.wire.Decision;
+import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.store.StoreHooks;
+import io.quorate.store.StoredFile;
 import io.quorate.transport.wire.BoundFile;
 import io.quorate.transport.wire.DownloadPiece;
 import java.io.IOException;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** What a site does with a bound dataset's files for a client that refills it. Thread-safe. */
 final class BoundDatasets {

@@ -1,10 +1,10 @@
 package io.quorate.coordinator.store;
 
-import io.quorate.protocol.evidence.RequestRules;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.stub.StreamObserver;
 import io.quorate.protocol.custody.CustodyLimits;
+import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.store.StorePaths;
 import io.quorate.store.Upload;

@@ -12,6 +12,7 @@ import io.quorate.protocol.core.JournalKeys;
 import io.quorate.protocol.core.Outbox;
 import io.quorate.protocol.evidence.EpochEnd;
 import io.quorate.protocol.model.Corrections;
+import io.quorate.protocol.register.PlanStanding;
 import io.quorate.protocol.site.Event;
 import io.quorate.protocol.site.SiteCore;
 import io.quorate.protocol.wire.Decision;
@@ -28,7 +29,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import io.quorate.protocol.register.PlanStanding;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -329,13 +329,13 @@ class CoreLoopTest {
             return Optional.empty();
         }
 
-    @Override
-    public PlanStanding planStanding() {
-        throw new UnsupportedOperationException();
-    }
+        @Override
+        public PlanStanding planStanding() {
+            throw new UnsupportedOperationException();
+        }
 
-    @Override
-    public Set<String> takePeersAhead() {
+        @Override
+        public Set<String> takePeersAhead() {
             return Set.of();
         }
 

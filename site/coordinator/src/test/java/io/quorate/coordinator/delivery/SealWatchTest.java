@@ -15,8 +15,6 @@ import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.model.BankSeal;
 import io.quorate.protocol.model.Close;
 import io.quorate.protocol.model.Digests;
-import io.quorate.protocol.model.Epochs;
-import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Levels;
 import io.quorate.protocol.wire.CloseBinding;
 import io.quorate.protocol.wire.Decision;
@@ -48,7 +46,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What site a says of itself, while its three peers serve their lists over TLS. */
 class SealWatchTest {

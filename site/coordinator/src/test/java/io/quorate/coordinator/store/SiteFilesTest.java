@@ -1,6 +1,5 @@
 package io.quorate.coordinator.store;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -79,6 +78,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -207,7 +207,9 @@ class SiteFilesTest implements SiteFiles.Host {
     void anOperatorRestoresOnlyTheAdoptedFilesThatAreAbsentAndOnlyWhileTheirDatasetLasts() throws Exception {
         ByteString derived = store.blobs()
                 .put(Manifests.of(Stream.of(".lock", "f1", "f2", "f3")
-                                .map(name -> fileOf(name).toBuilder().setRoot("inbox").build())
+                                .map(name -> fileOf(name).toBuilder()
+                                        .setRoot("inbox")
+                                        .build())
                                 .toList())
                         .toByteString());
         bind(BindDataset.newBuilder().setName("corrected").setManifestDigest(derived));

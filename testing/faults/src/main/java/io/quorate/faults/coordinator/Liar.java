@@ -8,6 +8,7 @@ import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Effects;
 import io.quorate.protocol.evidence.EpochEnd;
 import io.quorate.protocol.model.Corrections;
+import io.quorate.protocol.register.PlanStanding;
 import io.quorate.protocol.site.Event;
 import io.quorate.protocol.site.SiteCore;
 import io.quorate.protocol.wire.Decision;
@@ -20,7 +21,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.quorate.protocol.register.PlanStanding;
 import java.util.Optional;
 import java.util.Set;
 
