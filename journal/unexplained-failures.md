@@ -25,4 +25,8 @@ A model that searched the journal listed these. A model that mended the engine g
 
 `SilentMachineTest.aSuspectsMapsAreMadeAgainThoughItIsNeverGivenUpAndTheJobGoesOnWhenItWakes` failed once, in the whole run of 722c477b. It had passed in the two runs before, the second with the same engine.
 The executor that held map 0 was stopped, and counted as silent 2 s later. The reduces were asked for on the other machine, yet no second attempt of that map was reported in two minutes.
-The driver's threads were idle. Its log does not say whether the reduces had started, or whom they waited for. The cause is not known, and the test is unchanged.
+The driver's threads were idle. Its log does not say whether the reduces had started, or whom they waited for. The cause is not known.
+
+It did not recur in 39 runs on three crowded cores, nor in 59 more jobs in which the driver and the sound executor were paused at random for up to 3.5 s. Reading the planner, the supply of slots and the pull showed no state that would hang.
+One explanation needs no bug: `kill` returns before a process has stopped, so the reduces may have got their input, and then rightly no map is made again. That takes a delay of about 0.1 s, and is a guess.
+The test now waits until every thread has stopped, and a silent engine's message lists all attempts, which would settle it.

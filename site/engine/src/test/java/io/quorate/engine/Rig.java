@@ -190,16 +190,21 @@ final class Rig implements Closeable {
             return event;
         } catch (SocketTimeoutException e) {
             throw new UncheckedIOException(
-                    "the engine is silent, after these troubles: " + troubles() + "\n" + logWithThreads(), e);
+                    "the engine is silent, after these attempts: " + attempts() + "\n" + logWithThreads(), e);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private List<Attempt> troubles() {
+    private List<String> attempts() {
         return events.stream()
+                .filter(EngineEvent::hasAttempt)
                 .map(EngineEvent::getAttempt)
-                .filter(Attempt::hasTrouble)
+                .map(attempt -> "%d on %s %s"
+                        .formatted(
+                                attempt.getTask(),
+                                attempt.getMachine(),
+                                attempt.getTrouble().getDescription()))
                 .toList();
     }
 

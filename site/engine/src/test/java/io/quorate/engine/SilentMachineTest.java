@@ -3,9 +3,11 @@ package io.quorate.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.protocol.wire.EngineEvent;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,8 +25,8 @@ class SilentMachineTest {
 
                 job.run(job.layout.first(1), false, "a1");
 
-                signal("STOP", cluster.workerOf("a2"));
-                signal("STOP", cluster.executorOf("a2"));
+                pause(cluster.workerOf("a2"));
+                pause(cluster.executorOf("a2"));
                 job.ask(job.round(1), true, "a2");
                 job.await(job.round(1));
                 job.run(job.round(2));
@@ -52,7 +54,7 @@ class SilentMachineTest {
                 // A crowded host can make the machine seem silent too soon, and it then gets no task.
                 Rig.eventually(() -> job.run(0, true, "a1").getMachine().equals("a2"));
 
-                signal("STOP", cluster.executorOf("a2"));
+                pause(cluster.executorOf("a2"));
                 job.ask(job.round(1), false, "a2");
                 job.await(List.of(0));
                 assertThat(job.latest.get(0).getMachine()).isEqualTo("a1");
@@ -76,7 +78,7 @@ class SilentMachineTest {
                 ProcessHandle executor = cluster.executorOf("a1");
                 Rig.kill(cluster.master());
 
-                signal("STOP", executor);
+                pause(executor);
                 Rig.eventually(
                         () -> Files.readString(folder.resolve("engine.log")).contains("is given up"));
                 signal("CONT", executor);
@@ -84,6 +86,24 @@ class SilentMachineTest {
                 Rig.eventually(() -> !executor.isAlive());
                 rig.awaitMachines();
             }
+        }
+    }
+
+    /** The signal reaches one thread, and the others run on until that has had a core. */
+    private static void pause(ProcessHandle process) throws Exception {
+        signal("STOP", process);
+        Rig.eventually(() -> {
+            try (Stream<Path> threads = Files.list(Path.of("/proc/" + process.pid() + "/task"))) {
+                return threads.allMatch(SilentMachineTest::isStopped);
+            }
+        });
+    }
+
+    private static boolean isStopped(Path thread) {
+        try {
+            return Files.readAllLines(thread.resolve("status")).contains("State:\tT (stopped)");
+        } catch (IOException ended) {
+            return false;
         }
     }
 
