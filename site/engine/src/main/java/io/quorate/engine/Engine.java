@@ -1,5 +1,6 @@
 package io.quorate.engine;
 
+import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
 import io.quorate.engine.ControlServer.Connection;
 import io.quorate.engine.model.Assignment;
@@ -88,7 +89,7 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
         this.expected = new ExpectedPriority(work.highMarker());
         this.locator = new SplitLocator(settings.machineSettings());
         this.blobs = new SmallBlobs(() -> locator.store().blobs());
-        this.preparer = new Preparer(this, locator);
+        this.preparer = new Preparer(this, locator, new EarlyListings(driversStore, Ticker.systemTicker()));
         this.warmsUp = settings.warmUpJobs() > 0
                 && new DynamicAllocation(settings).demand().isEmpty();
         if (storeHasHosts() && settings.warmUpJobs() > 0) {
@@ -407,6 +408,7 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
         survey(
                 request,
                 work,
+                driversStore,
                 listed -> listed,
                 answer -> work.end(EngineEvent.newBuilder().setSurveyed(answer)));
     }
@@ -414,9 +416,10 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
     void survey(
             SurveyFiles request,
             Work work,
+            DriversStore store,
             UnaryOperator<HashingResult.Listed> afterListing,
             Consumer<Surveyed> answer) {
         planner.workArrived();
-        spark.survey(request, driversStore, work::isPaused, afterListing, answer);
+        spark.survey(request, store, work::isPaused, afterListing, answer);
     }
 }

@@ -77,6 +77,7 @@ final class Preparer {
 
     private final Engine engine;
     private final SplitLocator locator;
+    private final EarlyListings listings;
     private final Interner<String> locks = Interners.newWeakInterner();
 
     /** By number, the commands that have been neither answered nor stopped. */
@@ -95,7 +96,8 @@ final class Preparer {
             .setDaemon(true)
             .build());
 
-    Preparer(Engine engine, SplitLocator locator) {
+    Preparer(Engine engine, SplitLocator locator, EarlyListings listings) {
+        this.listings = listings;
         this.engine = engine;
         this.locator = locator;
     }
@@ -129,7 +131,7 @@ final class Preparer {
                     .setRoot(request.getRoot())
                     .setOnlyNewFiles(true)
                     .build();
-            engine.act(() -> engine.survey(survey, work, mapping, surveyed::complete));
+            engine.act(() -> engine.survey(survey, work, listings, mapping, surveyed::complete));
             Surveyed.Builder files = surveyed.join().toBuilder();
             finishing.forEach(maps -> answer.mergeFrom(
                     maps.exceptionally(failure -> Prepared.newBuilder().setWhyMissing(failure.toString()))
@@ -245,6 +247,7 @@ final class Preparer {
     void cut(CutStripes request) {
         inTurn(request.getRequest(), request.getRoot(), request.getPriority(), (id, work) -> {
             StripesCut.Builder answer = StripesCut.newBuilder();
+            listings.begin(request.getRoot(), threads);
             try {
                 List<ManifestFile> files = request.getFilesCount() > 0
                         ? Lists.transform(

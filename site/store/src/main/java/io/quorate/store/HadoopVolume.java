@@ -214,7 +214,7 @@ class HadoopVolume implements Volume {
         if (fileSystem.getFileStatus(resolve(path)).isDirectory()) {
             throw new FileNotFoundException(path + " is a folder");
         }
-        FileStatus status = entriesOf(resolve(path)).next();
+        FileStatus status = entriesOf(resolve(path), hasBlocks).next();
         Optional<Gap> gap = firstGapIn(status, dataNodes);
         long lengthBytes = gap.isPresent() ? gap.get().startBytes() : readableBytes(status, false);
         return new StoredFile(
@@ -360,16 +360,23 @@ class HadoopVolume implements Volume {
 
     @Override
     public List<StoredFile> list(String folder, FileListLimit limit) throws IOException {
-        return list(folder, limit, false);
+        return list(folder, limit, /* isDelivery= */ false, hasBlocks);
     }
 
     @Override
     public List<StoredFile> listWithoutGaps(String folder, FileListLimit limit) throws IOException {
         requireFit();
-        return list(folder, limit, true);
+        return list(folder, limit, /* isDelivery= */ true, hasBlocks);
     }
 
-    private List<StoredFile> list(String folder, FileListLimit limit, boolean isDelivery) throws IOException {
+    @Override
+    public List<StoredFile> listLengths(String folder, FileListLimit limit) throws IOException {
+        requireFit();
+        return list(folder, limit, /* isDelivery= */ true, /* withBlocks= */ false);
+    }
+
+    private List<StoredFile> list(String folder, FileListLimit limit, boolean isDelivery, boolean withBlocks)
+            throws IOException {
         boolean hasForeignKeys = isDelivery && !isEscaped(folder + "/") && !hasBlocks;
         if (hasForeignKeys) {
             new UnfitKeys(fileSystem, resolve(folder)).refuse(limit.anew());
@@ -382,7 +389,7 @@ class HadoopVolume implements Volume {
                 while (!unlisted.isEmpty()) {
                     Path next = unlisted.element().path();
                     try {
-                        listNext(unlisted, isEscaped(folder + "/"), isDelivery, limit, found);
+                        listNext(unlisted, isEscaped(folder + "/"), isDelivery, withBlocks, limit, found);
                     } catch (FileNotFoundException missing) {
                         // The other folders are still there.
                         if (isDelivery && !new ShortPages(fileSystem).hasOnlyItsMarker(next)) {
@@ -416,13 +423,13 @@ class HadoopVolume implements Volume {
     private record Subfolder(Path path, String prefix) {}
 
     private void listNext(
-            Deque<Subfolder> unlisted, boolean escaped, boolean isDelivery, FileListLimit limit, List<StoredFile> found)
+            Deque<Subfolder> unlisted, boolean escaped, boolean isDelivery, boolean withBlocks, FileListLimit limit, List<StoredFile> found)
             throws IOException {
         Subfolder next = unlisted.pop();
         Path folder = next.path();
         boolean isInput = StorePaths.RESERVED.stream().noneMatch(own -> isUnder(folder, resolve(own)));
         Optional<DataNodeWatch> watch = isInput ? dataNodes : Optional.empty();
-        RemoteIterator<? extends FileStatus> entries = entriesOf(folder);
+        RemoteIterator<? extends FileStatus> entries = entriesOf(folder, withBlocks);
         for (Deque<FileStatus> page = new ArrayDeque<>();
                 !page.isEmpty() || page.addAll(HdfsReplicas.nextPage(entries, watch)); ) {
             FileStatus status = page.remove();
@@ -487,8 +494,8 @@ class HadoopVolume implements Volume {
                 && file.getLocatedBlocks().isUnderConstruction();
     }
 
-    private RemoteIterator<? extends FileStatus> entriesOf(Path folder) throws IOException {
-        return hasBlocks ? fileSystem.listLocatedStatus(folder) : fileSystem.listStatusIterator(folder);
+    private RemoteIterator<? extends FileStatus> entriesOf(Path folder, boolean withBlocks) throws IOException {
+        return withBlocks ? fileSystem.listLocatedStatus(folder) : fileSystem.listStatusIterator(folder);
     }
 
     /**

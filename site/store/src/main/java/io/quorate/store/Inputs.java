@@ -132,6 +132,11 @@ public final class Inputs {
         return inOrder(volume.listWithoutGaps(StorePaths.checkRoot(root), new FileListLimit(root, maxBytes)));
     }
 
+    /** See {@link Volume#listLengths}. Nothing may be bound or remembered by it. */
+    public List<StoredFile> listLengths(String root, long maxBytes) throws IOException {
+        return inOrder(volume.listLengths(StorePaths.checkRoot(root), new FileListLimit(root, maxBytes)));
+    }
+
     private static List<StoredFile> inOrder(List<StoredFile> files) {
         return files.stream().sorted(Comparator.comparing(StoredFile::path)).toList();
     }

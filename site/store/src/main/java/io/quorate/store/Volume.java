@@ -104,6 +104,14 @@ interface Volume extends Closeable {
         return list(folder, limit);
     }
 
+    /**
+     * As {@link #listWithoutGaps}, but only paths and lengths count, and an open file may seem short. HDFS gives that four times
+     * as fast, since it need not say where the blocks lie.
+     */
+    default List<StoredFile> listLengths(String folder, FileListLimit limit) throws IOException {
+        return listWithoutGaps(folder, limit);
+    }
+
     /** The names directly in the folder, in no order, without a look below them. Empty if there is no folder. */
     default List<String> namesIn(String folder) throws IOException {
         List<String> names = new ArrayList<>();

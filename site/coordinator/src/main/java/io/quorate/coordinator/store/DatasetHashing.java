@@ -1,5 +1,9 @@
 package io.quorate.coordinator.store;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.Cache;
+import java.time.Duration;
+import java.util.Optional;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
@@ -32,6 +36,12 @@ final class DatasetHashing {
     private final Writeback writeback;
     private final Map<SurveyFiles, Survey> surveys = new HashMap<>();
 
+    /** The roots that the engine has just had room for, so that it need not wait until they are counted again. */
+    private final Cache<String, Boolean> justPrepared = CacheBuilder.newBuilder()
+            .maximumSize(Preparations.MAX_COMMANDS)
+            .expireAfterWrite(Duration.ofMinutes(1))
+            .build();
+
     /** A listing is kept as digests only, since it can be large and a survey can take hours. */
     private record Listing(ByteString digest, ByteString digestWithAges) {}
 
@@ -48,6 +58,16 @@ final class DatasetHashing {
 
     CompletableFuture<SurveyReply> answer(SurveyRequest request) throws IOException {
         String root = checkRoot(request.getRoot());
+        SurveyFiles files = SurveyFiles.newBuilder()
+                .setRoot(root)
+                .setOnlyNewFiles(request.getOnlyNewFiles())
+                .setPriority(request.getPriority())
+                .build();
+        // All machines wait for both listings, this one and the engine's.
+        Optional<CompletableFuture<Surveyed>> early = Optional.empty();
+        if (request.getKnownListingDigest().isEmpty() && justPrepared.asMap().remove(root) != null) {
+            early = Optional.of(durableSurveyOf(files));
+        }
         Listing listing = withRoomFor(root, maxBytes -> list(root, maxBytes));
         ByteString listingDigest = listing.digestWithAges();
         if (listingDigest.equals(request.getKnownListingDigest())) {
@@ -56,12 +76,7 @@ final class DatasetHashing {
         }
         // It may be a refill, which no decision follows.
         worker.store().canary().renew();
-        SurveyFiles files = SurveyFiles.newBuilder()
-                .setRoot(root)
-                .setOnlyNewFiles(request.getOnlyNewFiles())
-                .setPriority(request.getPriority())
-                .build();
-        return durableSurveyOf(files).thenApply(surveyed -> {
+        return (early.isPresent() ? early.get() : durableSurveyOf(files)).thenApply(surveyed -> {
             if (request.getAsListed()
                     && surveyed.getError().isEmpty()
                     && !surveyed.getListingDigest().equals(listing.digest())) {
@@ -111,8 +126,22 @@ final class DatasetHashing {
         return StorePaths.checkRoot(root);
     }
 
+    void notePrepared(String root) {
+        justPrepared.put(root, true);
+    }
+
     List<StoredFile> filesUnder(String root, long maxBytes) throws IOException {
-        List<StoredFile> files = worker.store().inputs().listDelivered(root, maxBytes);
+        return requireAny(root, worker.store().inputs().listDelivered(root, maxBytes));
+    }
+
+    /** Enough to count and sample the files. Among many, the few that are still open do not matter for that. */
+    List<StoredFile> lengthsUnder(String root, long maxBytes) throws IOException {
+        return ManifestCache.isForMany(maxBytes)
+                ? requireAny(root, worker.store().inputs().listLengths(root, maxBytes))
+                : filesUnder(root, maxBytes);
+    }
+
+    private static List<StoredFile> requireAny(String root, List<StoredFile> files) {
         if (files.isEmpty()) {
             throw Statuses.notFound("this site's store has no files under " + root);
         }

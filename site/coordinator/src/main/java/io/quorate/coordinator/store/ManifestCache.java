@@ -83,6 +83,11 @@ final class ManifestCache {
         }
     }
 
+    /** For {@link Work}: whether it has been found to have many files. */
+    static boolean isForMany(long maxBytes) {
+        return maxBytes > SMALL_BYTES;
+    }
+
     /** For {@link Work}: whether it would be run again with a higher limit. */
     boolean hasMoreRoomThan(long maxBytes) {
         return maxBytes < largeBytes;

@@ -69,7 +69,7 @@ final class Preparations {
     FileSample sample(String path) throws IOException {
         String root = DatasetHashing.checkRoot(path);
         return surveys.withRoomFor(root, maxBytes -> {
-            List<StoredFile> files = surveys.filesUnder(root, maxBytes);
+            List<StoredFile> files = surveys.lengthsUnder(root, maxBytes);
             justListed.put(root, true);
             FileSample.Builder sample = FileSample.newBuilder()
                     .setTotalBytes(
@@ -108,7 +108,7 @@ final class Preparations {
         String root = DatasetHashing.checkRoot(request.getRoot());
         if (justListed.asMap().remove(root) == null) {
             surveys.withRoomFor(
-                    root, maxBytes -> surveys.filesUnder(root, maxBytes).size());
+                    root, maxBytes -> surveys.lengthsUnder(root, maxBytes).size());
         }
         surveys.askDataNodes(root);
         return run(
