@@ -1,5 +1,6 @@
 package io.quorate.cli;
 
+import io.quorate.protocol.model.Priority;
 import com.google.gson.JsonArray;
 import com.google.gson.JsonObject;
 import io.quorate.client.Client;
@@ -41,6 +42,23 @@ import picocli.CommandLine.Parameters;
             DatasetCommand.Remove.class
         })
 final class DatasetCommand {
+    static Holding bindSealed(Main main, Priority priority, Function<DeliveryClient, Holding> binding) {
+        try (DeliveryClient client = main.connectForDeliveries()) {
+            client.hashAt(priority);
+            return binding.apply(client);
+        }
+    }
+
+    static void warnOfOthers(Terminal terminal, Holding holding) {
+        holding.others().forEach((site, why) -> terminal.warn("site " + site + " is not among the holders: " + why));
+    }
+
+    static String describe(Holding holding) {
+        return "dataset " + holding.dataset().name() + ": "
+                + Units.count(holding.dataset().files(), "file") + ", "
+                + Units.describeBytes(holding.dataset().totalBytes()) + ", held by "
+                + String.join(", ", holding.holders());
+    }
 
     /** What the commands that bind a dataset share. */
     abstract static class Bind extends Subcommand {
@@ -61,10 +79,7 @@ final class DatasetCommand {
         abstract Holding bind(Client client);
 
         Holding bindSealed(Function<DeliveryClient, Holding> binding) {
-            try (DeliveryClient client = Main.of(command).connectForDeliveries()) {
-                client.hashAt(priority.level);
-                return binding.apply(client);
-            }
+            return DatasetCommand.bindSealed(Main.of(command), priority.level, binding);
         }
 
         /** The job whose result the files are, if they are. */
@@ -76,20 +91,14 @@ final class DatasetCommand {
         int run(Client client, Terminal terminal) {
             client.hashAt(priority.level);
             Holding holding = bind(client);
-            holding.others()
-                    .forEach((site, why) -> terminal.warn("site " + site + " is not among the holders: " + why));
+            warnOfOthers(terminal, holding);
             JsonObject document = document(holding.dataset(), holding.holders());
             document.add("others", Json.of(holding.others()));
             sourceJob().map(id -> StandingReport.ask(client, id)).ifPresent(standing -> {
                 document.add("job", standing.addTo(Json.object("id", standing.id())));
                 standing.warnUnlessCurrent(terminal);
             });
-            terminal.result(
-                    document,
-                    List.of("dataset " + name + ": "
-                            + Units.count(holding.dataset().files(), "file") + ", "
-                            + Units.describeBytes(holding.dataset().totalBytes()) + ", held by "
-                            + String.join(", ", holding.holders())));
+            terminal.result(document, List.of(describe(holding)));
             return DONE;
         }
     }
@@ -168,7 +177,7 @@ final class DatasetCommand {
             return lines.isEmpty() ? client.adopt(name, root, timeout) : client.adopt(name, root, lines.get(), timeout);
         }
 
-        private static List<String> readLines(Path file) {
+        static List<String> readLines(Path file) {
             try {
                 return Files.readAllLines(file);
             } catch (IOException e) {

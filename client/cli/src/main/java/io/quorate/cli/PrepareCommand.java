@@ -69,16 +69,10 @@ final class PrepareCommand extends Subcommand {
         job.applyTo(request);
         sites.applyTo(request);
         expectedBytes.ifPresent(request::expectedBytes);
-        night.ifPresent(name -> fillHoles(name, terminal));
+        night.ifPresent(name -> fillHoles(Main.of(command), name, timeout));
         PreparedInput prepared = client.prepare(root, request, timeout);
-        prepared.warnings().forEach(terminal::warn);
+        warnOf(prepared, terminal);
         InvalidFiles invalid = prepared.invalidFiles();
-        invalid.descriptions().forEach(terminal::warn);
-        if (invalid.count() > 0) {
-            terminal.warn(Units.count(invalid.count(), "file") + " would stop the job. Either deliver a corrected file"
-                    + " in its place, or go on without the rejected lines: give prepare and submit `-D "
-                    + RejectLimit.PARAMETER + "=N` or `=P%`, a limit for each file");
-        }
         prepared.layout()
                 .ifPresent(layout -> terminal.note("the job will have splits of "
                         + Units.describeBytes(layout.getSplitBytes()) + " and "
@@ -95,9 +89,21 @@ final class PrepareCommand extends Subcommand {
         return DONE;
     }
 
+    static void warnOf(PreparedInput prepared, Terminal terminal) {
+        prepared.warnings().forEach(terminal::warn);
+        InvalidFiles invalid = prepared.invalidFiles();
+        invalid.descriptions().forEach(terminal::warn);
+        if (invalid.count() > 0) {
+            terminal.warn(Units.count(invalid.count(), "file") + " would stop the job. Either deliver a corrected file"
+                    + " in its place, or go on without the rejected lines: give prepare and submit `-D "
+                    + RejectLimit.PARAMETER + "=N` or `=P%`, a limit for each file");
+        }
+    }
+
     /** The sites that have the files can map them in any case. */
-    private void fillHoles(String name, Terminal terminal) {
-        try (DeliveryClient nights = Main.of(command).connectForDeliveries()) {
+    static void fillHoles(Main main, String name, Duration timeout) {
+        Terminal terminal = main.terminal();
+        try (DeliveryClient nights = main.connectForDeliveries()) {
             nights.fillHoles(name, timeout)
                     .forEach((site, why) -> terminal.warn("site " + site + " lacks files: " + why));
         } catch (QuorateException failure) {

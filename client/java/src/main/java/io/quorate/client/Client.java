@@ -272,6 +272,16 @@ public final class Client implements AutoCloseable {
         return datasets.show(datasetName(name), soon());
     }
 
+    /** What the name is bound to, even if that has been removed. It finds every binding that was acknowledged. */
+    public Optional<Dataset> findDataset(String name) {
+        return register.lookupOnce(Names.DATASET + datasetName(name), soon()).map(proof -> Dataset.of(proof.value()));
+    }
+
+    /** Fails unless the dataset has what {@link #adopt(String, String, List, Duration)} would have expected. */
+    public void requireFiles(String name, List<String> expected, Duration timeout) {
+        datasets.requireFiles(datasetName(name), new ExpectedFiles(expected), Patience.after(timeout));
+    }
+
     /** The class of the job whose output the dataset is, if it is one's. Removing either of them does not change this. */
     public Optional<String> classThatWrote(String dataset) {
         return datasets.jobOf(datasetName(dataset), soon())

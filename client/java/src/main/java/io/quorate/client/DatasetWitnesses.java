@@ -1,5 +1,6 @@
 package io.quorate.client;
 
+import java.util.function.Consumer;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
@@ -69,6 +70,9 @@ final class DatasetWitnesses {
     private final Set<String> receiving = ConcurrentHashMap.newKeySet();
     /** The sites that were up when enough others had answered. */
     private Set<String> upAtTheEnd = Set.of();
+
+    /** The last sites are given the time that the call has taken, divided by this. */
+    private int lateDivisor = 1;
 
     DatasetWitnesses(Sites sites, String root, Reading reading, Priority priority) {
         this(sites, root, List.of(), reading, priority);
@@ -154,12 +158,30 @@ final class DatasetWitnesses {
 
     /** Has every site that is alive hash its files. They need not agree. */
     Hashing hashEverywhere(Deadline deadline) {
-        return hashEverywhere(site -> site.files().survey(request(reading).build()), HASHING, 1, deadline);
+        return hashEverywhere(
+                site -> site.files().survey(request(reading).build()), HASHING, 1, late -> {}, deadline);
     }
 
-    /** The same through a call that does more. It fails if fewer than so many sites answer. */
-    Hashing hashEverywhere(
-            Function<SiteConnection, SurveyReply> call, String busy, int leastAnswers, Deadline deadline) {
+    /**
+     * The same through a call that also maps. A job replaces a site that is a quarter late at high priority, and half at any
+     * other, so no site is waited for longer here: journal/seconds-that-nobody-works.md.
+     *
+     * @param letGoOn is given the sites that are still at work then, while their calls are open
+     */
+    Hashing prepareEverywhere(
+            Function<SiteConnection, SurveyReply> call, Consumer<List<String>> letGoOn, Deadline deadline) {
+        lateDivisor = priority == Priority.HIGH ? 4 : 2;
+        return hashEverywhere(
+                call, "still hashing and mapping", sites.federation().witnesses(), letGoOn, deadline);
+    }
+
+    /** It fails if fewer than so many sites answer. */
+    private Hashing hashEverywhere(
+            Function<SiteConnection, SurveyReply> call,
+            String busy,
+            int leastAnswers,
+            Consumer<List<String>> letGoOn,
+            Deadline deadline) {
         Replies<Survey> replies;
         try (QuorumCall<Survey> quorumCall =
                         sites.quorumCall(site -> noteFailures(site, each -> signedOrNot(each, call.apply(each))));
@@ -171,6 +193,10 @@ final class DatasetWitnesses {
                 over = watch(quorumCall, enough, so -> true, () -> 0, deadline) || deadline.isExpired();
             }
             replies = quorumCall.replies();
+            List<String> late = upAtTheEnd.stream().filter(Predicate.not(replies::isHeard)).toList();
+            if (!late.isEmpty() && !deadline.isExpired()) {
+                letGoOn.accept(late);
+            }
         }
         if (replies.answers().size() < leastAnswers) {
             throw replies.shortfall("the folder " + root, leastAnswers, sites.federation());
@@ -281,10 +307,10 @@ final class DatasetWitnesses {
             Deadline deadline) {
         boolean brisk = true;
         while (brisk && !deadline.isExpired() && !allDone.test(quorumCall.replies())) {
-            Duration asLongAgain = Comparators.max(sites.patience().straggler(), quorumCall.elapsed());
+            Duration more = Comparators.max(sites.patience().straggler(), quorumCall.elapsed().dividedBy(lateDivisor));
             long bytesBefore = sentBytes.getAsLong();
-            quorumCall.await(allDone, Patience.after(asLongAgain).minimum(deadline));
-            brisk = sentBytes.getAsLong() - bytesBefore > BRISK_BYTES_PER_SECOND * asLongAgain.toMillis() / 1_000;
+            quorumCall.await(allDone, Patience.after(more).minimum(deadline));
+            brisk = sentBytes.getAsLong() - bytesBefore > BRISK_BYTES_PER_SECOND * more.toMillis() / 1_000;
         }
     }
 

@@ -293,7 +293,7 @@ final class Datasets {
         Optional<BindDataset> bound = earlierBinding(name, deadline);
         bound.ifPresent(dataset -> requireRoot(name, dataset.getRoot(), root));
         if (bound.isPresent() && expected.isPresent()) {
-            require(expected.get(), bound.get(), "dataset " + name + " is bound already, and", deadline);
+            requireFiles(name, expected.get(), deadline);
         }
         DatasetWitnesses surveys = new DatasetWitnesses(
                 sites,
@@ -319,6 +319,10 @@ final class Datasets {
                     deadline);
         }
         return bind(request, agreement, deadline);
+    }
+
+    void requireFiles(String name, ExpectedFiles expected, Deadline deadline) {
+        require(expected, bindingOf(name, deadline), "dataset " + name + " is bound already, and", deadline);
     }
 
     private void require(ExpectedFiles expected, BindDataset dataset, String subject, Deadline deadline) {

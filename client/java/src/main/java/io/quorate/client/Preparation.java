@@ -129,15 +129,23 @@ final class Preparation {
                 kept.flatMap(KeptLayouts.Layout::assignment)
                         .orElseGet(() -> Assignments.first(root, ready, federation)),
                 request.options);
-        Hashing hashing = surveys.hashEverywhere(
-                site -> prepare(site, files, assignment),
-                "still hashing and mapping",
-                federation.witnesses(),
-                deadline);
+        Hashing hashing = surveys.prepareEverywhere(site -> prepare(site, files, assignment), this::letGoOn, deadline);
         InvalidFiles invalid = program.judgesFiles()
                 ? InvalidFiles.agreedIn(new TreeMap<>(verdicts), federation.witnesses(), warnings::add)
                 : InvalidFiles.NONE;
         return new PreparedInput(layout, hashing, invalid, warnings);
+    }
+
+    /** A site that misses this stops when the call ends, and keeps the files that it has finished. */
+    private void letGoOn(List<String> late) {
+        PrepareFiles notice = PrepareFiles.newBuilder()
+                .setRoot(root)
+                .setPriority(request.options.getPriority())
+                .setLetGoOn(true)
+                .build();
+        try (QuorumCall<SurveyReply> told = sites.quorumCall(late, site -> site.files().prepare(notice))) {
+            told.await(Replies::allHeard, Patience.after(sites.patience().report()).minimum(deadline));
+        }
     }
 
     private static void requireNo(Optional<String> objection) {

@@ -1,5 +1,6 @@
 package io.quorate.client;
 
+import java.util.Optional;
 import io.grpc.Deadline;
 import io.grpc.Status;
 import io.quorate.protocol.model.ClientRole;
@@ -32,12 +33,23 @@ final class RoleCheck {
         }
     }
 
+    /** For a caller that has just asked for the sites' views, and may so save a round trip. */
+    static long countConfirming(Replies<SiteView> views, ClientRole needed) {
+        return views.answers().values().stream()
+                .flatMap(view -> roleIn(view).stream())
+                .filter(role -> role.includes(needed))
+                .count();
+    }
+
+    private static Optional<ClientRole> roleIn(SiteView view) {
+        return Arrays.stream(ClientRole.values())
+                .filter(each -> each.toString().equals(view.getCallerRole()))
+                .findFirst();
+    }
+
     private static SiteView requireRole(SiteConnection site, String client, ClientRole needed) {
         SiteView view = site.ask().describeSite(Nothing.getDefaultInstance());
-        ClientRole role = Arrays.stream(ClientRole.values())
-                .filter(each -> each.toString().equals(view.getCallerRole()))
-                .findFirst()
-                .orElseThrow(() -> SiteConnection.trouble("names no role for this client"));
+        ClientRole role = roleIn(view).orElseThrow(() -> SiteConnection.trouble("names no role for this client"));
         if (!role.includes(needed)) {
             throw Status.PERMISSION_DENIED
                     .withDescription(role.refusal(client, needed))

@@ -125,9 +125,9 @@ final class Submission {
             }
             RegisterClient.Proof winner;
             try {
-                winner = offer(job, program, through, missing, early);
+                winner = offer(job, program, through, views, missing, early);
             } catch (QuorateException failure) {
-                winner = offer(smallerThan(job, failure, program, input), program, through, missing, early);
+                winner = offer(smallerThan(job, failure, program, input), program, through, views, missing, early);
             }
             requireSame(winner, program);
             SitesReport.of(sites.federation(), views.replies()).javaWarning().ifPresent(warnings::add);
@@ -308,6 +308,7 @@ final class Submission {
             SubmitJob job,
             JobProgram program,
             List<String> through,
+            QuorumCall<SiteView> views,
             QuorumCall<Set<ByteString>> missing,
             OfferCheck early) {
         boolean asOperator = Priority.of(job.getPriority()).role() == ClientRole.OPERATE;
@@ -323,7 +324,7 @@ final class Submission {
                 .setJob(JobBinding.newBuilder().setRequest(signed))
                 .build();
         int quorum = sites.federation().quorum();
-        if (asOperator) {
+        if (asOperator && RoleCheck.countConfirming(views.replies(), ClientRole.OPERATE) < quorum) {
             Replies<SiteView> roles =
                     RoleCheck.ask(sites, signed.getSigner(), ClientRole.OPERATE, "job " + request.id, deadline);
             if (roles.answers().size() < quorum) {

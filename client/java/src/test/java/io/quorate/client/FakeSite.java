@@ -1,5 +1,7 @@
 package io.quorate.client;
 
+import io.quorate.transport.wire.FileSample;
+import io.quorate.protocol.wire.PrepareFiles;
 import com.google.protobuf.ByteString;
 import io.grpc.Metadata;
 import io.grpc.ServerBuilder;
@@ -83,6 +85,7 @@ final class FakeSite {
 
     final Map<ByteString, ByteString> contents = new ConcurrentHashMap<>();
     final List<String> received = new CopyOnWriteArrayList<>();
+    final List<String> letGoOn = new CopyOnWriteArrayList<>();
     final AtomicInteger uploads = new AtomicInteger();
 
     /** Counted from 1. */
@@ -397,6 +400,23 @@ final class FakeSite {
         @Override
         public void survey(SurveyRequest request, StreamObserver<SurveyReply> out) {
             var unused = hashed.thenRun(() -> answer(request, out));
+        }
+
+        @Override
+        public void sampleFiles(SurveyRequest request, StreamObserver<FileSample> out) {
+            out.onNext(FileSample.getDefaultInstance());
+            out.onCompleted();
+        }
+
+        @Override
+        public void prepare(PrepareFiles request, StreamObserver<SurveyReply> out) {
+            if (request.getLetGoOn()) {
+                letGoOn.add(request.getRoot());
+                out.onNext(SurveyReply.getDefaultInstance());
+                out.onCompleted();
+            } else {
+                survey(SurveyRequest.newBuilder().setRoot(request.getRoot()).build(), out);
+            }
         }
 
         @Override

@@ -88,6 +88,22 @@ class WaitingTest extends WithFakeSites {
     }
 
     @Test
+    void aSiteThatIsLeftPreparingIsToldToGoOnUnlessTheCallRanOutOfTime() {
+        deliver("x1", "a", "b", "c", "d");
+        federation.site("d").hashed = new CompletableFuture<>();
+        JobRequest request = request("any").stripes(1);
+
+        Client impatient = federation.client(new Patience(AMPLE, AMPLE, Duration.ofMillis(300), AMPLE));
+        assertThat(impatient.prepare("inbox", request, Duration.ofSeconds(5)).hashing().others()).containsOnlyKeys("d");
+        assertThat(federation.site("d").letGoOn).isEmpty();
+
+        assertThat(federation.client().prepare("inbox", request, AMPLE).hashing().others())
+                .containsEntry("d", "still hashing and mapping");
+        assertThat(federation.site("d").letGoOn).containsExactly("inbox");
+        assertThat(federation.site("a").letGoOn).isEmpty();
+    }
+
+    @Test
     void aSiteThatIsPreparingTheFolderSaysHowFarItIs() throws InterruptedException {
         deliver("x1", "a", "b", "c", "d");
         CompletableFuture<Boolean> hashed = new CompletableFuture<>();

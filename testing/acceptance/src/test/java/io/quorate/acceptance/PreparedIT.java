@@ -1,5 +1,6 @@
 package io.quorate.acceptance;
 
+import org.junit.jupiter.api.io.TempDir;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hashing;
@@ -125,6 +126,27 @@ class PreparedIT {
                 assertThat((double) (bytes - before.get(pid)) / deliveredBytes).isBetween(1.0, mostReads));
         assertThat(lab.result("once").replaceFirst("REJECTED.*", ""))
                 .isEqualTo(expected.replaceFirst("REJECTED.*", ""));
+    }
+
+    @Test
+    void oneCommandPreparesAdoptsAndSubmitsAndItsRepeatReadsNothing(@TempDir Path folder) throws IOException {
+        deliver("all-in-one", files);
+        Path list = Files.writeString(folder.resolve("expected"), "absent.csv");
+        String options = "--input all-in-one" + LAYOUT + " --split-size 71M --from all-in-one";
+        lab.run("submit all-in-one " + options + " --expect " + list).expect(2);
+        lab.run("dataset show all-in-one").expect(2);
+
+        lab.commit("all-in-one", options);
+        assertThat(lab.result("all-in-one")).isEqualTo(expected);
+        assertThat(lab.run("explain all-in-one").expect(0).out()).contains("reused maps");
+
+        // Adopting the folder again would find other files.
+        rewrite("all-in-one", files.get(0), new byte[] {'x'});
+        lab.commit("all-in-one", options);
+        lab.run("submit all-in-one " + options + " --expect " + list).expect(2);
+        lab.run("submit all-in-two " + options + "/other").expect(3);
+        lab.run("submit all-in-two " + options + " --delivered 2027-01-04").expect(2);
+        lab.run("dataset rm all-in-one").expect(0);
     }
 
     @Test

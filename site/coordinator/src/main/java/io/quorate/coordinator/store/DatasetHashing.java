@@ -37,6 +37,7 @@ final class DatasetHashing {
     private final SiteFiles.Host host;
     private final Executor syncing;
     private final SyncingDataNodes dataNodes;
+    private final RunningPreparations preparations;
     private final Map<SurveyFiles, Survey> surveys = new HashMap<>();
 
     /** The roots that the engine has just had room for, so that it need not wait until they are counted again. */
@@ -55,6 +56,7 @@ final class DatasetHashing {
         this.worker = worker;
         this.signer = signer;
         this.host = host;
+        this.preparations = new RunningPreparations(host::stop);
         this.syncing = syncing;
         this.dataNodes = new SyncingDataNodes(worker.store());
     }
@@ -126,6 +128,10 @@ final class DatasetHashing {
                 "'%s' is not a path inside the store; give one relative to it, such as incoming/night-1",
                 root);
         return StorePaths.checkRoot(root);
+    }
+
+    RunningPreparations preparations() {
+        return preparations;
     }
 
     void notePrepared(String root) {
@@ -222,7 +228,8 @@ final class DatasetHashing {
                 CompletableFuture<?> turn = last == null
                         ? CompletableFuture.completedFuture(root)
                         : last.answer().handle((surveyed, failure) -> root);
-                survey = new Survey(turn, turn.thenComposeAsync(ignored -> host.survey(request), syncing));
+                survey = new Survey(turn, turn.thenComposeAsync(ignored -> preparations.stopUnattended(root), syncing)
+ .thenComposeAsync(stopped -> host.survey(request), syncing));
                 surveys.put(request, survey);
             }
         }

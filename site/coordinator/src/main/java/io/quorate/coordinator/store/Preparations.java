@@ -95,6 +95,7 @@ final class Preparations {
         return run(
                         request.getRoot(),
                         request.getSpecification(),
+                        request.getPriority(),
                         id -> EngineCommand.newBuilder()
                                 .setCutStripes(request.toBuilder().setRequest(id)))
                 .thenApply(EngineEvent::getStripesCut);
@@ -106,6 +107,10 @@ final class Preparations {
                         && Set.copyOf(request.getStripesList()).size() == request.getStripesCount(),
                 "the note is too long, or a stripe is named twice");
         String root = DatasetHashing.checkRoot(request.getRoot());
+        if (request.getLetGoOn()) {
+            surveys.preparations().letGoOn(root, request.getPriority());
+            return CompletableFuture.completedFuture(SurveyReply.getDefaultInstance());
+        }
         if (justListed.asMap().remove(root) == null) {
             surveys.withRoomFor(
                     root, maxBytes -> surveys.lengthsUnder(root, maxBytes).size());
@@ -113,16 +118,18 @@ final class Preparations {
         CompletableFuture<EngineEvent> preparing = run(
                 root,
                 request.getSpecification(),
+                request.getPriority(),
                 id -> EngineCommand.newBuilder().setPrepare(request.toBuilder().setRequest(id)));
-        return surveys.ifDurable(root, preparing)
-                .thenApply(event -> surveys.replyTo(event.getPrepared().getSurveyed(), ByteString.EMPTY).toBuilder()
-                        .setPrepared(event.getPrepared())
-                        .build());
+        return surveys.ifDurable(root, preparing).thenApply(event -> {
+            SurveyReply reply = surveys.replyTo(event.getPrepared().getSurveyed(), ByteString.EMPTY);
+            surveys.notePrepared(root);
+            return reply.toBuilder().setPrepared(event.getPrepared()).build();
+        });
     }
 
     /** Until the engine answers, neither the job's blobs nor what is known of the root's files is tidied away. */
     private CompletableFuture<EngineEvent> run(
-            String path, Specification layout, LongFunction<EngineCommand.Builder> command) throws IOException {
+            String path, Specification layout, int priority, LongFunction<EngineCommand.Builder> command) throws IOException {
         String root = DatasetHashing.checkRoot(path);
         RequestRules.objectionToLayout(layout).ifPresent(reason -> {
             throw new IllegalArgumentException(reason);
@@ -143,10 +150,13 @@ final class Preparations {
         used.addAll(List.of(root, StorePaths.hashed(root)));
         used.forEach(worker.uploads()::enter);
         long id = requests.incrementAndGet();
-        CompletableFuture<EngineEvent> answered = host.ask(id, command.apply(id).build());
+        RunningPreparations running = surveys.preparations();
+        var unused = running.stopUnattended(root);
+        RunningPreparations.Command asked =
+                running.begin(id, root, priority, () -> host.ask(id, command.apply(id).build()));
         // The call's context ends when its client hangs up or runs out of time.
-        Context.current().addListener(ended -> host.stop(id), syncing);
-        return answered.whenCompleteAsync(
+        Context.current().addListener(ended -> running.callerLeft(asked), syncing);
+        return asked.answered().whenCompleteAsync(
                 (answer, failure) -> {
                     used.forEach(worker.uploads()::leave);
                     places.release();

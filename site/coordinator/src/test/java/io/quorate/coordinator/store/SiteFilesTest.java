@@ -611,6 +611,30 @@ class SiteFilesTest implements SiteFiles.Host {
     }
 
     @Test
+    void aPreparationThatIsLetGoOnOutlastsItsCallerUntilTheNextSurvey() throws Exception {
+        Files.writeString(Files.createDirectories(folder.resolve("inbox")).resolve("bank"), "line");
+        PrepareFiles.Builder request = PrepareFiles.newBuilder().setRoot("inbox");
+        request.getSpecificationBuilder()
+                .setCodeDigest(store.blobs().put(ByteString.copyFromUtf8("jar")))
+                .setClassName("Job")
+                .setSplitBytes(1)
+                .addPartitions(1);
+        Future<SurveyReply> call = FileServiceGrpc.newFutureStub(channel).prepare(request.build());
+        CompletableFuture<EngineEvent> preparing = preparations.poll(1, TimeUnit.MINUTES);
+
+        var unused = blocking().prepare(PrepareFiles.newBuilder().setRoot("inbox").setLetGoOn(true).build());
+        call.cancel(true);
+        assertThat(stopped.poll(300, TimeUnit.MILLISECONDS)).isNull();
+
+        var unanswered = FileServiceGrpc.newFutureStub(channel)
+                .survey(SurveyRequest.newBuilder().setRoot("inbox").build());
+        assertThat(stopped.poll(1, TimeUnit.MINUTES)).isNotNull();
+        assertThat(surveys).as("before the preparation has kept its work").isEmpty();
+        preparing.complete(EngineEvent.getDefaultInstance());
+        assertThat(surveys.poll(1, TimeUnit.MINUTES)).isNotNull();
+    }
+
+    @Test
     void aClientCannotQueueMalformedOrEndlessPreparations() throws Exception {
         Files.writeString(Files.createDirectories(folder.resolve("inbox")).resolve("bank"), "line");
         PrepareFiles.Builder request = PrepareFiles.newBuilder().setRoot("inbox");
