@@ -1,6 +1,5 @@
 package io.quorate.cli;
 
-import io.quorate.protocol.model.Priority;
 import com.google.gson.JsonArray;
 import com.google.gson.JsonObject;
 import io.quorate.client.Client;
@@ -10,6 +9,7 @@ import io.quorate.client.Holding;
 import io.quorate.client.QuorateException;
 import io.quorate.client.Untrusted;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.transport.Units;
 import java.io.IOException;

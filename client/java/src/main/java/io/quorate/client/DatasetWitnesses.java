@@ -1,6 +1,5 @@
 package io.quorate.client;
 
-import java.util.function.Consumer;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
@@ -22,6 +21,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -158,8 +158,7 @@ final class DatasetWitnesses {
 
     /** Has every site that is alive hash its files. They need not agree. */
     Hashing hashEverywhere(Deadline deadline) {
-        return hashEverywhere(
-                site -> site.files().survey(request(reading).build()), HASHING, 1, late -> {}, deadline);
+        return hashEverywhere(site -> site.files().survey(request(reading).build()), HASHING, 1, late -> {}, deadline);
     }
 
     /**
@@ -193,7 +192,8 @@ final class DatasetWitnesses {
                 over = watch(quorumCall, enough, so -> true, () -> 0, deadline) || deadline.isExpired();
             }
             replies = quorumCall.replies();
-            List<String> late = upAtTheEnd.stream().filter(Predicate.not(replies::isHeard)).toList();
+            List<String> late =
+                    upAtTheEnd.stream().filter(Predicate.not(replies::isHeard)).toList();
             if (!late.isEmpty() && !deadline.isExpired()) {
                 letGoOn.accept(late);
             }
@@ -307,7 +307,8 @@ final class DatasetWitnesses {
             Deadline deadline) {
         boolean brisk = true;
         while (brisk && !deadline.isExpired() && !allDone.test(quorumCall.replies())) {
-            Duration more = Comparators.max(sites.patience().straggler(), quorumCall.elapsed().dividedBy(lateDivisor));
+            Duration more = Comparators.max(
+                    sites.patience().straggler(), quorumCall.elapsed().dividedBy(lateDivisor));
             long bytesBefore = sentBytes.getAsLong();
             quorumCall.await(allDone, Patience.after(more).minimum(deadline));
             brisk = sentBytes.getAsLong() - bytesBefore > BRISK_BYTES_PER_SECOND * more.toMillis() / 1_000;

@@ -143,8 +143,10 @@ final class Preparation {
                 .setPriority(request.options.getPriority())
                 .setLetGoOn(true)
                 .build();
-        try (QuorumCall<SurveyReply> told = sites.quorumCall(late, site -> site.files().prepare(notice))) {
-            told.await(Replies::allHeard, Patience.after(sites.patience().report()).minimum(deadline));
+        try (QuorumCall<SurveyReply> told =
+                sites.quorumCall(late, site -> site.files().prepare(notice))) {
+            told.await(
+                    Replies::allHeard, Patience.after(sites.patience().report()).minimum(deadline));
         }
     }
 

@@ -1,12 +1,12 @@
 package io.quorate.client;
 
-import java.util.Optional;
 import io.grpc.Deadline;
 import io.grpc.Status;
 import io.quorate.protocol.model.ClientRole;
 import io.quorate.protocol.wire.SiteView;
 import io.quorate.transport.wire.Nothing;
 import java.util.Arrays;
+import java.util.Optional;
 
 /** Asks the sites whether this client has a role, before they are shown a signed request that takes it. */
 final class RoleCheck {

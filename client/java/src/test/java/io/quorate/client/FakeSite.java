@@ -1,7 +1,5 @@
 package io.quorate.client;
 
-import io.quorate.transport.wire.FileSample;
-import io.quorate.protocol.wire.PrepareFiles;
 import com.google.protobuf.ByteString;
 import io.grpc.Metadata;
 import io.grpc.ServerBuilder;
@@ -31,6 +29,7 @@ import io.quorate.protocol.wire.JobView;
 import io.quorate.protocol.wire.Kept;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
+import io.quorate.protocol.wire.PrepareFiles;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.SiteMoment;
 import io.quorate.protocol.wire.SiteView;
@@ -42,6 +41,7 @@ import io.quorate.transport.wire.DatesRequest;
 import io.quorate.transport.wire.DescribeJobRequest;
 import io.quorate.transport.wire.DownloadPiece;
 import io.quorate.transport.wire.DownloadRequest;
+import io.quorate.transport.wire.FileSample;
 import io.quorate.transport.wire.FileServiceGrpc;
 import io.quorate.transport.wire.FolderOfJob;
 import io.quorate.transport.wire.FolderView;

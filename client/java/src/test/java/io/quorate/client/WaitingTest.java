@@ -94,10 +94,18 @@ class WaitingTest extends WithFakeSites {
         JobRequest request = request("any").stripes(1);
 
         Client impatient = federation.client(new Patience(AMPLE, AMPLE, Duration.ofMillis(300), AMPLE));
-        assertThat(impatient.prepare("inbox", request, Duration.ofSeconds(5)).hashing().others()).containsOnlyKeys("d");
+        assertThat(impatient
+                        .prepare("inbox", request, Duration.ofSeconds(5))
+                        .hashing()
+                        .others())
+                .containsOnlyKeys("d");
         assertThat(federation.site("d").letGoOn).isEmpty();
 
-        assertThat(federation.client().prepare("inbox", request, AMPLE).hashing().others())
+        assertThat(federation
+                        .client()
+                        .prepare("inbox", request, AMPLE)
+                        .hashing()
+                        .others())
                 .containsEntry("d", "still hashing and mapping");
         assertThat(federation.site("d").letGoOn).containsExactly("inbox");
         assertThat(federation.site("a").letGoOn).isEmpty();

@@ -431,7 +431,12 @@ class HadoopVolume implements Volume {
     private record Subfolder(Path path, String prefix) {}
 
     private void listNext(
-            Deque<Subfolder> unlisted, boolean escaped, boolean isDelivery, boolean withBlocks, FileListLimit limit, List<StoredFile> found)
+            Deque<Subfolder> unlisted,
+            boolean escaped,
+            boolean isDelivery,
+            boolean withBlocks,
+            FileListLimit limit,
+            List<StoredFile> found)
             throws IOException {
         Subfolder next = unlisted.pop();
         Path folder = next.path();

@@ -1,11 +1,9 @@
 package io.quorate.coordinator.store;
 
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.Cache;
-import java.time.Duration;
-import java.util.Optional;
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.quorate.protocol.evidence.RequestRules;
@@ -22,9 +20,11 @@ import io.quorate.store.StoredFile;
 import io.quorate.transport.wire.SurveyReply;
 import io.quorate.transport.wire.SurveyRequest;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -228,8 +228,10 @@ final class DatasetHashing {
                 CompletableFuture<?> turn = last == null
                         ? CompletableFuture.completedFuture(root)
                         : last.answer().handle((surveyed, failure) -> root);
-                survey = new Survey(turn, turn.thenComposeAsync(ignored -> preparations.stopUnattended(root), syncing)
- .thenComposeAsync(stopped -> host.survey(request), syncing));
+                survey = new Survey(
+                        turn,
+                        turn.thenComposeAsync(ignored -> preparations.stopUnattended(root), syncing)
+                                .thenComposeAsync(stopped -> host.survey(request), syncing));
                 surveys.put(request, survey);
             }
         }

@@ -129,7 +129,8 @@ final class Preparations {
 
     /** Until the engine answers, neither the job's blobs nor what is known of the root's files is tidied away. */
     private CompletableFuture<EngineEvent> run(
-            String path, Specification layout, int priority, LongFunction<EngineCommand.Builder> command) throws IOException {
+            String path, Specification layout, int priority, LongFunction<EngineCommand.Builder> command)
+            throws IOException {
         String root = DatasetHashing.checkRoot(path);
         RequestRules.objectionToLayout(layout).ifPresent(reason -> {
             throw new IllegalArgumentException(reason);
@@ -152,15 +153,16 @@ final class Preparations {
         long id = requests.incrementAndGet();
         RunningPreparations running = surveys.preparations();
         var unused = running.stopUnattended(root);
-        RunningPreparations.Command asked =
-                running.begin(id, root, priority, () -> host.ask(id, command.apply(id).build()));
+        RunningPreparations.Command asked = running.begin(
+                id, root, priority, () -> host.ask(id, command.apply(id).build()));
         // The call's context ends when its client hangs up or runs out of time.
         Context.current().addListener(ended -> running.callerLeft(asked), syncing);
-        return asked.answered().whenCompleteAsync(
-                (answer, failure) -> {
-                    used.forEach(worker.uploads()::leave);
-                    places.release();
-                },
-                syncing);
+        return asked.answered()
+                .whenCompleteAsync(
+                        (answer, failure) -> {
+                            used.forEach(worker.uploads()::leave);
+                            places.release();
+                        },
+                        syncing);
     }
 }

@@ -1,13 +1,13 @@
 package io.quorate.coordinator.store;
 
 import io.quorate.protocol.wire.EngineEvent;
-import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 
 /**
  * Decides when a command to prepare is stopped. That is when its caller leaves, unless the caller has what it needs from the

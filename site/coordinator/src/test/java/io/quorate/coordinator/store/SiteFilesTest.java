@@ -622,11 +622,15 @@ class SiteFilesTest implements SiteFiles.Host {
         Future<SurveyReply> call = FileServiceGrpc.newFutureStub(channel).prepare(request.build());
         CompletableFuture<EngineEvent> preparing = preparations.poll(1, TimeUnit.MINUTES);
 
-        var unused = blocking().prepare(PrepareFiles.newBuilder().setRoot("inbox").setLetGoOn(true).build());
+        var unused = blocking()
+                .prepare(PrepareFiles.newBuilder()
+                        .setRoot("inbox")
+                        .setLetGoOn(true)
+                        .build());
         call.cancel(true);
         assertThat(stopped.poll(300, TimeUnit.MILLISECONDS)).isNull();
 
-        var unanswered = FileServiceGrpc.newFutureStub(channel)
+        var unusedSurvey = FileServiceGrpc.newFutureStub(channel)
                 .survey(SurveyRequest.newBuilder().setRoot("inbox").build());
         assertThat(stopped.poll(1, TimeUnit.MINUTES)).isNotNull();
         assertThat(surveys).as("before the preparation has kept its work").isEmpty();
