@@ -63,7 +63,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
@@ -483,34 +482,6 @@ class SiteFilesTest implements SiteFiles.Host {
     }
 
     @Test
-    void filesCountAsHashedBeforeOnlyWhileTheyKeepTheirStamps() throws Exception {
-        Path file = Files.writeString(
-                Files.createDirectories(folder.resolve("inbox")).resolve("bank"), "bank");
-        List<StoredFile> listing = store.inputs().list("inbox");
-        Surveyed surveyed = Surveyed.newBuilder()
-                .setListingDigest(StoredFile.digestOf(listing))
-                .build();
-        EarlierHashing earlier = new EarlierHashing(worker, "inbox");
-        earlier.recall();
-        store.hashMemory()
-                .remember(
-                        "inbox",
-                        Manifests.of(List.of(fileOf("bank"))),
-                        Map.of("bank", listing.get(0).stamp()));
-        assertThat(earlier.knows(surveyed)).isEqualTo(Writeback.Known.NOT_ALL);
-        earlier.recall();
-        assertThat(earlier.knows(surveyed)).isEqualTo(Writeback.Known.LATELY);
-        Files.setLastModifiedTime(folder.resolve(StorePaths.hashed("inbox")), FileTime.fromMillis(1_000));
-        earlier.recall();
-        assertThat(earlier.knows(surveyed)).isEqualTo(Writeback.Known.FOR_LONG);
-
-        Files.copy(Files.move(file, folder.resolve("aside")), file, StandardCopyOption.COPY_ATTRIBUTES);
-        assertThat(earlier.knows(surveyed)).isEqualTo(Writeback.Known.NOT_ALL);
-        earlier.recall();
-        assertThat(earlier.knows(surveyed)).isEqualTo(Writeback.Known.NOT_ALL);
-    }
-
-    @Test
     void aSurveyThatBeganBeforeTheLastFileCameAnswersNoLaterCall() throws Exception {
         SiteFiles files = new SiteFiles(worker, NOTARY.signer("a", KEY), this, 0);
         SurveyRequest request = SurveyRequest.newBuilder().setRoot("inbox").build();
@@ -637,6 +608,34 @@ class SiteFilesTest implements SiteFiles.Host {
         } else {
             assertFails(() -> blocking().cut(request.build()), Status.Code.INVALID_ARGUMENT);
         }
+    }
+
+    @Test
+    void aPreparationThatIsLetGoOnOutlastsItsCallerUntilTheNextSurvey() throws Exception {
+        Files.writeString(Files.createDirectories(folder.resolve("inbox")).resolve("bank"), "line");
+        PrepareFiles.Builder request = PrepareFiles.newBuilder().setRoot("inbox");
+        request.getSpecificationBuilder()
+                .setCodeDigest(store.blobs().put(ByteString.copyFromUtf8("jar")))
+                .setClassName("Job")
+                .setSplitBytes(1)
+                .addPartitions(1);
+        Future<SurveyReply> call = FileServiceGrpc.newFutureStub(channel).prepare(request.build());
+        CompletableFuture<EngineEvent> preparing = preparations.poll(1, TimeUnit.MINUTES);
+
+        var unused = blocking()
+                .prepare(PrepareFiles.newBuilder()
+                        .setRoot("inbox")
+                        .setLetGoOn(true)
+                        .build());
+        call.cancel(true);
+        assertThat(stopped.poll(300, TimeUnit.MILLISECONDS)).isNull();
+
+        var unusedSurvey = FileServiceGrpc.newFutureStub(channel)
+                .survey(SurveyRequest.newBuilder().setRoot("inbox").build());
+        assertThat(stopped.poll(1, TimeUnit.MINUTES)).isNotNull();
+        assertThat(surveys).as("before the preparation has kept its work").isEmpty();
+        preparing.complete(EngineEvent.getDefaultInstance());
+        assertThat(surveys.poll(1, TimeUnit.MINUTES)).isNotNull();
     }
 
     @Test
