@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import io.quorate.engine.task.MachineSettings;
 import io.quorate.prerequisites.Prerequisites;
 import io.quorate.protocol.model.Digests;
-import io.quorate.protocol.wire.Attempt;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.EngineEvent;
 import io.quorate.protocol.wire.MachineTime;
