@@ -6,6 +6,7 @@ import io.quorate.protocol.model.ClientRole;
 import io.quorate.protocol.wire.SiteView;
 import io.quorate.transport.wire.Nothing;
 import java.util.Arrays;
+import java.util.Optional;
 
 /** Asks the sites whether this client has a role, before they are shown a signed request that takes it. */
 final class RoleCheck {
@@ -32,12 +33,23 @@ final class RoleCheck {
         }
     }
 
+    /** For a caller that has just asked for the sites' views, and may so save a round trip. */
+    static long countConfirming(Replies<SiteView> views, ClientRole needed) {
+        return views.answers().values().stream()
+                .flatMap(view -> roleIn(view).stream())
+                .filter(role -> role.includes(needed))
+                .count();
+    }
+
+    private static Optional<ClientRole> roleIn(SiteView view) {
+        return Arrays.stream(ClientRole.values())
+                .filter(each -> each.toString().equals(view.getCallerRole()))
+                .findFirst();
+    }
+
     private static SiteView requireRole(SiteConnection site, String client, ClientRole needed) {
         SiteView view = site.ask().describeSite(Nothing.getDefaultInstance());
-        ClientRole role = Arrays.stream(ClientRole.values())
-                .filter(each -> each.toString().equals(view.getCallerRole()))
-                .findFirst()
-                .orElseThrow(() -> SiteConnection.trouble("names no role for this client"));
+        ClientRole role = roleIn(view).orElseThrow(() -> SiteConnection.trouble("names no role for this client"));
         if (!role.includes(needed)) {
             throw Status.PERMISSION_DENIED
                     .withDescription(role.refusal(client, needed))
