@@ -202,6 +202,7 @@ public final class Client implements AutoCloseable {
      */
     @CanIgnoreReturnValue
     public PreparedInput prepare(String root, JobRequest request, Duration timeout) {
+        request.passOverRetiredSites(sites.federation());
         return new Preparation(sites, Datasets.rootAt(root), request, Patience.after(timeout)).run();
     }
 
@@ -310,6 +311,7 @@ public final class Client implements AutoCloseable {
     private Accepted submit(JobRequest request, Optional<Deadline> deadline) {
         jobId(request.id);
         request.datasets.forEach(Client::datasetName);
+        request.passOverRetiredSites(sites.federation());
         List<String> superseded = request.options.getSupersedesList();
         superseded.forEach(id -> jobs.find(
                 jobId(id),

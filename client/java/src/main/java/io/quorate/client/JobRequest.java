@@ -197,12 +197,26 @@ public final class JobRequest {
     /** Refuses now what a submit with these options would refuse, for a caller that binds the job's input first. */
     public static void checkSites(
             Federation federation, List<String> preferred, Optional<Integer> replicas, Optional<Integer> sharingSites) {
-        SubmitJob.Builder options = SubmitJob.newBuilder().addAllPreferredSites(preferred);
+        SubmitJob.Builder options = SubmitJob.newBuilder().addAllPreferredSites(withoutRetired(preferred, federation));
         replicas.ifPresent(count -> options.setReplicas(count == 0 ? -1 : count));
         sharingSites.ifPresent(count -> options.setSharingSites(count == 0 ? -1 : count));
         RequestRules.objectionToSites(options.build(), federation).ifPresent(reason -> {
             throw QuorateException.refused(reason);
         });
+    }
+
+    /** A job may have waited for the very change that retired a site which it prefers, or be the repeat of an old one. */
+    synchronized void passOverRetiredSites(Federation federation) {
+        List<String> preferred = withoutRetired(options.getPreferredSitesList(), federation);
+        if (preferred.size() < options.getPreferredSitesCount()) {
+            options.clearPreferredSites().addAllPreferredSites(preferred);
+        }
+    }
+
+    private static List<String> withoutRetired(List<String> sites, Federation federation) {
+        return sites.stream()
+                .filter(site -> federation.siteKeys().containsKey(site) || !federation.hasHadSite(site))
+                .toList();
     }
 
     /** The sites to make active. This and the options below are not part of the job's identity. */

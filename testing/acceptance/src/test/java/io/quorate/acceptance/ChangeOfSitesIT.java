@@ -119,7 +119,7 @@ class ChangeOfSitesIT {
         site("withdraw", "d", "").expect(0);
         site("approve", "d", "--retire e").expect(0);
         awaitRemark("e: is about to retire site e: new jobs and datasets wait, since job open has not ended");
-        Command meanwhile = lab.start("submit meanwhile " + COUNT + " --timeout 10m");
+        Command meanwhile = lab.start("submit meanwhile " + COUNT + " --timeout 10m --prefer e,a");
         Files.createFile(gate);
         awaitRemark("e: is about to retire site e: the epoch has ended");
         // Each has followed by itself, and has ended. The lab's file is still that of the first epoch.

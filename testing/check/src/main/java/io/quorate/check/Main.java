@@ -1,5 +1,6 @@
 package io.quorate.check;
 
+import java.util.Optional;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.gson.Gson;
@@ -79,6 +80,19 @@ public final class Main implements Callable<Integer> {
                     "Also tries set-aside records, ranges, priorities, folders, queries and a rebuild of the register.")
     private boolean drills;
 
+    // Gains three verdicts. Off because it replaces the rest of the run, and takes a quarter of an hour. Turn it on before
+    // a release, and after a change to epochs or levels. See journal/calling-a-change-off.md.
+    @Option(
+            names = "--changes",
+            description = "In place of all else, takes four sites to seven and to four others, beside a liar.")
+    private boolean changes;
+
+    @Option(
+            names = "--upgrade-from",
+            paramLabel = "CHECKOUT",
+            description = "The same, but first upgrades the sites from this built checkout of the release before.")
+    private Optional<Path> formerRelease = Optional.empty();
+
     @Option(
             names = "--record",
             paramLabel = "DIR",
@@ -121,6 +135,10 @@ public final class Main implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        if (changesSites() && (attach || drills || standingFault != null)) {
+            throw new ParameterException(
+                    spec.commandLine(), "--changes and --upgrade-from go with none of --attach, --drills and --break");
+        }
         Path folder = judged != null ? judged : record();
         Path file = folder.resolve(Recorder.FILE_NAME);
         if (!Files.exists(file)) {
@@ -137,7 +155,7 @@ public final class Main implements Callable<Integer> {
         if (!judgement.isWhole()) {
             return 1;
         }
-        boolean meantToTestAll = judged == null && !attach && !duration.isZero();
+        boolean meantToTestAll = judged == null && !attach && !duration.isZero() && !changesSites();
         return judgement.isBroken() ? 5 : meantToTestAll && judgement.leavesUntested() ? 1 : 0;
     }
 
@@ -151,7 +169,7 @@ public final class Main implements Callable<Integer> {
         Run run = new Run(
                 Path.of(System.getProperty("quorate.root"), "quorate"),
                 Files.createDirectories(folder),
-                new Run.Options(seed, duration, clients, workers, store, largeJobs, manyLies, drills, standingFault),
+                new Run.Options(seed, duration, clients, workers, store, largeJobs, manyLies, drills, changesSites(), formerRelease.map(Path::toAbsolutePath), standingFault),
                 text -> {
                     if (!json) {
                         System.err.printf("%4d s  %s%n", (System.currentTimeMillis() - startMillis) / 1000, text);
@@ -163,6 +181,10 @@ public final class Main implements Callable<Integer> {
             run.inLab();
         }
         return folder;
+    }
+
+    private boolean changesSites() {
+        return changes || formerRelease.isPresent();
     }
 
     private static Duration parseTime(String text) {

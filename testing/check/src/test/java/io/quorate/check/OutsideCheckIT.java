@@ -23,7 +23,7 @@ class OutsideCheckIT {
         for (Promise promise : Promise.values()) {
             assertThat(judgement.on(promise).word())
                     .as(judgement.report())
-                    .isEqualTo(promise.needsDrills() ? "untested" : "held");
+                    .isEqualTo(promise.isTestedByEveryRun() ? "held" : "untested");
         }
     }
 

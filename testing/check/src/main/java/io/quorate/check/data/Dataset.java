@@ -211,7 +211,7 @@ public record Dataset(String name, Path folder, String manifestSha256) {
         }
     }
 
-    List<String> lines() {
+    public List<String> lines() {
         return linesByFile().stream().flatMap(List::stream).toList();
     }
 

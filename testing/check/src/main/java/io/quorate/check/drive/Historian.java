@@ -19,8 +19,12 @@ record Historian(Session session, Random random) {
 
     /** Each of these sites is also asked alone, since one site that remembers would cover for three that do not. */
     void inquire(List<String> sites, Duration runLength) {
+        inquire(sites, sites, runLength);
+    }
+
+    void inquire(List<String> sites, List<String> askedAlone, Duration runLength) {
         Client client = session.client(Call.HISTORIAN);
-        List<Client> blinkered = sites.stream()
+        List<Client> blinkered = askedAlone.stream()
                 .map(site -> session.at(Homes.reachingOnly(session, site)).client(Call.HISTORIAN + "-at-" + site))
                 .toList();
         List<Runnable> questions = new ArrayList<>(List.of(client::jobs, client::datasets));

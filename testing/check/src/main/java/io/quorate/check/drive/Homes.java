@@ -42,14 +42,19 @@ final class Homes {
 
     /** The session's own identity, with a port on which nobody listens for every other site. */
     static Path reachingOnly(Session session, String site) {
-        Path own = session.commandLine().home();
-        String text = federation(own);
+        String text = federation(session.commandLine().home());
         for (Map.Entry<String, String> other :
                 Federation.parse(text).addresses().entrySet()) {
             if (!other.getKey().equals(site)) {
                 text = text.replace('"' + other.getValue() + '"', "\"127.0.0.1:1\"");
             }
         }
+        return withFile(session, text);
+    }
+
+    /** The session's own identity, with this federation's file. */
+    static Path withFile(Session session, String text) {
+        Path own = session.commandLine().home();
         Path home = empty(session);
         writeFederation(home, text);
         try {

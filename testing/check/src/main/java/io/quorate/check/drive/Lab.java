@@ -81,7 +81,7 @@ final class Lab {
         return awaitReady(Set.of());
     }
 
-    private boolean awaitReady(Set<String> mayNeedInput) {
+    boolean awaitReady(Set<String> mayNeedInput) {
         long deadline = System.currentTimeMillis() + session.patience().toMillis();
         long startMillis = System.currentTimeMillis();
         List<String> behind;
@@ -101,6 +101,10 @@ final class Lab {
                         behind.isEmpty() ? 0 : 4,
                         behind.isEmpty() ? "" : "not ready: " + behind));
         return behind.isEmpty();
+    }
+
+    boolean refill(String site) {
+        return order(Order.REFILL + site, false);
     }
 
     /** As an operator would once a machine is mended. */
@@ -161,9 +165,10 @@ final class Lab {
     }
 
     /** Runs a {@code site} command on that site's file, as its operator. */
-    void operate(String command, String site) {
+    void operate(String command, String site, String... options) {
         List<String> words = new ArrayList<>(Splitter.on(' ').splitToList(command));
         words.add(folderOf(site).resolve("site.toml").toString());
+        words.addAll(List.of(options));
         note(command + " " + site, false, run(words));
     }
 
@@ -294,7 +299,8 @@ final class Lab {
         return folders == null ? new File[0] : folders;
     }
 
-    private void findStores() {
+    void findStores() {
+        stores.clear();
         each(status(), "sites").forEach(site -> stores.put(text(site, "name"), URI.create(text(site, "storeUri"))));
     }
 
@@ -307,7 +313,7 @@ final class Lab {
         session.recorder().add(new Struck(counts));
     }
 
-    private Map<String, List<String>> copies(String id) {
+    Map<String, List<String>> copies(String id) {
         Map<String, List<String>> holders = new TreeMap<>();
         stores.forEach((site, store) -> copiesAt(site, id)
                 .orElse(Set.of())

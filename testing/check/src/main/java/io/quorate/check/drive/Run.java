@@ -1,5 +1,7 @@
 package io.quorate.check.drive;
 
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import static com.google.common.util.concurrent.Uninterruptibles.awaitUninterruptibly;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
@@ -57,6 +59,8 @@ public final class Run {
             int largeJobs,
             boolean manyLies,
             boolean drills,
+            boolean changes,
+            Optional<Path> formerRelease,
             String standingFault) {}
 
     private final Path launcher;
@@ -102,11 +106,17 @@ public final class Run {
             up.addAll(List.of("--workers", "" + options.workers(), "--store", options.store()));
             // Half of the sites spill, so that there are files of set-aside records to spoil, whichever site is faulty.
             up.addAll(List.of("--set", "a:engine.exchange_memory=128K", "--set", "c:engine.exchange_memory=128K"));
+            options.formerRelease().ifPresent(release -> up.addAll(List.of("--release", release.toString())));
             CommandLine.Result started = commandLine.run(up, LAB_START_LIMIT, Ending.HUNG);
             if (started.exit() != 0) {
                 throw new IOException("the lab did not start: " + started.errors());
             }
-            exercise(open(commandLine, recorder));
+            Session session = open(commandLine, recorder);
+            if (options.changes()) {
+                changeSites(session);
+            } else {
+                exercise(session);
+            }
         } finally {
             down.run();
             Runtime.getRuntime().removeShutdownHook(onInterrupt);
@@ -199,6 +209,21 @@ public final class Run {
             new Historian(session, forkLate()).inquire(session.sites(), options.duration());
             lab.awaitDeletion(removals.ids());
         }
+        lab.recordTapsAndInjections();
+        session.recorder().add(new End(System.currentTimeMillis()));
+    }
+
+    private void changeSites(Session session) throws IOException {
+        Supplier supplier = new Supplier(session, fork());
+        Lab lab = new Lab(session, supplier::refill);
+        Auditor auditor = new Auditor(session, fork());
+        ChangeDrill drill = new ChangeDrill(session, lab, auditor, fork(), progress);
+        underLoad(session, supplier, List.of(), () -> {}, () -> drill.play(options.formerRelease()));
+        progress.accept("waiting for every job, asking after old ones, then fetching each result");
+        auditor.demandResults();
+        lab.awaitCopies();
+        new Historian(session, forkLate()).inquire(session.sites(), List.of(), Duration.ZERO);
+        auditor.fetch(session.ledger().jobs(Job::isCommitted));
         lab.recordTapsAndInjections();
         session.recorder().add(new End(System.currentTimeMillis()));
     }
@@ -332,7 +357,7 @@ public final class Run {
                 new Ledger("s" + options.seed()),
                 new Refills(),
                 new Specifications(recorder, commandLine.scratch()),
-                federation.siteNames(),
+                new CopyOnWriteArrayList<>(federation.siteNames()),
                 federation.faults(),
                 PATIENCE);
     }

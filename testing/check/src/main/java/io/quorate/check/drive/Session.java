@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 
-/** What all the actors of one run share. */
+/** What all the actors of one run share. The sites are those that a request may name now, and the faults the founders' f. */
 record Session(
         CommandLine commandLine,
         Recorder recorder,

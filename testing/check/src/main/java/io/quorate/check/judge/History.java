@@ -1,5 +1,6 @@
 package io.quorate.check.judge;
 
+import io.quorate.check.record.Event.Change;
 import com.google.protobuf.ByteString;
 import io.quorate.check.record.Event;
 import io.quorate.check.record.Event.Aim;
@@ -49,6 +50,8 @@ final class History {
         federations.put(Long.MIN_VALUE, federation);
         all(Amended.class)
                 .forEach(amended -> federations.put(amended.millis(), Federation.parse(amended.federation())));
+        // The new epoch may begin at any time in the step, and its file proves all that the one before does.
+        all(Change.class).forEach(change -> federations.put(change.startMillis(), Federation.parse(change.federation())));
         stretches = all(Stretch.class);
         calls = all(Call.class).stream()
                 .sorted(Comparator.comparingLong(Call::startMillis))
@@ -83,6 +86,10 @@ final class History {
 
     Specification specification(Call submit) {
         return specifications.get(submit.specification());
+    }
+
+    Federation federationAt(long millis) {
+        return federations.floorEntry(millis).getValue();
     }
 
     /** @throws Receipt.Rejected if it proves nothing */

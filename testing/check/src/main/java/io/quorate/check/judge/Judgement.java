@@ -30,7 +30,7 @@ public final class Judgement {
     public Judgement(List<Event> events) {
         history = new History(events);
         for (Promise promise : Promise.values()) {
-            if (promise.needsDrills() && history.all(Drill.class).isEmpty()) {
+            if (history.all(promise.shownBy()).isEmpty()) {
                 continue;
             }
             Verdict verdict = new Verdict();
@@ -66,6 +66,9 @@ public final class Judgement {
             case QUERIES -> DrillRules::queries;
             case REBUILT -> DrillRules::rebuilt;
             case SEALED -> SealRules::sealed;
+            case CHANGED -> ChangeRules::changed;
+            case OUTLIVED -> ChangeRules::outlived;
+            case UPGRADED -> ChangeRules::upgraded;
         };
     }
 

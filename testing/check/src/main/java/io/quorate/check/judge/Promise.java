@@ -1,5 +1,7 @@
 package io.quorate.check.judge;
 
+import io.quorate.check.record.Event;
+
 /** What is judged. testing/check/README.md says what exactly counts as breaking each. */
 public enum Promise {
     VOTED("a complete job has f+1 sites' signatures for every partition"),
@@ -26,7 +28,10 @@ public enum Promise {
     INPUTS("a job of several inputs reads and names them all, in order"),
     QUERIES("a query gives the right rows, or is refused"),
     REBUILT("with more than f journals lost nothing is bound, and a rebuild brings all back"),
-    SEALED("a night is what its banks have sealed and closed, and no acknowledged file is lost");
+    SEALED("a night is what its banks have sealed and closed, and no acknowledged file is lost"),
+    CHANGED("a quorum of operators, and no fewer, change the sites or call that off, and clients follow"),
+    OUTLIVED("receipts, output and sealed files outlive every change of the sites"),
+    UPGRADED("sites move to the next release one at a time, and its level comes into force");
 
     final String words;
 
@@ -36,6 +41,19 @@ public enum Promise {
 
     /** Whether only a run with {@code --drills} puts it to the test. */
     public boolean needsDrills() {
-        return compareTo(SET_ASIDE) >= 0;
+        return shownBy() == Event.Drill.class;
+    }
+
+    public boolean isTestedByEveryRun() {
+        return shownBy() == Event.Setup.class;
+    }
+
+    /** Without such an event the run has left out the option that puts it to the test. */
+    Class<? extends Event> shownBy() {
+        return switch (this) {
+            case CHANGED, OUTLIVED -> Event.Change.class;
+            case UPGRADED -> Event.Upgraded.class;
+            default -> compareTo(SET_ASIDE) >= 0 ? Event.Drill.class : Event.Setup.class;
+        };
     }
 }

@@ -1,5 +1,7 @@
 package io.quorate.check.judge;
 
+import java.util.stream.IntStream;
+import io.quorate.check.record.Federation;
 import io.quorate.check.record.Event.Call;
 import io.quorate.check.record.Event.Census;
 import io.quorate.check.record.Event.Download;
@@ -117,18 +119,26 @@ final class ResultRules {
         }
         for (Census census : history.all(Census.class)) {
             census.holders().forEach((id, holders) -> {
-                Optional<Receipt> receipt = history.receiptOf(id);
-                boolean enough = receipt.isPresent();
-                for (int part = 0; enough && part < receipt.get().parts().size(); part++) {
-                    String name = part + "-" + receipt.get().parts().get(part).sha256();
-                    enough = holders.getOrDefault(name, List.of()).size() > history.federation.faults();
-                }
                 verdict.expect(
-                        enough,
+                        hasEnoughCopies(history, id, holders, history.federationAt(census.millis())),
                         () -> "at %d, long after healing, %s lacks f+1 copies or a receipt: %s"
                                 .formatted(census.millis(), id, holders));
             });
         }
+    }
+
+    static boolean hasEnoughCopies(
+            History history, String id, Map<String, List<String>> holders, Federation federation) {
+        return history.receiptOf(id)
+                .map(Receipt::parts)
+                .filter(parts -> IntStream.range(0, parts.size())
+                        .mapToObj(part -> holders.getOrDefault(part + "-" + parts.get(part).sha256(), List.of()))
+                        .allMatch(sites -> countAmong(sites, federation) > federation.faults()))
+                .isPresent();
+    }
+
+    static long countAmong(List<String> sites, Federation federation) {
+        return sites.stream().filter(federation.sites()::containsKey).count();
     }
 
     /** A job fails only if its own code throws. */

@@ -136,6 +136,42 @@ public sealed interface Event {
     }
 
     /**
+     * One step on the way to other sites, and what was seen right after it, before any refill.
+     *
+     * @param sites those that the step should leave, like {@code faults}
+     * @param federation the text of federation.toml afterwards
+     * @param copies as in {@link Census}, of the jobs that had committed before the step
+     * @param sealed for each sealed file that was acknowledged by the end of the step, the sites that list it
+     */
+    record Change(
+            ChangeKind kind,
+            String command,
+            long startMillis,
+            int exit,
+            String errors,
+            List<String> sites,
+            int faults,
+            String federation,
+            Map<String, Map<String, List<String>>> copies,
+            Map<String, List<String>> sealed)
+            implements Event {}
+
+    enum ChangeKind {
+        /** A quorum approves it. */
+        MADE,
+        /** It would leave too few sites. */
+        REFUSED,
+        /** Too few approve it, or they withdraw. Its exit is that of a job which is submitted then. */
+        NOT_MADE
+    }
+
+    /** The answer of {@code quorate sites} to a client that has made no call since some changes, and the sites that it should name. */
+    record Followed(List<String> sites, List<String> named) implements Event {}
+
+    /** The level of the wire that each site has in force, before and after all have moved to another release. */
+    record Upgraded(List<Integer> before, List<Integer> after) implements Event {}
+
+    /**
      * One run of the command line.
      *
      * @param name the job's ID, or the dataset's name
@@ -299,6 +335,9 @@ public sealed interface Event {
             implements Event {
         /** Stands for the checker's own polling of the lab's status after a healing. */
         public static final String AWAIT_READY = "await every site's readiness";
+
+        /** Begins the one command that fills a new or wiped site. */
+        public static final String REFILL = "dataset refill ";
 
         /** Begins the command with which an operator reads a site's decisions back from its store. */
         public static final String REBUILD = "site rebuild";

@@ -18,7 +18,7 @@ class DoctoredMemoryTest extends Doctoring {
     void theRecordAsItWasPassesEveryVerdict() {
         Judgement judgement = judge();
         assertThat(Promise.values())
-                .filteredOn(promise -> !promise.needsDrills())
+                .filteredOn(Promise::isTestedByEveryRun)
                 .allMatch(promise -> judgement.on(promise).word().equals("held"));
     }
 
