@@ -53,9 +53,9 @@ The frozen sites cannot just thaw, since the liar could complete their statement
 
 ## Not done
 
-- `lab check` has no change of sites among its faults. Its own reader of receipts knows epochs, but has seen no receipt of one.
+[Calling a change off](calling-a-change-off.md) has what came later.
+
 - No test changes the sites of Spark clusters or HDFS stores, or does so after an upgrade. One run by hand did both: after the first real upgrade, a site on HDFS replaced one on Spark workers, in 41 s. No new operator has followed the guide.
-- `dataset refill` cannot carry files that were delivered unsealed and adopted. A newcomer's operator must deliver those.
 - An acknowledgement is not listed by a handover, so after enough of its signers have left it verifies only with the file of its time.
 - A coordinator that was started by hand must be started again by hand.
 - Every client reads the whole list of each ended epoch at its start. A tree of digests, with a proof in each receipt, would make the file small, but old receipts lack that proof.

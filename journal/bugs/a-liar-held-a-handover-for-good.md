@@ -20,7 +20,6 @@ New jobs waited for ever. By reading, `output rm` could not help either, since c
 It approved without looking, so the leaver, a liar and one correct holder were a quorum. The next epoch then had one site that listed the file, and `SealCount` takes a file for acknowledged only on f+1 sites' word, unless a close names it. No refill would have carried it, and the next change could have lost it.
 Now the leaver waits until 2f+1 of the others have such a file. The price: a liar that denies the file can hold up the retirement of another site.
 
-## What remains
+## What remained
 
-- Deliveries go on after the approvals, and need no decision of the register, so the freeze does not stop them. To keep every seal that one site lists would let a liar keep all sites unready with a file that it never sends. The cure is for the leaver to acknowledge nothing once it has approved, or for a client to count without it.
-- `epoch/N` is bound once. To give way, a put-off would have to carry another plan with its approvals, and the model would have to check that.
+A file that was acknowledged after the approvals could still be lost, and a paused plan could not give way to another. [Both are mended](../calling-a-change-off.md), and the pause is gone.

@@ -129,7 +129,7 @@ public sealed interface Event {
         OWN_ONLY,
         /** The sites' states, once one has lost files that only two others hold. */
         AFTER_LOSS,
-        /** It may fail for adopted datasets, which must be delivered again, but not for a night. */
+        /** It may fail for an adopted dataset whose files were changed, but not for a night. */
         REFILL,
         /** The night's files, once every site is ready again. */
         HELD
