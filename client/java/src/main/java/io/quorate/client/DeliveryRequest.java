@@ -1,5 +1,6 @@
 package io.quorate.client;
 
+import io.quorate.client.sealing.FileCheck;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.quorate.api.RejectLimit;
 import java.nio.file.Path;
@@ -9,9 +10,6 @@ import java.util.function.Consumer;
 
 /** Files that a bank delivers for one night, each under its own name. */
 public final class DeliveryRequest {
-    /** About one block of HDFS once it is compressed, and four seconds of a link of 200 Mbit/s. */
-    private static final int PART_BYTES = 256 << 20;
-
     final String night;
     final List<Path> files;
     final Path acknowledgements;
@@ -21,7 +19,7 @@ public final class DeliveryRequest {
     Duration timeout = Client.FOREVER;
     Consumer<String> onWarning = line -> {};
     Consumer<String> onProgress = line -> {};
-    int partBytes = PART_BYTES;
+    int partBytes = FileCheck.PART_BYTES;
 
     private DeliveryRequest(String night, List<Path> files, Path acknowledgements) {
         this.night = night;

@@ -32,18 +32,18 @@ final class DeliveredNights implements Volume {
             Comparator.comparing((StoredFile file) -> file.path().length()).thenComparing(StoredFile::path);
 
     private final Volume stored;
-    private final SealLedger ledger;
+    private final HeldFiles held;
     private final SealedParts parts;
 
-    private DeliveredNights(Volume stored) {
+    private DeliveredNights(Volume stored, HeldFiles held) {
         this.stored = stored;
-        this.ledger = new SealLedger(stored);
+        this.held = held;
         this.parts = new SealedParts(stored);
     }
 
     /** The volume with the nights in it. A proxy routes even a method that is added later, by the path that it takes first. */
-    static Volume over(Volume stored) {
-        Volume nights = new DeliveredNights(stored);
+    static Volume over(Volume stored, HeldFiles held) {
+        Volume nights = new DeliveredNights(stored, held);
         return Reflection.newProxy(Volume.class, (proxy, method, arguments) -> {
             boolean isOfNight = arguments != null && arguments[0] instanceof String path && path.startsWith(PREFIX);
             try {
@@ -148,25 +148,26 @@ final class DeliveredNights implements Volume {
         }
         String night = names.get(0);
         Map<String, StoredFile> latest = new TreeMap<>();
-        for (StoredFile held : stored.list(SealPaths.held(night), limit)) {
-            latest.merge(BankSeal.withoutSerial(held.path()), held, BinaryOperator.maxBy(BY_SERIAL));
+        for (StoredFile file : stored.list(SealPaths.held(night), limit)) {
+            latest.merge(BankSeal.withoutSerial(file.path()), file, BinaryOperator.maxBy(BY_SERIAL));
         }
         List<StoredFile> files = new ArrayList<>();
-        for (StoredFile held : latest.values()) {
-            String name = Nights.SEALED_BY + held.path();
-            Optional<BankSeal> seal = ledger.held(night, held.path());
-            Presence presence = seal.isEmpty() ? Presence.LACKING : parts.presenceOf(seal.get());
+        for (HeldFiles.Held found : held.examine(night, List.copyOf(latest.values()))) {
+            StoredFile file = found.listed();
+            String name = Nights.SEALED_BY + file.path();
+            Optional<BankSeal> seal = found.seal();
+            Presence presence = found.presence();
             if (!allowsGaps && presence == Presence.OUT_OF_REACH) {
-                throw new OutOfReachException("no machine answers for some of " + held.path());
+                throw new OutOfReachException("no machine answers for some of " + file.path());
             }
             if (!allowsGaps && presence == Presence.LACKING) {
                 throw new IllegalArgumentException(
-                        "this site has lost some of " + held.path() + "; its bank mends that by delivering it again");
+                        "this site has lost some of " + file.path() + "; its bank mends that by delivering it again");
             }
             files.add(
                     seal.isEmpty()
-                            ? new StoredFile(name, 0, held.modifiedEpochMillis(), "")
-                            : describe(name, seal.get(), presence, held.modifiedEpochMillis()));
+                            ? new StoredFile(name, 0, file.modifiedEpochMillis(), "")
+                            : describe(name, seal.get(), presence, file.modifiedEpochMillis()));
         }
         return files;
     }
@@ -215,7 +216,7 @@ final class DeliveredNights implements Volume {
     private BankSeal sealAt(String path) throws IOException {
         List<String> names = namesOf(path);
         Optional<BankSeal> seal = names.size() == 3 && names.get(1).startsWith(Nights.SEALED_BY)
-                ? ledger.held(names.get(0), names.get(1).substring(Nights.SEALED_BY.length()) + "/" + names.get(2))
+                ? held.sealAt(names.get(0), names.get(1).substring(Nights.SEALED_BY.length()) + "/" + names.get(2))
                 : Optional.empty();
         return seal.orElseThrow(() -> new FileNotFoundException(path + " has not been delivered"));
     }

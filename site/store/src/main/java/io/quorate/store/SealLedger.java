@@ -18,7 +18,7 @@ import java.util.regex.Pattern;
 /** The seals that a coordinator has admitted and acknowledged. Its caller takes turns for each bank. See {@link SealPaths}. */
 public final class SealLedger {
     /** The largest seal, with its signer and signature. */
-    private static final int MAX_SEAL_BYTES = BankSeal.MAX_PAYLOAD_BYTES + 1_024;
+    static final int MAX_SEAL_BYTES = BankSeal.MAX_PAYLOAD_BYTES + 1_024;
 
     /** A night's name and a path. */
     private static final int MAX_PLACE_BYTES = 512;
@@ -87,8 +87,11 @@ public final class SealLedger {
 
     /** Empty if there is none, or the file is damaged. The signature is not checked. */
     public Optional<BankSeal> held(String night, String path) throws IOException {
-        return SealPaths.read(volume, SealPaths.held(night, path), MAX_SEAL_BYTES)
-                .flatMap(bytes -> Unpadded.parse(bytes, Signed.getDefaultInstance()))
+        return sealIn(SealPaths.read(volume, SealPaths.held(night, path), MAX_SEAL_BYTES), night, path);
+    }
+
+    static Optional<BankSeal> sealIn(Optional<ByteString> file, String night, String path) {
+        return file.flatMap(bytes -> Unpadded.parse(bytes, Signed.getDefaultInstance()))
                 .flatMap(BankSeal::read)
                 .filter(seal ->
                         seal.content().getNight().equals(night) && seal.path().equals(path));

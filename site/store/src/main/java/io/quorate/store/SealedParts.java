@@ -88,7 +88,7 @@ public final class SealedParts {
                 volume, SealPaths.folderOf(seal) + "/" + SealPaths.JOINED, ByteString.copyFrom(lengths.array()));
     }
 
-    enum Presence {
+    public enum Presence {
         WHOLE,
         /** Nothing is known to be missing, but some machines that have it do not answer. */
         OUT_OF_REACH,
@@ -100,11 +100,24 @@ public final class SealedParts {
         return presenceOf(seal) == Presence.WHOLE;
     }
 
+    /** Reads a file that was just listed. */
+    interface SmallFiles {
+        Optional<ByteString> read(String path, StoredFile listed, int maxBytes) throws IOException;
+    }
+
     Presence presenceOf(BankSeal seal) throws IOException {
+        return presenceOf(seal, (path, listed, maxBytes) -> SealPaths.read(volume, path, maxBytes));
+    }
+
+    Presence presenceOf(BankSeal seal, SmallFiles files) throws IOException {
         String folder = SealPaths.folderOf(seal);
+        Map<String, StoredFile> listed = Maps.uniqueIndex(volume.list(folder), StoredFile::path);
+        StoredFile mark = listed.get(SealPaths.JOINED);
         Optional<ByteString> joined;
         try {
-            joined = SealPaths.read(volume, folder + "/" + SealPaths.JOINED, seal.parts() * Long.BYTES);
+            joined = mark == null
+                    ? Optional.empty()
+                    : files.read(folder + "/" + SealPaths.JOINED, mark, seal.parts() * Long.BYTES);
         } catch (OutOfReachException silence) {
             return Presence.OUT_OF_REACH;
         }
@@ -112,7 +125,6 @@ public final class SealedParts {
             return Presence.LACKING;
         }
         ByteBuffer lengths = joined.get().asReadOnlyByteBuffer();
-        Map<String, StoredFile> listed = Maps.uniqueIndex(volume.list(folder), StoredFile::path);
         Presence presence = Presence.WHOLE;
         for (int index = 0; index < seal.parts(); index++) {
             StoredFile part = listed.get(SealPaths.nameOfPart(index));

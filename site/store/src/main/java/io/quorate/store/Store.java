@@ -21,15 +21,17 @@ public final class Store implements Closeable {
     private final ReadAheads readAheads;
     private final Canary canary;
     private final Outputs outputs;
+    private final HeldFiles heldFiles;
     private final Optional<User> user;
 
     private record User(ByteString federationId, String site) {}
 
     Store(Volume volume, StoreKey key) {
-        this(volume, key, Optional.empty());
+        this(volume, key, new HeldFiles(volume), Optional.empty());
     }
 
-    private Store(Volume volume, StoreKey key, Optional<User> user) {
+    private Store(Volume volume, StoreKey key, HeldFiles heldFiles, Optional<User> user) {
+        this.heldFiles = heldFiles;
         this.user = user;
         this.volume = volume;
         this.key = key;
@@ -46,7 +48,9 @@ public final class Store implements Closeable {
      * @param key the same in all processes of the site; with another, every file is hashed again when it is read
      */
     public static Store open(String location, Map<String, String> hadoopSettings, StoreKey key) throws IOException {
-        return new Store(DeliveredNights.over(openVolume(location, hadoopSettings)), key);
+        Volume stored = openVolume(location, hadoopSettings);
+        HeldFiles held = new HeldFiles(stored);
+        return new Store(DeliveredNights.over(stored, held), key, held, Optional.empty());
     }
 
     private static Volume openVolume(String location, Map<String, String> hadoopSettings) throws IOException {
@@ -69,6 +73,10 @@ public final class Store implements Closeable {
 
     public SealLedger seals() {
         return new SealLedger(volume);
+    }
+
+    public HeldFiles heldFiles() {
+        return heldFiles;
     }
 
     public SealedParts sealedParts() {
@@ -106,7 +114,7 @@ public final class Store implements Closeable {
 
     /** Takes this one's place, and knows whose the store should be. */
     public Store usedBy(ByteString federationId, String site) {
-        return new Store(volume, key, Optional.of(new User(federationId, site)));
+        return new Store(volume, key, heldFiles, Optional.of(new User(federationId, site)));
     }
 
     /** Takes this one's place, and adds no file while the store is another site's. That costs two listings for each file. */

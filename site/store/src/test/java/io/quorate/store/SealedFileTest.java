@@ -249,7 +249,7 @@ class SealedFileTest {
             }
             return method.invoke(local, arguments);
         });
-        return new Store(DeliveredNights.over(silent), Fixtures.KEY);
+        return new Store(DeliveredNights.over(silent, new HeldFiles(silent)), Fixtures.KEY);
     }
 
     @Test

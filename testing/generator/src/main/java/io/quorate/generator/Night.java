@@ -67,6 +67,11 @@ public final class Night {
         }
     }
 
+    /** The codes of the banks of every night. */
+    public static List<String> banks() {
+        return IntStream.range(0, Market.BANKS).mapToObj(Market::bankCode).toList();
+    }
+
     public NightKind kind() {
         return kind;
     }

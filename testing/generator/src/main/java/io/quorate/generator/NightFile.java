@@ -28,6 +28,10 @@ public final class NightFile {
         this.slotsOfEarlierBanks = slotsOfEarlierBanks;
     }
 
+    public String bank() {
+        return Market.bankCode(bank);
+    }
+
     /** Such as {@code BK07NL2A-00003.csv}. */
     public String name() {
         return String.format(Locale.ROOT, "%s-%05d.csv", Market.bankCode(bank), sequence);

@@ -18,6 +18,9 @@ import java.util.function.LongConsumer;
 
 /** One read of a bank's file, on all cores, which gives all that its seal says of it. */
 public final class FileCheck {
+    /** About one block of HDFS once it is compressed, and four seconds of a link of 200 Mbit/s. */
+    public static final int PART_BYTES = 256 << 20;
+
     /** What one thread takes at a time. The lines' overlap is then read twice, which costs 3%. */
     private static final int STRETCH_BYTES = 2 << 20;
 

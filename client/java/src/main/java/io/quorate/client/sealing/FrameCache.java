@@ -38,7 +38,8 @@ public final class FrameCache {
         }
     }
 
-    private static ByteString compress(BankFile file, long position) throws IOException {
+    /** The frame that starts there. */
+    public static ByteString compress(BankFile file, long position) throws IOException {
         byte[] plain = new byte[(int) Math.min(BankSeal.FRAME_BYTES, file.lengthBytes() - position)];
         file.read(position, plain, plain.length);
         try (ZstdCompressCtx zstd = new ZstdCompressCtx()) {

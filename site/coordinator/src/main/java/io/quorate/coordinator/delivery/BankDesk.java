@@ -1,5 +1,7 @@
 package io.quorate.coordinator.delivery;
 
+import io.quorate.store.StoredFile;
+import io.quorate.store.HeldFiles;
 import com.google.common.collect.Iterables;
 import com.google.common.net.HostAndPort;
 import io.grpc.stub.StreamObserver;
@@ -43,8 +45,8 @@ public final class BankDesk extends BankServiceGrpc.BankServiceImplBase {
     /** Twice as many as a client sends to at once. */
     private static final int RECEIVERS_SHOWN = 16;
 
-    /** Some hundred seals, which take three calls to the store each. */
-    private static final int PAGE_BYTES = 256 << 10;
+    /** Some thousand seals, which take a few calls to the store each. */
+    private static final int PAGE_BYTES = 512 << 10;
 
     /** As many bytes at most. */
     private static final int NIGHTS_A_PAGE = 2_500;
@@ -170,35 +172,45 @@ public final class BankDesk extends BankServiceGrpc.BankServiceImplBase {
     }
 
     private SealsHeld page(SealsWanted wanted, List<String> banks) throws IOException {
+        List<StoredFile> listing = new ArrayList<>();
+        SealsHeld.Builder page = SealsHeld.newBuilder().setHasMore(fillPage(wanted, banks, listing));
+        for (HeldFiles.Held held : store.heldFiles().examine(wanted.getNight(), listing)) {
+            if (held.seal().isPresent()) {
+                page.addFilesBuilder().setSeal(held.seal().get().signed()).setIsWhole(held.isWhole());
+                // Two sites that lack a file must not keep each other counting.
+                if (!held.isWhole() && Caller.current().kind() == Caller.Kind.CLIENT) {
+                    watch.accept(new SealCount.Listed(held.seal().get(), false));
+                }
+            }
+        }
+        // An empty page would end the list.
+        return page.getFilesCount() == 0 && page.getHasMore()
+                ? page(wanted.toBuilder().setAfterPath(Iterables.getLast(listing).path()).build(), banks)
+                : page.build();
+    }
+
+    /** Returns whether there are more. */
+    private boolean fillPage(SealsWanted wanted, List<String> banks, List<StoredFile> listing) throws IOException {
         Set<String> names = Set.copyOf(wanted.getNamesList());
-        SealsHeld.Builder page = SealsHeld.newBuilder();
-        int bytes = 0;
+        long bytes = 0;
         for (String bank : banks) {
             if (wanted.getAfterPath().compareTo(bank) > 0
                     && !wanted.getAfterPath().startsWith(bank)) {
                 continue;
             }
-            for (String path : store.seals().heldPaths(wanted.getNight(), bank)) {
-                String name = BankSeal.withoutSerial(path).substring(bank.length() + 1);
-                if (path.compareTo(wanted.getAfterPath()) <= 0 || !(names.isEmpty() || names.contains(name))) {
+            for (StoredFile file : store.heldFiles().list(wanted.getNight(), bank)) {
+                String name = BankSeal.withoutSerial(file.path()).substring(bank.length() + 1);
+                if (file.path().compareTo(wanted.getAfterPath()) <= 0 || !(names.isEmpty() || names.contains(name))) {
                     continue;
                 }
                 if (bytes >= PAGE_BYTES) {
-                    return page.setHasMore(true).build();
+                    return true;
                 }
-                Optional<BankSeal> seal = store.seals().held(wanted.getNight(), path);
-                if (seal.isPresent()) {
-                    boolean isWhole = store.sealedParts().isWhole(seal.get());
-                    page.addFilesBuilder().setSeal(seal.get().signed()).setIsWhole(isWhole);
-                    // Two sites that lack a file must not keep each other counting.
-                    if (!isWhole && Caller.current().kind() == Caller.Kind.CLIENT) {
-                        watch.accept(new SealCount.Listed(seal.get(), false));
-                    }
-                    bytes += seal.get().signed().getSerializedSize();
-                }
+                listing.add(file);
+                bytes += file.lengthBytes();
             }
         }
-        return page.build();
+        return false;
     }
 
     /** Throws unless the seal is its bank's. Its signer may have been revoked since it was admitted, or listed in a close. */

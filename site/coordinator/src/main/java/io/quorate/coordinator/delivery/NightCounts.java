@@ -1,5 +1,6 @@
 package io.quorate.coordinator.delivery;
 
+import io.quorate.store.StoredFile;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.quorate.protocol.model.BankSeal;
@@ -33,16 +34,13 @@ public record NightCounts(
 
     /** In order of path. */
     List<SealCount.Listed> ownOf(String night) throws IOException {
-        List<SealCount.Listed> own = new ArrayList<>();
+        List<StoredFile> listing = new ArrayList<>();
         for (String bank : store.seals().banks(night)) {
-            for (String path : store.seals().heldPaths(night, bank)) {
-                Optional<BankSeal> seal = store.seals().held(night, path);
-                if (seal.isPresent()) {
-                    own.add(new SealCount.Listed(seal.get(), store.sealedParts().isWhole(seal.get())));
-                }
-            }
+            listing.addAll(store.heldFiles().list(night, bank));
         }
-        return own;
+        return store.heldFiles().examine(night, listing).stream()
+                .flatMap(held -> held.seal().map(seal -> new SealCount.Listed(seal, held.isWhole())).stream())
+                .toList();
     }
 
     /** The nights that may have an acknowledged file at the peers. Empty if too few answer. */

@@ -1,5 +1,6 @@
 package io.quorate.lab.command;
 
+import io.quorate.lab.hosts.SealingInPlace;
 import io.quorate.client.Client;
 import io.quorate.client.Holding;
 import io.quorate.generator.Night;
@@ -92,8 +93,10 @@ final class HostCommands {
             throws IOException, InterruptedException {
         HostSetup setup = setup(host);
         ListedHost owner = setup.plan().list().host(absent.orElse(host));
-        long bytes = new NightShare(setup, owner, options.night(), options.root()).write();
-        System.out.println("wrote " + Units.describeBytes(bytes) + " under " + options.root());
+        NightShare share = new NightShare(setup, owner, options.night());
+        Optional<String> sealed = options.sealedAs();
+        long bytes = sealed.isPresent() ? share.writeSealed(sealed.get()) : share.write(options.root());
+        System.out.println("wrote " + Units.describeBytes(bytes) + sealed.map(night -> " for night " + night).orElse(" under " + options.root()));
     }
 
     @Command(
@@ -106,6 +109,9 @@ final class HostCommands {
                     Optional<Path> expected,
             @Option(names = "--timeout", defaultValue = "10m", paramLabel = "TIME") String timeout)
             throws IOException {
+        if (options.sealedAs().isPresent()) {
+            throw LabException.usage("close a sealed night with 'answer', and bind it with 'quorate dataset adopt --delivered'");
+        }
         Night night = options.night();
         try (Client client = Client.open(Bundle.current().orElseThrow().home())) {
             Holding holding = client.adopt(name, options.root(), Duration.ofMillis(Units.millis(timeout)));
@@ -122,11 +128,16 @@ final class HostCommands {
     }
 
     @Command(
-            description = "On any machine: write the night's right result, and print its folder in the stores.",
+            description = "On any machine: write the night's right result, and print its folder in the stores. If it is sealed, have its banks close it, and print --delivered=NIGHT.",
             footer = {"%nExamples:", "  host answer expected.csv --size 8G"})
-    static void answer(@Parameters(paramLabel = "FILE") Path expected, @Mixin NightOptions options) throws IOException {
+    static void answer(@Parameters(paramLabel = "FILE") Path expected, @Mixin NightOptions options)
+            throws IOException, InterruptedException {
         Files.write(expected, options.night().answer());
-        System.out.println(options.root());
+        Optional<String> sealed = options.sealedAs();
+        if (sealed.isPresent()) {
+            new SealingInPlace(Bundle.current().orElseThrow(), sealed.get()).closeAll(options.night());
+        }
+        System.out.println(sealed.map(night -> "--delivered=" + night).orElse(options.root()));
     }
 
     private static HostSetup setup(String host) throws IOException {

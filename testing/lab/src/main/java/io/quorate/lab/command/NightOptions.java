@@ -1,5 +1,6 @@
 package io.quorate.lab.command;
 
+import java.util.Optional;
 import io.quorate.generator.Night;
 import io.quorate.generator.NightKind;
 import io.quorate.transport.Units;
@@ -19,12 +20,24 @@ final class NightOptions {
     @Option(names = "--file-size", defaultValue = "128M", paramLabel = "SIZE", description = "At most about (128M).")
     private String fileSize;
 
+    @Option(names = "--sealed", description = "As the banks would have delivered it, in compressed frames.")
+    private boolean isSealed;
+
+    /** The name of the night's deliveries, if it is sealed. */
+    Optional<String> sealedAs() {
+        return isSealed ? Optional.of(name()) : Optional.empty();
+    }
+
     Night night() {
         return Night.of(kind, Units.bytes(size), seed, Units.bytes(fileSize));
     }
 
     /** Different nights never share a folder of the store. */
     String root() {
-        return "generated/" + kind.label() + "-" + Units.bytes(size) + "-" + seed + "-" + Units.bytes(fileSize);
+        return "generated/" + name();
+    }
+
+    private String name() {
+        return kind.label() + "-" + Units.bytes(size) + "-" + seed + "-" + Units.bytes(fileSize);
     }
 }

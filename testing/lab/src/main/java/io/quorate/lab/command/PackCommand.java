@@ -35,13 +35,19 @@ final class PackCommand {
             // entry weighs it; journal/outside-check.md has a run on such machines.
             @Option(names = "--inject-faults", description = "Processes obey orders to misbehave.")
                     boolean injectsFaults,
+            @Option(names = "--banks", description = "Admit the banks of the made-up nights, for generate --sealed.")
+                    boolean hasBanks,
             @Option(names = "--set", paramLabel = "[SITE:]KEY=VALUE", description = "A key of site.toml.")
                     Map<String, String> settings)
             throws IOException {
         HostList list = HostList.parse(Files.readAllLines(hosts));
         BundlePlan plan = new BundlePlan(
                 list, faults, firstPort, copies, injectsFaults, Objects.requireNonNullElse(settings, Map.of()));
-        new Packing(Checkout.current(), new Bundle(folder.toAbsolutePath()), plan).run();
+        Packing packing = new Packing(Checkout.current(), new Bundle(folder.toAbsolutePath()), plan);
+        packing.run();
+        if (hasBanks) {
+            packing.addBanks();
+        }
         System.out.printf(
                 "%s: %d sites on %d hosts; copy it to the same path on each%n",
                 folder, list.sites().size(), list.hosts().size());

@@ -31,6 +31,11 @@ public record Bundle(Path root) {
         return root.resolve("home");
     }
 
+    /** The home of a bank's client, if the bundle was packed with banks. */
+    Path homeOf(String bank) {
+        return root.resolve("banks").resolve(bank);
+    }
+
     Path federationFile() {
         return home().resolve(FederationFile.NAME);
     }

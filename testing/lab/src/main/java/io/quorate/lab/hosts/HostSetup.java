@@ -1,5 +1,7 @@
 package io.quorate.lab.hosts;
 
+import io.quorate.store.Store;
+import io.quorate.store.StoreKey;
 import io.quorate.faults.control.FaultFolder;
 import io.quorate.faults.control.Node;
 import io.quorate.lab.plan.Address;
@@ -105,6 +107,15 @@ public final class HostSetup {
     /** The caller closes it. */
     FileSystem connect() throws IOException {
         return HdfsCommands.connect(storeUri(), clientSettings());
+    }
+
+    /** The caller closes it. It lacks the site's key, as a receiver's does. */
+    Store openStore() throws IOException {
+        return Store.open(storeUri().toString(), clientSettings(), StoreKey.random());
+    }
+
+    Bundle bundle() {
+        return bundle;
     }
 
     URI storeUri() {

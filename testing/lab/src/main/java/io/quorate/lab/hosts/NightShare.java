@@ -1,5 +1,7 @@
 package io.quorate.lab.hosts;
 
+import io.quorate.store.Store;
+import org.apache.hadoop.fs.FileSystem;
 import io.quorate.generator.Night;
 import io.quorate.generator.NightFile;
 import io.quorate.lab.LabException;
@@ -22,19 +24,15 @@ import org.apache.hadoop.hdfs.DistributedFileSystem;
  *
  * @param owner whose share it is: the writer's own, unless it stands in for a host that is down
  */
-public record NightShare(HostSetup setup, ListedHost owner, Night night, String root) {
+public record NightShare(HostSetup setup, ListedHost owner, Night night) {
 
     /** Returns the bytes written. Files that the store holds whole are left alone. */
-    public long write() throws IOException, InterruptedException {
-        if (!setup.host().works() || !owner.works()) {
+    public long write(String root) throws IOException, InterruptedException {
+        if (!awaitStore()) {
             return 0;
-        }
-        if (!setup.workers().contains(owner)) {
-            throw LabException.usage("%s is not of this host's site", owner.name());
         }
         LongAdder bytes = new LongAdder();
         try (DistributedFileSystem hdfs = (DistributedFileSystem) setup.connect()) {
-            new Waiting().until("HDFS", () -> HdfsCommands.isServing(hdfs, 1));
             Path folder = new Path(setup.storeUri() + "/" + root);
             hdfs.mkdirs(folder);
             Parallel.forEach(files(), setup.host().cores(), file -> {
@@ -45,6 +43,34 @@ public record NightShare(HostSetup setup, ListedHost owner, Night night, String 
             });
         }
         return bytes.sum();
+    }
+
+    /** The same, as if the banks had delivered the files for the night of this name. */
+    public long writeSealed(String name) throws IOException, InterruptedException {
+        if (!awaitStore()) {
+            return 0;
+        }
+        LongAdder bytes = new LongAdder();
+        try (Store store = setup.openStore()) {
+            SealingInPlace sealing = new SealingInPlace(setup.bundle(), name);
+            Parallel.forEach(
+                    files(), setup.host().cores(), file -> bytes.add(sealing.write(file, store, setup.scratch("sealing"))));
+        }
+        return bytes.sum();
+    }
+
+    /** False if there is nothing to write. */
+    private boolean awaitStore() throws IOException, InterruptedException {
+        if (!setup.host().works() || !owner.works()) {
+            return false;
+        }
+        if (!setup.workers().contains(owner)) {
+            throw LabException.usage("%s is not of this host's site", owner.name());
+        }
+        try (FileSystem hdfs = setup.connect()) {
+            new Waiting().until("HDFS", () -> HdfsCommands.isServing(hdfs, 1));
+        }
+        return true;
     }
 
     private List<NightFile> files() {

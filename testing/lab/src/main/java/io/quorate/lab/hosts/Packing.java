@@ -1,5 +1,8 @@
 package io.quorate.lab.hosts;
 
+import com.google.common.collect.Maps;
+import io.quorate.generator.Night;
+import io.quorate.lab.site.Banks;
 import com.google.common.net.HostAndPort;
 import io.quorate.lab.LabException;
 import io.quorate.lab.plan.Json;
@@ -38,6 +41,14 @@ public record Packing(Checkout checkout, Bundle bundle, BundlePlan plan) {
         copyRuntime();
         copyScript("host");
         copyScript("quorate");
+    }
+
+    /** Admits the banks of the made-up nights, each with a home in the bundle. */
+    public void addBanks() {
+        FederationFile file = Banks.withBanks(
+                FederationFile.read(bundle.federationFile()), Maps.toMap(Night.banks(), bundle::homeOf));
+        file.write(bundle.federationFile());
+        Night.banks().forEach(bank -> file.write(bundle.homeOf(bank).resolve(FederationFile.NAME)));
     }
 
     private void requireSameFederation(BundlePlan old) {

@@ -42,7 +42,8 @@ public record Banks(Lab lab) {
         }
     }
 
-    private static FederationFile withBanks(FederationFile former, Map<String, Path> homeByCode) {
+    /** Makes the keys of those that have none. */
+    public static FederationFile withBanks(FederationFile former, Map<String, Path> homeByCode) {
         FederationFile file = former;
         for (Map.Entry<String, Path> bank : homeByCode.entrySet()) {
             file = file.withBank(
