@@ -1,5 +1,7 @@
 package io.quorate.client;
 
+import java.util.Map;
+import java.util.HashMap;
 import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
 import io.quorate.protocol.model.BankSeal;
@@ -63,13 +65,27 @@ record Closing(
                 .map(BankSeal::digest)
                 .filter(digest -> !seals.contains(digest))
                 .toList();
-        Close close = Close.read(signer.sign(Close.requestFor(night, bank, seals, leftOut)))
+        Set<Long> payments = paymentsOf(kept);
+        Close close = Close.read(signer.sign(Close.requestFor(night, bank, seals, leftOut, census.takesPayments() ? payments : Set.of())))
                 .orElseThrow();
         Close bound = bind(close, deadline);
         if (!bound.seals().equals(close.seals())) {
             throw closedOtherwise();
         }
         return bound;
+    }
+
+    /** Two deliveries at once can leave the same bytes under two names, each at some of the sites. */
+    private Set<Long> paymentsOf(List<SealCount.Holders> files) {
+        Map<Long, String> names = new HashMap<>();
+        for (SealCount.Holders file : files) {
+            String name = file.seal().content().getName();
+            file.seal().payments().map(payments -> names.put(payments, name)).ifPresent(twin -> {
+                throw QuorateException.refused("bank " + bank + " cannot close night " + night + ": " + name
+                        + " is a duplicate of " + twin + ". Close --without one of them");
+            });
+        }
+        return names.keySet();
     }
 
     /** A delivery that was broken off must neither slip into the night, nor out of it unnoticed. */

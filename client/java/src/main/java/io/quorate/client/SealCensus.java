@@ -1,5 +1,7 @@
 package io.quorate.client;
 
+import java.util.concurrent.ConcurrentHashMap;
+import io.quorate.transport.wire.SealsHeld;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Sets;
@@ -40,6 +42,7 @@ final class SealCensus {
     private final SealLists lists;
     private final ListMultimap<String, Holders> byName =
             MultimapBuilder.treeKeys().arrayListValues().build();
+    private final Set<String> takingPayments = ConcurrentHashMap.newKeySet();
     private SealCount count;
     private Replies<List<Listed>> replies;
 
@@ -93,6 +96,11 @@ final class SealCensus {
 
     Set<String> answering() {
         return replies.answers().keySet();
+    }
+
+    /** Whether a correct site says that a close may list its payments. */
+    boolean takesPayments() {
+        return takingPayments.size() >= sites.federation().witnesses();
     }
 
     int silentSites() {
@@ -196,7 +204,16 @@ final class SealCensus {
     }
 
     private List<Listed> list(SiteConnection site, SealsWanted wanted, Runnable onPage) {
-        return lists.seals(page -> site.banks().listSeals(page), wanted, onPage);
+        return lists.seals(
+                next -> {
+                    SealsHeld page = site.banks().listSeals(next);
+                    if (page.getTakesPayments()) {
+                        takingPayments.add(site.name());
+                    }
+                    return page;
+                },
+                wanted,
+                onPage);
     }
 
     private void count() {

@@ -119,11 +119,13 @@ record SealedNights(
             }
         }
         for (String path : corrections) {
-            ManifestFile file = lineOf(census.correctionAt(path)
+            BankSeal correction = census.correctionAt(path)
                     .orElseThrow(() -> QuorateException.refused("night " + night + " has no acknowledged correction "
-                            + Untrusted.line(path) + "; `quorate deliveries " + night + "` lists those that it has")));
+                            + Untrusted.line(path) + "; `quorate deliveries " + night + "` lists those that it has"));
+            ManifestFile file = lineOf(correction);
             files.keySet()
                     .removeIf(former -> BankSeal.withoutSerial(former).equals(BankSeal.withoutSerial(file.getPath())));
+            requireNoTwin(correction, files.values());
             files.put(file.getPath(), file);
         }
         // A bank that was gone without stays so, since a correction need not be all of its files.
@@ -149,6 +151,15 @@ record SealedNights(
             // A rival may have bound the same files, and said something else of the banks.
             requireSameNight(datasets.bindingOf(request.getName(), deadline), night, request.getBase());
             return holding;
+        }
+    }
+
+    /** Sites that had missed the first may have taken the second. */
+    private static void requireNoTwin(BankSeal correction, Collection<ManifestFile> files) {
+        for (ManifestFile file : files) {
+            if (correction.hasPayments() && file.getDigest().equals(correction.content().getDigest())) {
+                throw QuorateException.refused(correction.path() + " is a duplicate of " + file.getPath());
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package io.quorate.coordinator;
 
+import io.quorate.protocol.model.Close;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.grpc.Server;
 import io.grpc.ServerBuilder;
@@ -141,7 +142,11 @@ final class Coordinator implements CoreShell {
                 metrics);
         Store files = site.openStore();
         HeapBudget heap = site.queue().heap();
-        NightNames nights = new NightNames(fileHost::decision, fileHost::hasDatasetUnder);
+        NightNames nights = new NightNames(
+                fileHost::decision,
+                prefix -> loop.readIfCaughtUp(CoreLoop.OWN_CALLS, core -> core.decidedNames(prefix)),
+                fileHost::hasDatasetUnder,
+                () -> context.level().isAtLeast(Close.LEVEL_OF_PAYMENTS));
         NightCounts sealCounts = new NightCounts(files, nights, members::file, site.identity(), site::peers);
         epochs = new EpochWatch(site, loop, sealCounts, members::file, handlers, this::enter);
         sealWatch = new SealWatch(

@@ -1,5 +1,13 @@
 package io.quorate.store;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import com.google.common.primitives.Longs;
+import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
+import java.util.HexFormat;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.BankSeal;
 import io.quorate.protocol.model.Nights;
@@ -22,6 +30,9 @@ public final class SealLedger {
 
     /** A night's name and a path. */
     private static final int MAX_PLACE_BYTES = 512;
+
+    /** Twice the files that a bank may deliver in a night. */
+    private static final int MAX_PAYMENTS = 100_000;
 
     private static final Pattern FOLDER = Pattern.compile("[0-9a-f]{64}-([0-9]{1,14})-([0-9]{1,4})");
 
@@ -77,8 +88,24 @@ public final class SealLedger {
         }
     }
 
-    public void markClosing(String night, String bank) throws IOException {
-        SealPaths.write(volume, SealPaths.closing(night, bank), ByteString.EMPTY);
+    /** Any close that the site has signed for may yet be bound, so the payments are added to those of earlier ones. */
+    public void markClosing(String night, String bank, Set<Long> payments) throws IOException {
+        SortedSet<Long> all = new TreeSet<>(paymentsBeingClosed(night, bank));
+        all.addAll(payments);
+        checkArgument(all.size() <= MAX_PAYMENTS, "the closes of night %s list too many files", night);
+        ByteBuffer bytes = ByteBuffer.allocate(all.size() * Long.BYTES);
+        all.forEach(bytes::putLong);
+        SealPaths.write(volume, SealPaths.closing(night, bank), ByteString.copyFrom(bytes.array()));
+    }
+
+    public List<Long> paymentsBeingClosed(String night, String bank) throws IOException {
+        LongBuffer stored = SealPaths.read(volume, SealPaths.closing(night, bank), MAX_PAYMENTS * Long.BYTES)
+                .orElse(ByteString.EMPTY)
+                .asReadOnlyByteBuffer()
+                .asLongBuffer();
+        long[] payments = new long[stored.remaining()];
+        stored.get(payments);
+        return Longs.asList(payments);
     }
 
     public boolean isClosing(String night, String bank) throws IOException {
@@ -138,6 +165,22 @@ public final class SealLedger {
     /** The {@linkplain #placeOf place} of a file of this bank that has the same bytes and was not replaced before the close. It outlasts its night. */
     public Optional<String> placeOfSameBytes(BankSeal seal) throws IOException {
         return SealPaths.read(volume, SealPaths.sent(seal), MAX_PLACE_BYTES).map(ByteString::toStringUtf8);
+    }
+
+    /** The held files of this bank that count as sent, and have these {@linkplain BankSeal#payments payments}. */
+    public List<BankSeal> heldWith(String bank, long payments) throws IOException {
+        String start = HexFormat.of().toHexDigits(payments);
+        String folder = SealPaths.sentLike(bank, start);
+        List<BankSeal> found = new ArrayList<>();
+        volume.forEachName(folder, name -> {
+            if (name.startsWith(start)) {
+                heldAt(SealPaths.read(volume, folder + "/" + name, MAX_PLACE_BYTES)
+                                .orElse(ByteString.EMPTY)
+                                .toStringUtf8())
+                        .ifPresent(found::add);
+            }
+        });
+        return found;
     }
 
     /** Empty once its night has been deleted. */

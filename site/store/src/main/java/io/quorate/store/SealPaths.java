@@ -20,7 +20,7 @@ import java.util.Optional;
  *                                   /00000 ...  each a FramedPart, written by a receiver
  *                                   /joined     a receiver has found that they make up the file: each one's stored length (8)
  * NIGHT/held/BANK/NAME[~SERIAL]                 the Signed seal, which the coordinator has acknowledged
- * NIGHT/closing/BANK                            empty. The coordinator has signed for a close
+ * NIGHT/closing/BANK                            the coordinator has signed for a close: the payments of all such closes (8 each)
  * .sent/BANK/XX/DIGEST                          the text NIGHT/BANK/NAME[~SERIAL], of the file that has these payments
  * .receivers/SHA-256 OF HOST:PORT               that receiver's certificate
  * </pre>
@@ -63,7 +63,12 @@ final class SealPaths {
 
     static String sent(BankSeal seal) {
         String digest = Digests.hex(seal.content().getDigest());
-        return StorePaths.SEALS + "/.sent/" + seal.content().getBank() + "/" + digest.substring(0, 2) + "/" + digest;
+        return sentLike(seal.content().getBank(), digest) + "/" + digest;
+    }
+
+    /** The folder of the marks whose digests start like this one. */
+    static String sentLike(String bank, String digest) {
+        return StorePaths.SEALS + "/.sent/" + bank + "/" + digest.substring(0, 2);
     }
 
     static String receiver(String address) {

@@ -25,6 +25,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
@@ -279,7 +280,7 @@ class SealedFileTest {
             Store store = Store.open(Path.of(arguments[0], "store").toString(), Map.of(), Fixtures.KEY);
             deliver(store, SMALL, new byte[100]);
             PowerCuts.acknowledge("held");
-            store.seals().markClosing("night", "AAAADEFF");
+            store.seals().markClosing("night", "AAAADEFF", Set.of(1L));
             PowerCuts.acknowledge("closing");
         }
     }

@@ -132,6 +132,14 @@ public final class BankSeal {
         return content.getTotalsCount() > 0;
     }
 
+    /**
+     * What the register keeps of a file with payments, so that they are settled once: the first eight bytes of its digest. Two
+     * that agree by chance only have the second refused, to about one bank in ten million that has sent two million files.
+     */
+    public Optional<Long> payments() {
+        return hasPayments() ? Optional.of(content.getDigest().asReadOnlyByteBuffer().getLong()) : Optional.empty();
+    }
+
     private static boolean hasPlace(FileSeal seal) {
         return isBank(seal.getBank())
                 && Nights.isValid(seal.getNight())

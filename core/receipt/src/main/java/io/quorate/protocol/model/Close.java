@@ -1,5 +1,7 @@
 package io.quorate.protocol.model;
 
+import java.util.Set;
+import java.util.TreeSet;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
@@ -15,9 +17,12 @@ import java.util.Optional;
  *
  * @param seals the digests of the night's
  * @param leftOut those of the bank's other seals, which were replaced or withdrawn
+ * @param payments those of the night's files: see {@link BankSeal#payments}. There are none before level 10 of the wire
  */
 public record Close(
-        Signed signed, String night, String bank, ImmutableSet<ByteString> seals, ImmutableSet<ByteString> leftOut) {
+        Signed signed, String night, String bank, ImmutableSet<ByteString> seals, ImmutableSet<ByteString> leftOut, ImmutableSet<Long> payments) {
+
+    public static final int LEVEL_OF_PAYMENTS = 10;
 
     /** Empty unless the payload is a {@link Request} with a well-formed {@link CloseNight}, and nothing else. */
     public static Optional<Close> read(Signed signed) {
@@ -32,22 +37,27 @@ public record Close(
                                 close.getNight(),
                                 close.getBank(),
                                 split(close.getSeals()),
-                                split(close.getLeftOut())))
+                                split(close.getLeftOut()), ImmutableSet.copyOf(close.getPaymentsList())))
                         .filter(read ->
                                 Sets.intersection(read.seals, read.leftOut).isEmpty()
-                                        && requestFor(read.night, read.bank, read.seals, read.leftOut)
-                                                .getCloseNight()
+                                        && requestFor(read.night, read.bank, read.seals, read.leftOut, read.payments)
+.getCloseNight()
                                                 .equals(close)));
     }
 
     public static Request requestFor(
             String night, String bank, Collection<ByteString> seals, Collection<ByteString> leftOut) {
+        return requestFor(night, bank, seals, leftOut, Set.of());
+    }
+
+    public static Request requestFor(
+            String night, String bank, Collection<ByteString> seals, Collection<ByteString> leftOut, Set<Long> payments) {
         return Request.newBuilder()
                 .setCloseNight(CloseNight.newBuilder()
                         .setNight(night)
                         .setBank(bank)
                         .setSeals(join(seals))
-                        .setLeftOut(join(leftOut)))
+                        .setLeftOut(join(leftOut)).addAllPayments(new TreeSet<>(payments)))
                 .build();
     }
 

@@ -1,5 +1,9 @@
 package io.quorate.coordinator.delivery;
 
+import com.google.common.collect.Sets;
+import io.quorate.store.HeldFiles;
+import io.quorate.store.Store;
+import java.util.Set;
 import io.quorate.coordinator.store.Statuses;
 import io.quorate.protocol.model.BankSeal;
 import io.quorate.protocol.model.Close;
@@ -32,22 +36,26 @@ final class BankAccount {
     private final long quotaBytes;
     private final SealLedger ledger;
     private final SealedParts parts;
-    private final Function<String, Optional<Close>> closeOfNight;
+    private final HeldFiles heldFiles;
+    private final NightNames names;
+    private final ClosedPayments closed;
     private final Map<String, Integer> filesByNight = new HashMap<>();
     private long chargedBytes;
     private boolean isCounted;
 
-    BankAccount(
-            String bank,
-            long quotaBytes,
-            SealLedger ledger,
-            SealedParts parts,
-            Function<String, Optional<Close>> closeOfNight) {
-        this.closeOfNight = closeOfNight;
+    BankAccount(String bank, long quotaBytes, Store store, NightNames names) {
         this.bank = bank;
         this.quotaBytes = quotaBytes;
-        this.ledger = ledger;
-        this.parts = parts;
+        this.ledger = store.seals();
+        this.parts = store.sealedParts();
+        this.heldFiles = store.heldFiles();
+        this.names = names;
+        this.closed = new ClosedPayments(bank, names, ledger);
+    }
+
+    /** Learns of the closes that were bound without this site's word. */
+    synchronized void catchUp() throws IOException {
+        closed.catchUp();
     }
 
     /**
@@ -84,19 +92,46 @@ final class BankAccount {
         ledger.hold(seal);
     }
 
-    /** When this returns, the site may sign for the close. */
+    /**
+     * When this returns, the site may sign for the close. Two closes share a correct signer, as do a close and an acknowledgement,
+     * so no two nights get the same payments.
+     */
     synchronized void beginToClose(Close close) throws IOException {
-        for (String path : ledger.heldPaths(close.night(), bank)) {
-            if (ledger.held(close.night(), path)
-                    .filter(seal -> !seal.content().getIsCorrection() && !close.names(seal))
-                    .isPresent()) {
-                throw Statuses.invalid(
-                        "the close passes over " + path + ", which may have come meanwhile; close again");
+        String night = close.night();
+        Map<Long, String> held = new HashMap<>();
+        for (HeldFiles.Held file : heldFiles.examine(night, heldFiles.list(night, bank))) {
+            Optional<BankSeal> seal = file.seal().filter(any -> !any.content().getIsCorrection());
+            if (seal.isPresent() && !close.names(seal.get())) {
+                throw Statuses.invalid("the close passes over " + seal.get().path()
+                        + ", which may have come meanwhile; close again");
+            }
+            seal.filter(any -> close.seals().contains(any.digest()))
+                    .flatMap(BankSeal::payments)
+                    .ifPresent(payments -> held.put(payments, seal.get().content().getName()));
+        }
+        Set<Long> payments = Sets.union(close.payments(), held.keySet());
+        closed.catchUp();
+        Optional<ClosedPayments.Closed> twin = closed.elsewhere(night, payments);
+        twin = twin.isPresent() ? twin : correctionAmong(night, Sets.difference(payments, held.keySet()));
+        if (twin.isPresent()) {
+            throw Statuses.invalid(held.getOrDefault(twin.get().payments(), "a file") + " is a duplicate: night "
+                    + twin.get().night() + " has its bytes too. Close one of the two nights --without that file");
+        }
+        requireRoom(night, SealsTried.getDefaultInstance());
+        filesByNight.putIfAbsent(night, 0);
+        closed.markClosing(night, payments);
+    }
+
+    /** A correction needs no close to be settled. */
+    private Optional<ClosedPayments.Closed> correctionAmong(String night, Set<Long> payments) throws IOException {
+        for (long each : payments) {
+            for (BankSeal seal : ledger.heldWith(bank, each)) {
+                if (seal.content().getIsCorrection() && !seal.content().getNight().equals(night)) {
+                    return Optional.of(new ClosedPayments.Closed(each, seal.content().getNight()));
+                }
             }
         }
-        requireRoom(close.night(), SealsTried.getDefaultInstance());
-        filesByNight.putIfAbsent(close.night(), 0);
-        ledger.markClosing(close.night(), bank);
+        return Optional.empty();
     }
 
     private void requireAllowed(BankSeal seal, Optional<Close> close) throws IOException {
@@ -146,12 +181,16 @@ final class BankAccount {
                     seal.content().getName() + " is a duplicate: its bytes were delivered as " + original.get()
                             + ". If that was a mistake, replace or withdraw that file before its night is closed");
         }
+        closed.elsewhere(seal.content().getNight(), seal.payments().stream().toList())
+                .ifPresent(twin -> {
+                    throw Statuses.invalid(seal.content().getName() + " is a duplicate: night " + twin.night()
+                            + " has closed its bytes, or has begun to");
+                });
     }
 
     private boolean isWithdrawn(BankSeal seal) {
         return !seal.content().getIsCorrection()
-                && closeOfNight
-                        .apply(seal.content().getNight())
+                && names.closeOf(seal.content().getNight(), bank)
                         .filter(close -> close.leftOut().contains(seal.digest()))
                         .isPresent();
     }

@@ -1,5 +1,6 @@
 package io.quorate.coordinator.delivery;
 
+import java.util.HashSet;
 import io.quorate.store.StoredFile;
 import io.quorate.store.HeldFiles;
 import com.google.common.collect.Iterables;
@@ -84,10 +85,15 @@ public final class BankDesk extends BankServiceGrpc.BankServiceImplBase {
             store.requireOwn();
             SealsTried tried = trial.getEarlier();
             Map<String, Optional<Close>> closes = new HashMap<>();
+            Set<String> caughtUp = new HashSet<>();
             for (Signed signed : trial.getSealsList()) {
                 BankSeal seal = BankCalls.sealOfCaller(federation.get(), signed);
                 Optional<Close> close = closes.computeIfAbsent(nameOfClose(seal), first -> closeBefore(seal));
-                tried = accountFor(seal, close).tryOut(seal, close, tried);
+                BankAccount account = accountFor(seal, close);
+                if (caughtUp.add(seal.content().getBank())) {
+                    account.catchUp();
+                }
+                tried = account.tryOut(seal, close, tried);
             }
             var unused = receivers();
             return tried;
@@ -173,7 +179,7 @@ public final class BankDesk extends BankServiceGrpc.BankServiceImplBase {
 
     private SealsHeld page(SealsWanted wanted, List<String> banks) throws IOException {
         List<StoredFile> listing = new ArrayList<>();
-        SealsHeld.Builder page = SealsHeld.newBuilder().setHasMore(fillPage(wanted, banks, listing));
+        SealsHeld.Builder page = SealsHeld.newBuilder().setHasMore(fillPage(wanted, banks, listing)).setTakesPayments(names.takesPayments().getAsBoolean());
         for (HeldFiles.Held held : store.heldFiles().examine(wanted.getNight(), listing)) {
             if (held.seal().isPresent()) {
                 page.addFilesBuilder().setSeal(held.seal().get().signed()).setIsWhole(held.isWhole());
@@ -233,12 +239,7 @@ public final class BankDesk extends BankServiceGrpc.BankServiceImplBase {
     private BankAccount accountOf(String bank) {
         return accounts.computeIfAbsent(
                 bank,
-                first -> new BankAccount(
-                        bank,
-                        settings.quotaOf(bank),
-                        store.seals(),
-                        store.sealedParts(),
-                        night -> names.closeOf(night, bank)));
+                first -> new BankAccount(bank, settings.quotaOf(bank), store, names));
     }
 
     private static String nameOfClose(BankSeal seal) {

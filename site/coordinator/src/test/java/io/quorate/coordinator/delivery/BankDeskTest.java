@@ -1,5 +1,8 @@
 package io.quorate.coordinator.delivery;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import io.quorate.protocol.wire.Request;
 import static io.grpc.Status.Code.INVALID_ARGUMENT;
 import static io.grpc.Status.Code.PERMISSION_DENIED;
 import static io.grpc.Status.Code.UNAVAILABLE;
@@ -86,7 +89,8 @@ class BankDeskTest {
     private final Set<String> datasetRoots = ConcurrentHashMap.newKeySet();
     private final NightNames names = new NightNames(
             name -> CompletableFuture.completedFuture(Optional.ofNullable(register.get(name))),
-            root -> CompletableFuture.completedFuture(datasetRoots.contains(root)));
+            prefix -> CompletableFuture.completedFuture(register.keySet().stream().filter(name -> name.startsWith(prefix)).toList()),
+            root -> CompletableFuture.completedFuture(datasetRoots.contains(root)), () -> true);
     private FederationFile federation;
     private Members members;
     private Store store;
@@ -352,7 +356,6 @@ class BankDeskTest {
 
     /** The first store stands for a peer's. A refill carries the files of the nights that a peer lists. */
     @Test
-    @ExpectedToFail(value = "no refill carries a removed night's marks", withExceptions = AssertionError.class)
     void aRefilledSiteStillRefusesWhatARemovedNightHasSettled() throws IOException {
         BankSeal settled = deliver("of-a", seal("of-a", file(A, "night", "day.csv", "settled")));
         bindClose(settled);
@@ -373,10 +376,62 @@ class BankDeskTest {
         assertFails(() -> deliver("of-a", again), INVALID_ARGUMENT, "duplicate");
     }
 
-    private void bindClose(BankSeal seal) {
+    @Test
+    void aSiteWithANewStoreRefusesARemovedNightsCorrectionOfThatBankOnly() {
+        BankSeal again = seal("of-a", file(A, "next", "again.csv", "corrected"));
+        deliver("of-a", seal("of-a", file(A, "next", "first.csv", "others")));
+        Request.Builder removal = Request.newBuilder();
+        removal.getRemoveNightBuilder().setNight("night").addSettledBuilder().setBank(A).addPayments(again.payments().orElseThrow());
+        Proposal value = Proposal.newBuilder().setNightRemoval(sign("operator", removal.build())).build();
+        register.put("night-removal/night", Decision.newBuilder().setProposal(value.toByteString()).build());
+        SealsOnTrial trial = SealsOnTrial.newBuilder().addSeals(again.signed()).build();
+        assertFails(() -> desk("of-a").trySeals(trial), INVALID_ARGUMENT, "duplicate: night night");
+        deliver("of-b", seal("of-b", file(B, "next", "again.csv", "corrected")));
+    }
+
+    /** Two deliveries at once have left the bytes here for one night, and at other sites for another. */
+    @Test
+    void aSiteSignsForOneCloseOfTheSameBytesUntilTheRegisterHasDecidedOtherwise() throws IOException {
+        BankSeal here = deliver("of-a", seal("of-a", file(A, "next", "day.csv", "payments")));
+        BankSeal elsewhere = seal("of-a", file(A, "night", "day.csv", "payments"));
+        Signed second = closeOf("next", "of-a", here).signed();
+        desk("of-a").signClose(close("of-a", elsewhere).signed());
+        assertFails(() -> desk("of-a").signClose(second), INVALID_ARGUMENT, "day.csv is a duplicate: night night");
+        // The first close may still be bound.
+        desk("of-a").signClose(close("of-a").signed());
+        stop();
+        start();
+        assertFails(() -> desk("of-a").signClose(second), INVALID_ARGUMENT, "duplicate");
+        bindClose();
+        desk("of-a").signClose(second);
+    }
+
+    @Test
+    void aCloseAndACorrectionOfAnotherNightNeverBothHaveTheSitesWordOnTheSameBytes() {
+        bindClose();
+        deliver("of-a", seal("of-a", file(A, "night", "early.csv", "one").setIsCorrection(true)));
+        Close first = closeOf("next", "of-a", seal("of-a", file(A, "next", "day.csv", "one")));
+        assertFails(() -> desk("of-a").signClose(first.signed()), INVALID_ARGUMENT, "duplicate: night night");
+        desk("of-a").signClose(closeOf("next", "of-a", seal("of-a", file(A, "next", "day.csv", "two"))).signed());
+        BankSeal late = seal("of-a", file(A, "night", "late.csv", "two").setIsCorrection(true));
+        assertFails(() -> deliver("of-a", late), INVALID_ARGUMENT, "duplicate: night next");
+    }
+
+    @Test
+    void aBankWithMoreClosedFilesThanTheFirstFilterTakesIsStillRefusedJustItsDuplicates() {
+        BankSeal[] seals = IntStream.range(0, 5_000)
+                .mapToObj(number -> file(A, "night", number + ".csv", "of " + number).build())
+                .map(content -> BankSeal.read(Signed.newBuilder().setPayload(content.toByteString()).build()).orElseThrow())
+                .toArray(BankSeal[]::new);
+        bindClose(seals);
+        assertFails(() -> deliver("of-a", seal("of-a", file(A, "next", "day.csv", "of 7"))), INVALID_ARGUMENT, "duplicate");
+        deliver("of-a", seal("of-a", file(A, "next", "day.csv", "new")));
+    }
+
+    private void bindClose(BankSeal... seals) {
         Proposal value = Proposal.newBuilder()
                 .setClose(
-                        CloseBinding.newBuilder().setRequest(close("of-a", seal).signed()))
+                        CloseBinding.newBuilder().setRequest(close("of-a", seals).signed()))
                 .build();
         register.put(
                 "close/night." + A,
@@ -424,13 +479,16 @@ class BankDeskTest {
     }
 
     private Close close(String signer, BankSeal... seals) {
+        return closeOf("night", signer, seals);
+    }
+
+    private Close closeOf(String night, String signer, BankSeal... seals) {
         return Close.read(sign(
                         signer,
                         Close.requestFor(
-                                "night",
-                                A,
+night, A,
                                 Stream.of(seals).map(BankSeal::digest).toList(),
-                                List.of())))
+                                List.of(), Stream.of(seals).flatMap(seal -> seal.payments().stream()).collect(Collectors.toSet()))))
                 .orElseThrow();
     }
 

@@ -67,7 +67,8 @@ class SealWatchTest {
     private final Map<String, Decision> register = new ConcurrentHashMap<>();
     private final NightNames names = new NightNames(
             name -> CompletableFuture.completedFuture(Optional.ofNullable(register.get(name))),
-            root -> CompletableFuture.completedFuture(false));
+            prefix -> CompletableFuture.completedFuture(register.keySet().stream().filter(name -> name.startsWith(prefix)).toList()),
+            root -> CompletableFuture.completedFuture(false), () -> true);
     private final Level level = new Level(Levels.CURRENT);
     private FederationFile federation;
     private SealWatch watch;
