@@ -1,7 +1,5 @@
 package io.quorate.client;
 
-import java.util.Map;
-import java.util.HashMap;
 import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
 import io.quorate.protocol.model.BankSeal;
@@ -15,7 +13,9 @@ import io.quorate.protocol.wire.Signed;
 import io.quorate.transport.FederationFile;
 import io.quorate.transport.SealCount;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -66,7 +66,8 @@ record Closing(
                 .filter(digest -> !seals.contains(digest))
                 .toList();
         Set<Long> payments = paymentsOf(kept);
-        Close close = Close.read(signer.sign(Close.requestFor(night, bank, seals, leftOut, census.takesPayments() ? payments : Set.of())))
+        Close close = Close.read(signer.sign(
+                        Close.requestFor(night, bank, seals, leftOut, census.takesPayments() ? payments : Set.of())))
                 .orElseThrow();
         Close bound = bind(close, deadline);
         if (!bound.seals().equals(close.seals())) {

@@ -1,8 +1,8 @@
 package io.quorate.client;
 
-import io.quorate.client.sealing.FileCheck;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.quorate.api.RejectLimit;
+import io.quorate.client.sealing.FileCheck;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

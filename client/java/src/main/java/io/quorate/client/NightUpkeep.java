@@ -1,6 +1,5 @@
 package io.quorate.client;
 
-import java.util.TreeMap;
 import io.grpc.Deadline;
 import io.quorate.protocol.model.Close;
 import io.quorate.protocol.model.Names;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
@@ -96,10 +96,15 @@ final class NightUpkeep {
                 .map(SealCount.Holders::seal)
                 .filter(seal -> {
                     Close close = closes.get(seal.content().getBank());
-                    return close != null && seal.payments().filter(each -> !close.payments().contains(each)).isPresent();
+                    return close != null
+                            && seal.payments()
+                                    .filter(each -> !close.payments().contains(each))
+                                    .isPresent();
                 })
                 .limit(MAX_PAYMENTS)
-                .forEach(seal -> byBank.computeIfAbsent(seal.content().getBank(), bank -> RemoveNight.Payments.newBuilder().setBank(bank))
+                .forEach(seal -> byBank.computeIfAbsent(
+                                seal.content().getBank(),
+                                bank -> RemoveNight.Payments.newBuilder().setBank(bank))
                         .addPayments(seal.payments().orElseThrow()));
         byBank.values().forEach(removal::addSettled);
     }

@@ -1,7 +1,5 @@
 package io.quorate.client;
 
-import java.util.concurrent.ConcurrentHashMap;
-import io.quorate.transport.wire.SealsHeld;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Sets;
@@ -15,6 +13,7 @@ import io.quorate.transport.SealCount;
 import io.quorate.transport.SealCount.Holders;
 import io.quorate.transport.SealCount.Listed;
 import io.quorate.transport.SealLists;
+import io.quorate.transport.wire.SealsHeld;
 import io.quorate.transport.wire.SealsWanted;
 import java.util.Collection;
 import java.util.Comparator;
@@ -26,6 +25,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 
 /**

@@ -157,7 +157,8 @@ record SealedNights(
     /** Sites that had missed the first may have taken the second. */
     private static void requireNoTwin(BankSeal correction, Collection<ManifestFile> files) {
         for (ManifestFile file : files) {
-            if (correction.hasPayments() && file.getDigest().equals(correction.content().getDigest())) {
+            if (correction.hasPayments()
+                    && file.getDigest().equals(correction.content().getDigest())) {
                 throw QuorateException.refused(correction.path() + " is a duplicate of " + file.getPath());
             }
         }

@@ -1,6 +1,5 @@
 package io.quorate.coordinator;
 
-import io.quorate.protocol.model.Close;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.grpc.Server;
 import io.grpc.ServerBuilder;
@@ -39,6 +38,7 @@ import io.quorate.protocol.core.Level;
 import io.quorate.protocol.core.Outbox;
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.custody.Custody;
+import io.quorate.protocol.model.Close;
 import io.quorate.protocol.model.Levels;
 import io.quorate.protocol.model.SignatureVerifier;
 import io.quorate.protocol.model.Signer;

@@ -100,7 +100,8 @@ public final class HeldFiles {
     Optional<BankSeal> sealAt(String night, String path) throws IOException {
         String file = SealPaths.held(night, path);
         try {
-            return SealLedger.sealIn(read(file, volume.modifiedEpochMillis(file), SealLedger.MAX_SEAL_BYTES), night, path);
+            return SealLedger.sealIn(
+                    read(file, volume.modifiedEpochMillis(file), SealLedger.MAX_SEAL_BYTES), night, path);
         } catch (FileNotFoundException | NoSuchFileException none) {
             return Optional.empty();
         }

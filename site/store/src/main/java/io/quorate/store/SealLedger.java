@@ -1,13 +1,8 @@
 package io.quorate.store;
 
 import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.primitives.Longs;
-import java.nio.ByteBuffer;
-import java.nio.LongBuffer;
-import java.util.HexFormat;
-import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.BankSeal;
 import io.quorate.protocol.model.Nights;
@@ -15,10 +10,16 @@ import io.quorate.protocol.model.Unpadded;
 import io.quorate.protocol.wire.Signed;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

@@ -137,7 +137,9 @@ public final class BankSeal {
      * that agree by chance only have the second refused, to about one bank in ten million that has sent two million files.
      */
     public Optional<Long> payments() {
-        return hasPayments() ? Optional.of(content.getDigest().asReadOnlyByteBuffer().getLong()) : Optional.empty();
+        return hasPayments()
+                ? Optional.of(content.getDigest().asReadOnlyByteBuffer().getLong())
+                : Optional.empty();
     }
 
     private static boolean hasPlace(FileSeal seal) {

@@ -1,7 +1,5 @@
 package io.quorate.protocol.model;
 
-import java.util.Set;
-import java.util.TreeSet;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
@@ -11,6 +9,8 @@ import io.quorate.protocol.wire.Request;
 import io.quorate.protocol.wire.Signed;
 import java.util.Collection;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * A bank's well-formed word on which of its files make up a night. Whether the signature is good is another question.
@@ -20,7 +20,12 @@ import java.util.Optional;
  * @param payments those of the night's files: see {@link BankSeal#payments}. There are none before level 10 of the wire
  */
 public record Close(
-        Signed signed, String night, String bank, ImmutableSet<ByteString> seals, ImmutableSet<ByteString> leftOut, ImmutableSet<Long> payments) {
+        Signed signed,
+        String night,
+        String bank,
+        ImmutableSet<ByteString> seals,
+        ImmutableSet<ByteString> leftOut,
+        ImmutableSet<Long> payments) {
 
     public static final int LEVEL_OF_PAYMENTS = 10;
 
@@ -37,11 +42,12 @@ public record Close(
                                 close.getNight(),
                                 close.getBank(),
                                 split(close.getSeals()),
-                                split(close.getLeftOut()), ImmutableSet.copyOf(close.getPaymentsList())))
+                                split(close.getLeftOut()),
+                                ImmutableSet.copyOf(close.getPaymentsList())))
                         .filter(read ->
                                 Sets.intersection(read.seals, read.leftOut).isEmpty()
                                         && requestFor(read.night, read.bank, read.seals, read.leftOut, read.payments)
-.getCloseNight()
+                                                .getCloseNight()
                                                 .equals(close)));
     }
 
@@ -51,13 +57,18 @@ public record Close(
     }
 
     public static Request requestFor(
-            String night, String bank, Collection<ByteString> seals, Collection<ByteString> leftOut, Set<Long> payments) {
+            String night,
+            String bank,
+            Collection<ByteString> seals,
+            Collection<ByteString> leftOut,
+            Set<Long> payments) {
         return Request.newBuilder()
                 .setCloseNight(CloseNight.newBuilder()
                         .setNight(night)
                         .setBank(bank)
                         .setSeals(join(seals))
-                        .setLeftOut(join(leftOut)).addAllPayments(new TreeSet<>(payments)))
+                        .setLeftOut(join(leftOut))
+                        .addAllPayments(new TreeSet<>(payments)))
                 .build();
     }
 

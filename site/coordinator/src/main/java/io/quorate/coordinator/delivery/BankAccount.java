@@ -1,14 +1,13 @@
 package io.quorate.coordinator.delivery;
 
 import com.google.common.collect.Sets;
-import io.quorate.store.HeldFiles;
-import io.quorate.store.Store;
-import java.util.Set;
 import io.quorate.coordinator.store.Statuses;
 import io.quorate.protocol.model.BankSeal;
 import io.quorate.protocol.model.Close;
+import io.quorate.store.HeldFiles;
 import io.quorate.store.SealLedger;
 import io.quorate.store.SealedParts;
+import io.quorate.store.Store;
 import io.quorate.transport.Units;
 import io.quorate.transport.wire.SealsTried;
 import java.io.IOException;
@@ -16,7 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.Set;
 
 /**
  * The rules for one bank's seals at this site: a path has one seal, the same payments come once, a close is the last word, and all stays within a quota.
@@ -102,12 +101,13 @@ final class BankAccount {
         for (HeldFiles.Held file : heldFiles.examine(night, heldFiles.list(night, bank))) {
             Optional<BankSeal> seal = file.seal().filter(any -> !any.content().getIsCorrection());
             if (seal.isPresent() && !close.names(seal.get())) {
-                throw Statuses.invalid("the close passes over " + seal.get().path()
-                        + ", which may have come meanwhile; close again");
+                throw Statuses.invalid(
+                        "the close passes over " + seal.get().path() + ", which may have come meanwhile; close again");
             }
             seal.filter(any -> close.seals().contains(any.digest()))
                     .flatMap(BankSeal::payments)
-                    .ifPresent(payments -> held.put(payments, seal.get().content().getName()));
+                    .ifPresent(
+                            payments -> held.put(payments, seal.get().content().getName()));
         }
         Set<Long> payments = Sets.union(close.payments(), held.keySet());
         closed.catchUp();
@@ -126,8 +126,10 @@ final class BankAccount {
     private Optional<ClosedPayments.Closed> correctionAmong(String night, Set<Long> payments) throws IOException {
         for (long each : payments) {
             for (BankSeal seal : ledger.heldWith(bank, each)) {
-                if (seal.content().getIsCorrection() && !seal.content().getNight().equals(night)) {
-                    return Optional.of(new ClosedPayments.Closed(each, seal.content().getNight()));
+                if (seal.content().getIsCorrection()
+                        && !seal.content().getNight().equals(night)) {
+                    return Optional.of(
+                            new ClosedPayments.Closed(each, seal.content().getNight()));
                 }
             }
         }

@@ -1,8 +1,5 @@
 package io.quorate.coordinator.delivery;
 
-import java.util.HashSet;
-import io.quorate.store.StoredFile;
-import io.quorate.store.HeldFiles;
 import com.google.common.collect.Iterables;
 import com.google.common.net.HostAndPort;
 import io.grpc.stub.StreamObserver;
@@ -17,7 +14,9 @@ import io.quorate.protocol.model.Nights;
 import io.quorate.protocol.model.Signer;
 import io.quorate.protocol.wire.Request;
 import io.quorate.protocol.wire.Signed;
+import io.quorate.store.HeldFiles;
 import io.quorate.store.Store;
+import io.quorate.store.StoredFile;
 import io.quorate.transport.Caller;
 import io.quorate.transport.FederationFile;
 import io.quorate.transport.SealCount;
@@ -33,6 +32,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -179,7 +179,9 @@ public final class BankDesk extends BankServiceGrpc.BankServiceImplBase {
 
     private SealsHeld page(SealsWanted wanted, List<String> banks) throws IOException {
         List<StoredFile> listing = new ArrayList<>();
-        SealsHeld.Builder page = SealsHeld.newBuilder().setHasMore(fillPage(wanted, banks, listing)).setTakesPayments(names.takesPayments().getAsBoolean());
+        SealsHeld.Builder page = SealsHeld.newBuilder()
+                .setHasMore(fillPage(wanted, banks, listing))
+                .setTakesPayments(names.takesPayments().getAsBoolean());
         for (HeldFiles.Held held : store.heldFiles().examine(wanted.getNight(), listing)) {
             if (held.seal().isPresent()) {
                 page.addFilesBuilder().setSeal(held.seal().get().signed()).setIsWhole(held.isWhole());
@@ -191,7 +193,11 @@ public final class BankDesk extends BankServiceGrpc.BankServiceImplBase {
         }
         // An empty page would end the list.
         return page.getFilesCount() == 0 && page.getHasMore()
-                ? page(wanted.toBuilder().setAfterPath(Iterables.getLast(listing).path()).build(), banks)
+                ? page(
+                        wanted.toBuilder()
+                                .setAfterPath(Iterables.getLast(listing).path())
+                                .build(),
+                        banks)
                 : page.build();
     }
 
@@ -237,9 +243,7 @@ public final class BankDesk extends BankServiceGrpc.BankServiceImplBase {
     }
 
     private BankAccount accountOf(String bank) {
-        return accounts.computeIfAbsent(
-                bank,
-                first -> new BankAccount(bank, settings.quotaOf(bank), store, names));
+        return accounts.computeIfAbsent(bank, first -> new BankAccount(bank, settings.quotaOf(bank), store, names));
     }
 
     private static String nameOfClose(BankSeal seal) {

@@ -2,8 +2,8 @@ package io.quorate.coordinator.delivery;
 
 import com.google.common.hash.BloomFilter;
 import com.google.common.hash.Funnels;
-import io.quorate.protocol.model.Nights;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.model.Nights;
 import io.quorate.store.SealLedger;
 import java.io.IOException;
 import java.util.Collection;

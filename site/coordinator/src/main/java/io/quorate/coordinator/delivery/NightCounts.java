@@ -1,11 +1,11 @@
 package io.quorate.coordinator.delivery;
 
-import io.quorate.store.StoredFile;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.quorate.protocol.model.BankSeal;
 import io.quorate.protocol.wire.EpochPlan;
 import io.quorate.store.Store;
+import io.quorate.store.StoredFile;
 import io.quorate.transport.FederationFile;
 import io.quorate.transport.Identity;
 import io.quorate.transport.SealCount;

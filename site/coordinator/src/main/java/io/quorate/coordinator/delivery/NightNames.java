@@ -1,20 +1,20 @@
 package io.quorate.coordinator.delivery;
 
-import java.util.function.BooleanSupplier;
-import java.util.List;
-import java.util.Collection;
-import java.util.stream.Stream;
 import com.google.common.collect.ImmutableSet;
-import io.quorate.protocol.wire.Request;
 import io.quorate.protocol.model.Close;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Nights;
 import io.quorate.protocol.model.Unpadded;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.Request;
+import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * What the register says of nights. Each question blocks, and throws while the site is catching up.
@@ -24,7 +24,8 @@ import java.util.function.Function;
 public record NightNames(
         Function<String, CompletableFuture<Optional<Decision>>> register,
         Function<String, CompletableFuture<List<String>>> namesUnder,
-        Function<String, CompletableFuture<Boolean>> hasDatasetUnder, BooleanSupplier takesPayments) {
+        Function<String, CompletableFuture<Boolean>> hasDatasetUnder,
+        BooleanSupplier takesPayments) {
 
     Optional<Close> closeOf(String night, String bank) {
         return valueOf(Nights.closeOf(night, bank))

@@ -1,8 +1,5 @@
 package io.quorate.coordinator.delivery;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import io.quorate.protocol.wire.Request;
 import static io.grpc.Status.Code.INVALID_ARGUMENT;
 import static io.grpc.Status.Code.PERMISSION_DENIED;
 import static io.grpc.Status.Code.UNAVAILABLE;
@@ -31,6 +28,7 @@ import io.quorate.protocol.wire.CloseBinding;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.FileSeal;
 import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.Request;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.store.Store;
 import io.quorate.store.StoreKey;
@@ -65,13 +63,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One site's rules for banks, over TLS, whatever a bank's own client would have checked. */
 class BankDeskTest {
@@ -89,8 +88,11 @@ class BankDeskTest {
     private final Set<String> datasetRoots = ConcurrentHashMap.newKeySet();
     private final NightNames names = new NightNames(
             name -> CompletableFuture.completedFuture(Optional.ofNullable(register.get(name))),
-            prefix -> CompletableFuture.completedFuture(register.keySet().stream().filter(name -> name.startsWith(prefix)).toList()),
-            root -> CompletableFuture.completedFuture(datasetRoots.contains(root)), () -> true);
+            prefix -> CompletableFuture.completedFuture(register.keySet().stream()
+                    .filter(name -> name.startsWith(prefix))
+                    .toList()),
+            root -> CompletableFuture.completedFuture(datasetRoots.contains(root)),
+            () -> true);
     private FederationFile federation;
     private Members members;
     private Store store;
@@ -381,9 +383,17 @@ class BankDeskTest {
         BankSeal again = seal("of-a", file(A, "next", "again.csv", "corrected"));
         deliver("of-a", seal("of-a", file(A, "next", "first.csv", "others")));
         Request.Builder removal = Request.newBuilder();
-        removal.getRemoveNightBuilder().setNight("night").addSettledBuilder().setBank(A).addPayments(again.payments().orElseThrow());
-        Proposal value = Proposal.newBuilder().setNightRemoval(sign("operator", removal.build())).build();
-        register.put("night-removal/night", Decision.newBuilder().setProposal(value.toByteString()).build());
+        removal.getRemoveNightBuilder()
+                .setNight("night")
+                .addSettledBuilder()
+                .setBank(A)
+                .addPayments(again.payments().orElseThrow());
+        Proposal value = Proposal.newBuilder()
+                .setNightRemoval(sign("operator", removal.build()))
+                .build();
+        register.put(
+                "night-removal/night",
+                Decision.newBuilder().setProposal(value.toByteString()).build());
         SealsOnTrial trial = SealsOnTrial.newBuilder().addSeals(again.signed()).build();
         assertFails(() -> desk("of-a").trySeals(trial), INVALID_ARGUMENT, "duplicate: night night");
         deliver("of-b", seal("of-b", file(B, "next", "again.csv", "corrected")));
@@ -412,7 +422,9 @@ class BankDeskTest {
         deliver("of-a", seal("of-a", file(A, "night", "early.csv", "one").setIsCorrection(true)));
         Close first = closeOf("next", "of-a", seal("of-a", file(A, "next", "day.csv", "one")));
         assertFails(() -> desk("of-a").signClose(first.signed()), INVALID_ARGUMENT, "duplicate: night night");
-        desk("of-a").signClose(closeOf("next", "of-a", seal("of-a", file(A, "next", "day.csv", "two"))).signed());
+        desk("of-a")
+                .signClose(closeOf("next", "of-a", seal("of-a", file(A, "next", "day.csv", "two")))
+                        .signed());
         BankSeal late = seal("of-a", file(A, "night", "late.csv", "two").setIsCorrection(true));
         assertFails(() -> deliver("of-a", late), INVALID_ARGUMENT, "duplicate: night next");
     }
@@ -420,18 +432,23 @@ class BankDeskTest {
     @Test
     void aBankWithMoreClosedFilesThanTheFirstFilterTakesIsStillRefusedJustItsDuplicates() {
         BankSeal[] seals = IntStream.range(0, 5_000)
-                .mapToObj(number -> file(A, "night", number + ".csv", "of " + number).build())
-                .map(content -> BankSeal.read(Signed.newBuilder().setPayload(content.toByteString()).build()).orElseThrow())
+                .mapToObj(number ->
+                        file(A, "night", number + ".csv", "of " + number).build())
+                .map(content -> BankSeal.read(Signed.newBuilder()
+                                .setPayload(content.toByteString())
+                                .build())
+                        .orElseThrow())
                 .toArray(BankSeal[]::new);
         bindClose(seals);
-        assertFails(() -> deliver("of-a", seal("of-a", file(A, "next", "day.csv", "of 7"))), INVALID_ARGUMENT, "duplicate");
+        assertFails(
+                () -> deliver("of-a", seal("of-a", file(A, "next", "day.csv", "of 7"))), INVALID_ARGUMENT, "duplicate");
         deliver("of-a", seal("of-a", file(A, "next", "day.csv", "new")));
     }
 
     private void bindClose(BankSeal... seals) {
         Proposal value = Proposal.newBuilder()
-                .setClose(
-                        CloseBinding.newBuilder().setRequest(close("of-a", seals).signed()))
+                .setClose(CloseBinding.newBuilder()
+                        .setRequest(close("of-a", seals).signed()))
                 .build();
         register.put(
                 "close/night." + A,
@@ -486,9 +503,13 @@ class BankDeskTest {
         return Close.read(sign(
                         signer,
                         Close.requestFor(
-night, A,
+                                night,
+                                A,
                                 Stream.of(seals).map(BankSeal::digest).toList(),
-                                List.of(), Stream.of(seals).flatMap(seal -> seal.payments().stream()).collect(Collectors.toSet()))))
+                                List.of(),
+                                Stream.of(seals)
+                                        .flatMap(seal -> seal.payments().stream())
+                                        .collect(Collectors.toSet()))))
                 .orElseThrow();
     }
 

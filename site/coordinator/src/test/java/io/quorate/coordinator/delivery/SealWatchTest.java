@@ -67,8 +67,11 @@ class SealWatchTest {
     private final Map<String, Decision> register = new ConcurrentHashMap<>();
     private final NightNames names = new NightNames(
             name -> CompletableFuture.completedFuture(Optional.ofNullable(register.get(name))),
-            prefix -> CompletableFuture.completedFuture(register.keySet().stream().filter(name -> name.startsWith(prefix)).toList()),
-            root -> CompletableFuture.completedFuture(false), () -> true);
+            prefix -> CompletableFuture.completedFuture(register.keySet().stream()
+                    .filter(name -> name.startsWith(prefix))
+                    .toList()),
+            root -> CompletableFuture.completedFuture(false),
+            () -> true);
     private final Level level = new Level(Levels.CURRENT);
     private FederationFile federation;
     private SealWatch watch;

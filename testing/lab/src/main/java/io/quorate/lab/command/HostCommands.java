@@ -1,6 +1,5 @@
 package io.quorate.lab.command;
 
-import io.quorate.lab.hosts.SealingInPlace;
 import io.quorate.client.Client;
 import io.quorate.client.Holding;
 import io.quorate.generator.Night;
@@ -10,6 +9,7 @@ import io.quorate.lab.hosts.HostRunner;
 import io.quorate.lab.hosts.HostSetup;
 import io.quorate.lab.hosts.ListedHost;
 import io.quorate.lab.hosts.NightShare;
+import io.quorate.lab.hosts.SealingInPlace;
 import io.quorate.lab.site.Waiting;
 import io.quorate.transport.Units;
 import java.io.IOException;
@@ -96,7 +96,8 @@ final class HostCommands {
         NightShare share = new NightShare(setup, owner, options.night());
         Optional<String> sealed = options.sealedAs();
         long bytes = sealed.isPresent() ? share.writeSealed(sealed.get()) : share.write(options.root());
-        System.out.println("wrote " + Units.describeBytes(bytes) + sealed.map(night -> " for night " + night).orElse(" under " + options.root()));
+        System.out.println("wrote " + Units.describeBytes(bytes)
+                + sealed.map(night -> " for night " + night).orElse(" under " + options.root()));
     }
 
     @Command(
@@ -110,7 +111,8 @@ final class HostCommands {
             @Option(names = "--timeout", defaultValue = "10m", paramLabel = "TIME") String timeout)
             throws IOException {
         if (options.sealedAs().isPresent()) {
-            throw LabException.usage("close a sealed night with 'answer', and bind it with 'quorate dataset adopt --delivered'");
+            throw LabException.usage(
+                    "close a sealed night with 'answer', and bind it with 'quorate dataset adopt --delivered'");
         }
         Night night = options.night();
         try (Client client = Client.open(Bundle.current().orElseThrow().home())) {
@@ -128,7 +130,8 @@ final class HostCommands {
     }
 
     @Command(
-            description = "On any machine: write the night's right result, and print its folder in the stores. If it is sealed, have its banks close it, and print --delivered=NIGHT.",
+            description =
+                    "On any machine: write the night's right result, and print its folder in the stores. If it is sealed, have its banks close it, and print --delivered=NIGHT.",
             footer = {"%nExamples:", "  host answer expected.csv --size 8G"})
     static void answer(@Parameters(paramLabel = "FILE") Path expected, @Mixin NightOptions options)
             throws IOException, InterruptedException {

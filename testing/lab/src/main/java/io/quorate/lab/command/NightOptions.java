@@ -1,9 +1,9 @@
 package io.quorate.lab.command;
 
-import java.util.Optional;
 import io.quorate.generator.Night;
 import io.quorate.generator.NightKind;
 import io.quorate.transport.Units;
+import java.util.Optional;
 import picocli.CommandLine.Option;
 
 /** The options that say which night is meant. Every host must be given the same. */

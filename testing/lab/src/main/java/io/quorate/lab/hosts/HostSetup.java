@@ -1,7 +1,5 @@
 package io.quorate.lab.hosts;
 
-import io.quorate.store.Store;
-import io.quorate.store.StoreKey;
 import io.quorate.faults.control.FaultFolder;
 import io.quorate.faults.control.Node;
 import io.quorate.lab.plan.Address;
@@ -13,6 +11,8 @@ import io.quorate.lab.site.HdfsCommands;
 import io.quorate.lab.site.SiteFile;
 import io.quorate.lab.site.SparkCommands;
 import io.quorate.lab.site.SparkSecret;
+import io.quorate.store.Store;
+import io.quorate.store.StoreKey;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;

@@ -1,13 +1,12 @@
 package io.quorate.lab.hosts;
 
-import io.quorate.store.Store;
-import org.apache.hadoop.fs.FileSystem;
 import io.quorate.generator.Night;
 import io.quorate.generator.NightFile;
 import io.quorate.lab.LabException;
 import io.quorate.lab.site.HdfsCommands;
 import io.quorate.lab.site.Parallel;
 import io.quorate.lab.site.Waiting;
+import io.quorate.store.Store;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
@@ -15,6 +14,7 @@ import java.util.UUID;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.apache.hadoop.fs.BlockLocation;
+import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
@@ -54,7 +54,9 @@ public record NightShare(HostSetup setup, ListedHost owner, Night night) {
         try (Store store = setup.openStore()) {
             SealingInPlace sealing = new SealingInPlace(setup.bundle(), name);
             Parallel.forEach(
-                    files(), setup.host().cores(), file -> bytes.add(sealing.write(file, store, setup.scratch("sealing"))));
+                    files(),
+                    setup.host().cores(),
+                    file -> bytes.add(sealing.write(file, store, setup.scratch("sealing"))));
         }
         return bytes.sum();
     }

@@ -1,11 +1,11 @@
 package io.quorate.lab.hosts;
 
 import com.google.common.collect.Maps;
-import io.quorate.generator.Night;
-import io.quorate.lab.site.Banks;
 import com.google.common.net.HostAndPort;
+import io.quorate.generator.Night;
 import io.quorate.lab.LabException;
 import io.quorate.lab.plan.Json;
+import io.quorate.lab.site.Banks;
 import io.quorate.lab.site.Checkout;
 import io.quorate.lab.site.Folders;
 import io.quorate.lab.site.HdfsCommands;
