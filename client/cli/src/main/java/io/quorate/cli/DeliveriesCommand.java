@@ -103,7 +103,12 @@ final class DeliveriesCommand implements Runnable {
                     lacking));
         });
         report.unreachable().forEach((site, why) -> terminal.warn("site " + site + ": " + why));
-        List<String> lines = new ArrayList<>(table.lines());
+        boolean isUnused = report.banks().values().stream()
+                .allMatch(bank -> !bank.isClosed() && bank.files().isEmpty());
+        if (isUnused) {
+            terminal.warn("no bank that you may see has delivered anything for night " + night + " yet; check its name");
+        }
+        List<String> lines = new ArrayList<>(isUnused ? List.of() : table.lines());
         lines.addAll(notes);
         terminal.result(Json.object("night", night, "banks", banks, "unreachable", report.unreachable()), lines);
     }

@@ -1,5 +1,6 @@
 package io.quorate.cli;
 
+import io.quorate.client.DeliveryClient;
 import io.quorate.client.Client;
 import io.quorate.client.QuorateException;
 import io.quorate.protocol.model.Nights;
@@ -57,6 +58,11 @@ final class ExpectCommand extends Subcommand {
             throw QuorateException.refused(
                     "give either PATH and FILE, or --delivered with a night's name of " + Nights.RULE);
         }
+        night.ifPresent(name -> {
+            try (DeliveryClient nights = Main.of(command).connectForDeliveries()) {
+                nights.requireNotRemoved(name);
+            }
+        });
         String root = night.map(Nights::rootOf).orElse(path);
         // The sites know their banks.
         List<String> lines = night.isPresent() ? List.of("**") : readLines();

@@ -164,6 +164,14 @@ public final class DeliveryClient implements AutoCloseable {
         return census.report(own.map(Set::of).orElseGet(epochs.file()::banks), closes);
     }
 
+    /** Refuses a night that the register has removed. */
+    public void requireNotRemoved(String night) {
+        requireNight(night);
+        if (isKnownAsRemoved(night, Patience.after(Client.FOREVER))) {
+            throw removed(night);
+        }
+    }
+
     private static QuorateException removed(String night) {
         return QuorateException.refused("night " + night + " was removed");
     }

@@ -1,5 +1,6 @@
 package io.quorate.coordinator;
 
+import io.quorate.transport.wire.BankServiceGrpc.BankServiceImplBase;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.grpc.Server;
 import io.grpc.ServerBuilder;
@@ -172,6 +173,10 @@ final class Coordinator implements CoreShell {
                 chronicle,
                 InstantSource.system(),
                 handlers);
+        BankServiceImplBase desk = new BankDesk(files, site.reserveBytes(), signer, members::file, site.deliveries(), nights, sealWatch::note);
+        for (CoordinatorHook hook : hooks) {
+            desk = hook.wrap(desk, files, signer);
+        }
         ServerBuilder<?> services = Servers.builder(
                         site.identity(), members, site.listen(), heap.callBytes(), accesses::record)
                 .executor(handlers)
@@ -188,14 +193,7 @@ final class Coordinator implements CoreShell {
                         jobPhases(),
                         (client, machine) -> chronicle.recordRelease(client, machine, context.outbox()))))
                 .addService(Servers.forClients(new SiteFiles(store, signer, fileHost, site.reserveBytes())))
-                .addService(Servers.forClients(new BankDesk(
-                        files,
-                        site.reserveBytes(),
-                        signer,
-                        members::file,
-                        site.deliveries(),
-                        nights,
-                        sealWatch::note)));
+                .addService(Servers.forClients(desk));
         if (site.deliveries().isOneMachine()) {
             services.addService(Servers.forClients(new Receiver(files, site.reserveBytes(), members::file)));
         }

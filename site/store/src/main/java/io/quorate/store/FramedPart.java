@@ -62,7 +62,11 @@ final class FramedPart implements Closeable {
         this.source = source;
         this.path = path;
         this.lengthBytes = seal.lengthOfPart(index);
-        ByteBuffer foot = read(storedBytes - FOOT_BYTES, FOOT_BYTES);
+        // One read takes the foot and the table of the usual frames.
+        int usualBytes = (int) Math.min(storedBytes, HEAD_BYTES + tableBytesFor(BankSeal.FRAME_BYTES));
+        require(usualBytes >= FOOT_BYTES);
+        ByteBuffer end = read(storedBytes - usualBytes, usualBytes);
+        ByteBuffer foot = end.slice(usualBytes - FOOT_BYTES, FOOT_BYTES).order(LITTLE_ENDIAN);
         frameBytes = foot.getInt();
         require(foot.getInt() == VERSION
                 && frameBytes > 0
@@ -70,9 +74,9 @@ final class FramedPart implements Closeable {
                 && frameBytes % Manifests.CHUNK_BYTES == 0);
         int frames = (lengthBytes + frameBytes - 1) / frameBytes;
         int digestBytes = (int) Manifests.countChunks(lengthBytes) * Digests.BYTES;
-        int tableBytes = frames * Integer.BYTES + digestBytes + FOOT_BYTES;
+        int tableBytes = tableBytesFor(frameBytes);
         long framesEnd = storedBytes - tableBytes - HEAD_BYTES;
-        ByteBuffer table = read(framesEnd, HEAD_BYTES + tableBytes);
+        ByteBuffer table = HEAD_BYTES + tableBytes == usualBytes ? end : read(framesEnd, HEAD_BYTES + tableBytes);
         require(table.getInt() == SKIPPABLE && table.getInt() == tableBytes);
         frameStarts = new long[frames + 1];
         for (int frame = 0; frame < frames; frame++) {
@@ -82,6 +86,12 @@ final class FramedPart implements Closeable {
         }
         chunkDigests = ByteString.copyFrom(table, digestBytes);
         require(frameStarts[frames] == framesEnd && Digests.sha256(chunkDigests).equals(seal.digestOfPart(index)));
+    }
+
+    private int tableBytesFor(int bytesOfFrame) {
+        return (lengthBytes + bytesOfFrame - 1) / bytesOfFrame * Integer.BYTES
+                + (int) Manifests.countChunks(lengthBytes) * Digests.BYTES
+                + FOOT_BYTES;
     }
 
     /** What follows frames of {@link BankSeal#FRAME_BYTES} with these stored lengths. */

@@ -37,6 +37,7 @@ public final class InputFile implements Closeable {
     private long heldChunk = Long.MIN_VALUE;
     private final Optional<ChunkIndex> index;
     private Optional<ChunkSums> rebuilt = Optional.empty();
+    private boolean hasAskedTheSource;
     private boolean hasTriedStoredDigests;
     private final Optional<Volume.Source> source;
     private final Optional<ReadAhead> readAhead;
@@ -196,12 +197,29 @@ public final class InputFile implements Closeable {
     }
 
     private void loadSum(long chunk) throws IOException {
+        if (!hasAskedTheSource) {
+            hasAskedTheSource = true;
+            rebuilt = rebuilt.isPresent() ? rebuilt : sumsAtHand();
+        }
         if (rebuilt.isEmpty() && readIndex(chunk)) {
             return;
         }
         recoverSums()
                 .orElseThrow(() -> new DamagedInputException(path, chunk, "is damaged, and so is its index"))
                 .copySum(Math.toIntExact(chunk), sum);
+    }
+
+    /** A sealed file of one part needs no index. */
+    private Optional<ChunkSums> sumsAtHand() throws IOException {
+        try {
+            return (source.isPresent() ? source.get().chunkDigestsAtHand() : Optional.<ByteString>empty())
+                    .filter(digests -> digests.size() == chunks() * Digests.BYTES
+                            && Digests.sha256(digests).equals(file.getDigest()))
+                    .map(ChunkSums::ofDigests);
+        } catch (Volume.UnreadableException badMedium) {
+            badMedium.requireLoss();
+            return Optional.empty();
+        }
     }
 
     /** A sealed file has its chunks' digests with it, so its index is made without a read of its bytes. */

@@ -1,5 +1,6 @@
 package io.quorate.store;
 
+import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.BankSeal;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -40,6 +41,11 @@ final class SealedSource implements Volume.Source {
             done += step;
         }
         return wanted;
+    }
+
+    @Override
+    public Optional<ByteString> chunkDigestsAtHand() throws IOException {
+        return seal.parts() == 1 ? Optional.of(partAt(0).chunkDigests()) : Optional.empty();
     }
 
     private void decodeFrameAt(long position) throws IOException {

@@ -189,6 +189,11 @@ interface Volume extends Closeable {
             }
         }
 
+        /** All of {@link Volume#storedChunkDigests}, if they come with the file's opening. They are only a claim. */
+        default Optional<ByteString> chunkDigestsAtHand() throws IOException {
+            return Optional.empty();
+        }
+
         /** Makes durable a file that someone else wrote. */
         void sync() throws IOException;
 

@@ -135,6 +135,32 @@ class SealedFileTest {
     }
 
     @Test
+    void aFileOfOnePartIsCheckedAgainstItsManifestWithoutAnIndex() throws IOException {
+        byte[] content = Arrays.copyOf(CONTENT, PART_BYTES);
+        BankSeal seal = sealOf(content, 1);
+        deliver(store, seal, content);
+        try (InputStream in = store.inputs().stream(ROOT, lineOf(seal))) {
+            assertThat(in.readAllBytes()).isEqualTo(content);
+        }
+        assertThat(folder.resolve(StorePaths.index(seal.content().getDigest()))).doesNotExist();
+        try (InputFile other = store.inputs().open(ROOT, lineOf(sealOf(randomBytes(PART_BYTES, 4), 1)))) {
+            assertThat(other.isIntact(0)).isFalse();
+        }
+    }
+
+    @Test
+    void aListingSeesWhatHasHappenedSinceTheLast() throws IOException {
+        deliver(store, SEAL, CONTENT);
+        assertThat(store.inputs().list(ROOT)).extracting(StoredFile::lengthBytes).containsExactly((long) CONTENT.length);
+        Files.delete(folder.resolve(SealPaths.part(SEAL, 1)));
+        assertThat(store.inputs().list(ROOT)).extracting(StoredFile::lengthBytes).containsExactly(0L);
+        store.seals().deleteNight("night", seal -> false);
+        byte[] rival = randomBytes(10, 5);
+        deliver(store, sealOf(rival, 1), rival);
+        assertThat(store.inputs().list(ROOT)).extracting(StoredFile::lengthBytes).containsExactly(10L);
+    }
+
+    @Test
     void aReplacementIsListedAloneAndTheFormerFileStillOpens() throws IOException {
         deliver(store, SEAL, CONTENT);
         for (int serial : List.of(10, 9)) {

@@ -50,12 +50,15 @@ class SealedNightIT {
     private static final String A = "BK01DEFF";
     private static final String B = "BK02GB2L";
 
+    /** Its quota takes three files, one of which is for the night of the forty. */
+    private static final String SMALL_BANK = "BK40SESS";
+
     private static Lab lab;
     private static List<Path> night;
 
     @BeforeAll
     static void admitTheBanks() throws IOException {
-        lab = Lab.shared("--cores 2 --heap 768M --rtt 10ms --site d:workers=2,store=hdfs");
+        lab = Lab.shared("--cores 2 --heap 768M --rtt 10ms --site d:workers=2,store=hdfs --set deliveries.quotas." + SMALL_BANK + "=3M");
         lab.run("lab write-night %s --size 24M --night dirty --expected %s", lab.file("night"), lab.file("expected"))
                 .expect(0);
         try (Stream<Path> files = Files.list(lab.file("night"))) {
@@ -92,10 +95,19 @@ class SealedNightIT {
         lab.run("lab heal").expect(0);
         assertRefused(lab.run("dataset adopt night-2027-01-04 --delivered 2027-01-04"), 2, bankOf(night.get(39)));
 
+        lab.run("lab lie c --how false-seals").expect(0);
         Command outage = lab.start("lab kill d:coordinator");
         deliverAll(night.subList(9, 40));
         outage.await().expect(0);
         lab.run("lab restart d").expect(0);
+        assertRefused(lab.runAs(home(A), "deliver 2027-01-03 %s", night.get(0)), 2, "duplicate");
+        assertThat(lab.run("dataset adopt lied --delivered 2027-01-04").expect(0).out()).contains("held by a, b, d");
+        assertThat(stored("c", "2027-01-04/held")).doesNotExist();
+        lab.commit("lied", "--input lied --job settlement --prefer c,a");
+        assertThat(lab.result("lied")).isEqualTo(Files.readString(lab.file("expected")));
+        lab.run("lab heal").expect(0);
+        lab.run("dataset refill c").expect(0);
+
         // Site c has signed for what it no longer has.
         String lost = A;
         MoreFiles.deleteRecursively(stored("c", "2027-01-04/parts/" + lost), RecursiveDeleteOption.ALLOW_INSECURE);
@@ -281,11 +293,35 @@ class SealedNightIT {
                 "the files are deleted",
                 () -> Stream.of("a", "b", "c").noneMatch(site -> Files.exists(stored(site, "turns"))));
         assertRefused(lab.runAs(home(A), "deliver after-turns %s", first), 2, "duplicate");
+        // Nor do they depend on what the stores remember.
+        for (String site : List.of("a", "b", "c")) {
+            MoreFiles.deleteRecursively(stored(site, ".sent/" + A), RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+        for (Path settled : List.of(first, lab.file("turns-2/day.csv"))) {
+            assertThatThrownBy(() -> deliver(A, "after-turns", List.of(settled))).hasMessageContaining("duplicate: night turns");
+        }
+        assertRefused(lab.run("expect --delivered turns"), 2, "was removed");
         assertRefused(lab.runAs(home(B), "deliver turns %s", file("turns-3/b.csv", lines(B, 0, 1))), 2, "was removed");
         Lab.awaitUntil(
                 "the bank is told that the night is removed",
                 () -> lab.runAs(home(A), "deliveries turns").err().contains("was removed"));
         assertRefused(lab.run("dataset adopt turns --delivered turns"), 2, "was removed");
+    }
+
+    @Test
+    void aBankStaysWithinItsQuotaUntilANightIsRemoved() throws IOException {
+        List<Path> files = new ArrayList<>();
+        for (int number = 0; number < 4; number++) {
+            files.add(file("quota/" + number + ".csv", ""));
+        }
+        assertThat(lab.run("deliveries quota").expect(0).err()).contains("has delivered anything");
+        deliver(SMALL_BANK, "quota", files.subList(0, 2));
+        assertRefused(lab.runAs(home(SMALL_BANK), "deliver quota-2 %s %s", files.get(2), files.get(3)), 2, "quota of 3");
+        lab.run("deliveries quota --remove").expect(0);
+        Lab.awaitUntil(
+                "the files are deleted",
+                () -> Stream.of("a", "b", "c").noneMatch(site -> Files.exists(stored(site, "quota"))));
+        assertThat(deliver(SMALL_BANK, "quota-2", files.subList(2, 4))).hasSize(2);
     }
 
     @Test

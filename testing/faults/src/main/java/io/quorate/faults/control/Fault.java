@@ -68,6 +68,7 @@ public sealed interface Fault {
         FLOOD,
         AMPLIFY,
         FALSE_STORE,
+        FALSE_SEALS,
         INVENT_NAMES,
         ECHO,
         STALL,

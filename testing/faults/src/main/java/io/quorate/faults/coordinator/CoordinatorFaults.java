@@ -1,5 +1,8 @@
 package io.quorate.faults.coordinator;
 
+import io.quorate.transport.wire.BankServiceGrpc.BankServiceImplBase;
+import io.quorate.store.Store;
+import io.quorate.protocol.model.Signer;
 import io.quorate.coordinator.CoordinatorHook;
 import io.quorate.faults.control.Fault;
 import io.quorate.faults.control.Node;
@@ -15,6 +18,11 @@ public final class CoordinatorFaults implements CoordinatorHook {
     @Override
     public SiteCore wrap(SiteCore core, Context context) {
         return node.<SiteCore>map(self -> new Liar(core, context, self)).orElse(core);
+    }
+
+    @Override
+    public BankServiceImplBase wrap(BankServiceImplBase desk, Store store, Signer signer) {
+        return node.<BankServiceImplBase>map(self -> new FalseSeals(desk, store, signer, self)).orElse(desk);
     }
 
     @Override

@@ -87,8 +87,8 @@ final class Liar implements SiteCore {
             case ECHO -> new Echo(plot);
             case LEAK -> new Leak(plot);
             case STALL -> new Stall(plot);
-            // The engine and the store tell these.
-            case TRICKLE, WRONG_BYTES -> new Deceit() {};
+            // The engine, the store and the banks' desk tell these.
+            case FALSE_SEALS, TRICKLE, WRONG_BYTES -> new Deceit() {};
         };
     }
 

@@ -99,7 +99,7 @@ final class InjectionCommands {
                             required = true,
                             paramLabel = "HOW",
                             description = "equivocate, withhold, trickle, forge, flood, amplify, false-store, echo,"
-                                    + " stall, invent-names, wrong-bytes or leak.")
+                                    + " false-seals, stall, invent-names, wrong-bytes or leak.")
                     Fault.Trick trick,
             @Option(
                             names = {"--to", "--from"},
