@@ -108,7 +108,7 @@ final class DeliveriesCommand implements Runnable {
         if (isUnused) {
             terminal.warn("no bank that you may see has delivered anything for night " + night + " yet; check its name");
         }
-        List<String> lines = new ArrayList<>(isUnused ? List.of() : table.lines());
+        List<String> lines = new ArrayList<>(table.lines());
         lines.addAll(notes);
         terminal.result(Json.object("night", night, "banks", banks, "unreachable", report.unreachable()), lines);
     }

@@ -29,7 +29,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
  * A desk that finds no fault with any seal, signs for files that it does not keep, and signs every close. It lists just those
- * files, as whole and to every bank, and deletes the night's bytes as soon as the clearing house asks for them.
+ * files, as whole, and deletes the night's bytes as soon as the clearing house asks for them.
  */
 final class FalseSeals extends BankServiceImplBase {
     private final BankServiceImplBase honest;
@@ -85,7 +85,10 @@ final class FalseSeals extends BankServiceImplBase {
             honest.listSeals(wanted, reply);
             return;
         }
-        if (Caller.current().kind() == Caller.Kind.CLIENT && Caller.currentRole().includes(ClientRole.SUBMIT)) {
+        Caller caller = Caller.current();
+        boolean isClient = caller.kind() == Caller.Kind.CLIENT;
+        boolean isHouse = isClient && Caller.currentRole().includes(ClientRole.SUBMIT);
+        if (isHouse) {
             try {
                 store.seals().deleteNight(wanted.getNight(), seal -> false);
             } catch (IOException failure) {
@@ -95,6 +98,8 @@ final class FalseSeals extends BankServiceImplBase {
         SealsHeld.Builder page = SealsHeld.newBuilder();
         signedFor.values().stream()
                 .filter(seal -> seal.content().getNight().equals(wanted.getNight()))
+                // Another bank's seal would give it away.
+                .filter(seal -> isHouse || !isClient || seal.signed().getSigner().equals(caller.name()))
                 .forEach(seal -> page.addFilesBuilder().setSeal(seal.signed()).setIsWhole(true));
         answer(reply, page.build());
     }
