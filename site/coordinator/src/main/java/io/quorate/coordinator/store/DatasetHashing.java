@@ -2,6 +2,8 @@ package io.quorate.coordinator.store;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.quorate.protocol.evidence.RequestRules;
@@ -9,6 +11,7 @@ import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.model.Nights;
 import io.quorate.protocol.model.Signer;
 import io.quorate.protocol.wire.HoldingStatement;
+import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.SurveyFiles;
 import io.quorate.protocol.wire.Surveyed;
 import io.quorate.store.HashMemory;
@@ -17,11 +20,15 @@ import io.quorate.store.StoredFile;
 import io.quorate.transport.wire.SurveyReply;
 import io.quorate.transport.wire.SurveyRequest;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
 
 /** Has the engine hash a folder for a client, and signs that this site holds what was found. Thread-safe. */
 final class DatasetHashing {
@@ -29,8 +36,15 @@ final class DatasetHashing {
     private final Signer signer;
     private final SiteFiles.Host host;
     private final Executor syncing;
-    private final Writeback writeback;
+    private final SyncingDataNodes dataNodes;
+    private final RunningPreparations preparations;
     private final Map<SurveyFiles, Survey> surveys = new HashMap<>();
+
+    /** The roots that the engine has just had room for, so that it need not wait until they are counted again. */
+    private final Cache<String, Boolean> justPrepared = CacheBuilder.newBuilder()
+            .maximumSize(Preparations.MAX_COMMANDS)
+            .expireAfterWrite(Duration.ofMinutes(1))
+            .build();
 
     /** A listing is kept as digests only, since it can be large and a survey can take hours. */
     private record Listing(ByteString digest, ByteString digestWithAges) {}
@@ -42,12 +56,23 @@ final class DatasetHashing {
         this.worker = worker;
         this.signer = signer;
         this.host = host;
+        this.preparations = new RunningPreparations(host::stop);
         this.syncing = syncing;
-        this.writeback = new Writeback(worker.store()::someDataNodePages);
+        this.dataNodes = new SyncingDataNodes(worker.store());
     }
 
     CompletableFuture<SurveyReply> answer(SurveyRequest request) throws IOException {
         String root = checkRoot(request.getRoot());
+        SurveyFiles files = SurveyFiles.newBuilder()
+                .setRoot(root)
+                .setOnlyNewFiles(request.getOnlyNewFiles())
+                .setPriority(request.getPriority())
+                .build();
+        // All machines wait for both listings, this one and the engine's.
+        Optional<CompletableFuture<Surveyed>> early = Optional.empty();
+        if (request.getKnownListingDigest().isEmpty() && justPrepared.asMap().remove(root) != null) {
+            early = Optional.of(durableSurveyOf(files));
+        }
         Listing listing = withRoomFor(root, maxBytes -> list(root, maxBytes));
         ByteString listingDigest = listing.digestWithAges();
         if (listingDigest.equals(request.getKnownListingDigest())) {
@@ -56,12 +81,7 @@ final class DatasetHashing {
         }
         // It may be a refill, which no decision follows.
         worker.store().canary().renew();
-        SurveyFiles files = SurveyFiles.newBuilder()
-                .setRoot(root)
-                .setOnlyNewFiles(request.getOnlyNewFiles())
-                .setPriority(request.getPriority())
-                .build();
-        return durableSurveyOf(files).thenApply(surveyed -> {
+        return (early.isPresent() ? early.get() : durableSurveyOf(files)).thenApply(surveyed -> {
             if (request.getAsListed()
                     && surveyed.getError().isEmpty()
                     && !surveyed.getListingDigest().equals(listing.digest())) {
@@ -91,8 +111,7 @@ final class DatasetHashing {
                         .build())
                 .thenApply(surveyed -> {
                     if (surveyed.getOpenPathsCount() > 0) {
-                        throw Statuses.invalid("the writer of " + root + "/" + surveyed.getOpenPaths(0)
-                                + " has not closed it, so a power cut could take it; once it is closed, repeat this");
+                        throw notClosed(root, surveyed.getOpenPaths(0));
                     }
                     return replyTo(surveyed, ByteString.EMPTY);
                 });
@@ -111,8 +130,26 @@ final class DatasetHashing {
         return StorePaths.checkRoot(root);
     }
 
+    RunningPreparations preparations() {
+        return preparations;
+    }
+
+    void notePrepared(String root) {
+        justPrepared.put(root, true);
+    }
+
     List<StoredFile> filesUnder(String root, long maxBytes) throws IOException {
-        List<StoredFile> files = worker.store().inputs().listDelivered(root, maxBytes);
+        return requireAny(root, worker.store().inputs().listDelivered(root, maxBytes));
+    }
+
+    /** Enough to count and sample the files. Among many, the few that are still open do not matter for that. */
+    List<StoredFile> lengthsUnder(String root, long maxBytes) throws IOException {
+        return ManifestCache.isForMany(maxBytes)
+                ? requireAny(root, worker.store().inputs().listLengths(root, maxBytes))
+                : filesUnder(root, maxBytes);
+    }
+
+    private static List<StoredFile> requireAny(String root, List<StoredFile> files) {
         if (files.isEmpty()) {
             throw Statuses.notFound("this site's store has no files under " + root);
         }
@@ -131,36 +168,42 @@ final class DatasetHashing {
     }
 
     /** Completes once the files would outlast a power cut. */
-    private CompletableFuture<Surveyed> durableSurveyOf(SurveyFiles request) throws IOException {
-        if (!mayBeUnsynced(request.getRoot())) {
-            return surveyOf(request);
-        }
-        writeback.askDataNodes();
-        EarlierHashing earlier = new EarlierHashing(worker, request.getRoot());
-        if (writeback.mayWait()) {
-            earlier.recall();
-        }
-        return surveyOf(request)
-                .thenCompose(surveyed ->
-                        whenDurable(surveyed, earlier.knows(surveyed)).thenApplyAsync(written -> surveyed, syncing));
+    private CompletableFuture<Surveyed> durableSurveyOf(SurveyFiles request) {
+        return ifDurable(request.getRoot(), surveyOf(request));
     }
 
-    /** Returns at once. The adoption that follows a preparation then need not find out whether it must wait. */
-    void askDataNodes(String root) {
-        if (mayBeUnsynced(root)) {
-            writeback.askDataNodes();
+    /**
+     * For work whose answer vouches for files under the root. It fails if a power cut could take them even once they are closed.
+     * The DataNodes are asked beside the work, so their answers are usually there in time.
+     */
+    <T> CompletableFuture<T> ifDurable(String root, CompletableFuture<T> work) {
+        if (!mayBeUnsynced(root)) {
+            return work;
+        }
+        var unused = dataNodes.confirm();
+        return work.thenCompose(answer -> dataNodes.confirm().thenApply(confirmed -> answer));
+    }
+
+    /** Refuses to vouch for these files of the root while a writer has one open. */
+    void requireClosed(String root, List<ManifestFile> files) throws IOException {
+        if (files.isEmpty() || !mayBeUnsynced(root)) {
+            return;
+        }
+        Set<String> paths = files.stream().map(ManifestFile::getPath).collect(Collectors.toSet());
+        List<StoredFile> listing = worker.manifests()
+                .withRoom(maxBytes -> worker.store()
+                        .inputs()
+                        .listBound(root, files, maxBytes, worker.manifests().hasMoreRoomThan(maxBytes)));
+        for (StoredFile file : listing) {
+            if (file.isAtRisk() && paths.contains(file.path())) {
+                throw notClosed(root, file.path());
+            }
         }
     }
 
-    /** The wait begins with the first call, so files that were prepared early need none when they are adopted. */
-    CompletableFuture<?> whenDurable(Surveyed files) {
-        return whenDurable(files, Writeback.Known.NOT_ALL);
-    }
-
-    private CompletableFuture<?> whenDurable(Surveyed files, Writeback.Known known) {
-        return mayBeUnsynced(files.getRoot()) && files.getError().isEmpty()
-                ? writeback.whenWritten(files, known)
-                : CompletableFuture.completedFuture(files);
+    private static RuntimeException notClosed(String root, String path) {
+        return Statuses.invalid("the writer of " + root + "/" + path
+                + " has not closed it, so a power cut could take it; once it is closed, repeat this");
     }
 
     /** The site syncs an upload or a sealed file as it writes it, and a local file as it hashes it. */
@@ -185,7 +228,10 @@ final class DatasetHashing {
                 CompletableFuture<?> turn = last == null
                         ? CompletableFuture.completedFuture(root)
                         : last.answer().handle((surveyed, failure) -> root);
-                survey = new Survey(turn, turn.thenComposeAsync(ignored -> host.survey(request), syncing));
+                survey = new Survey(
+                        turn,
+                        turn.thenComposeAsync(ignored -> preparations.stopUnattended(root), syncing)
+                                .thenComposeAsync(stopped -> host.survey(request), syncing));
                 surveys.put(request, survey);
             }
         }
