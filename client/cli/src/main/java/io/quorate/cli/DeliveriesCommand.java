@@ -106,7 +106,8 @@ final class DeliveriesCommand implements Runnable {
         boolean isUnused = report.banks().values().stream()
                 .allMatch(bank -> !bank.isClosed() && bank.files().isEmpty());
         if (isUnused) {
-            terminal.warn("no bank that you may see has delivered anything for night " + night + " yet; check its name");
+            terminal.warn(
+                    "no bank that you may see has delivered anything for night " + night + " yet; check its name");
         }
         List<String> lines = new ArrayList<>(table.lines());
         lines.addAll(notes);

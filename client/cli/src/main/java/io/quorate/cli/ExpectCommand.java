@@ -1,7 +1,7 @@
 package io.quorate.cli;
 
-import io.quorate.client.DeliveryClient;
 import io.quorate.client.Client;
+import io.quorate.client.DeliveryClient;
 import io.quorate.client.QuorateException;
 import io.quorate.protocol.model.Nights;
 import java.io.IOException;

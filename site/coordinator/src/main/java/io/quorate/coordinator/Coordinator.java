@@ -1,6 +1,5 @@
 package io.quorate.coordinator;
 
-import io.quorate.transport.wire.BankServiceGrpc.BankServiceImplBase;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.grpc.Server;
 import io.grpc.ServerBuilder;
@@ -55,6 +54,7 @@ import io.quorate.transport.FederationFile;
 import io.quorate.transport.Members;
 import io.quorate.transport.Servers;
 import io.quorate.transport.Versions;
+import io.quorate.transport.wire.BankServiceGrpc.BankServiceImplBase;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -173,7 +173,8 @@ final class Coordinator implements CoreShell {
                 chronicle,
                 InstantSource.system(),
                 handlers);
-        BankServiceImplBase desk = new BankDesk(files, site.reserveBytes(), signer, members::file, site.deliveries(), nights, sealWatch::note);
+        BankServiceImplBase desk = new BankDesk(
+                files, site.reserveBytes(), signer, members::file, site.deliveries(), nights, sealWatch::note);
         for (CoordinatorHook hook : hooks) {
             desk = hook.wrap(desk, files, signer);
         }

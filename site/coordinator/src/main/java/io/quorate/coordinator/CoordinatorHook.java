@@ -1,10 +1,10 @@
 package io.quorate.coordinator;
 
-import io.quorate.transport.wire.BankServiceGrpc.BankServiceImplBase;
-import io.quorate.store.Store;
-import io.quorate.protocol.model.Signer;
 import io.quorate.protocol.core.Context;
+import io.quorate.protocol.model.Signer;
 import io.quorate.protocol.site.SiteCore;
+import io.quorate.store.Store;
+import io.quorate.transport.wire.BankServiceGrpc.BankServiceImplBase;
 import java.io.IOException;
 
 /**

@@ -151,13 +151,19 @@ class SealedFileTest {
     @Test
     void aListingSeesWhatHasHappenedSinceTheLast() throws IOException {
         deliver(store, SEAL, CONTENT);
-        assertThat(store.inputs().list(ROOT)).extracting(StoredFile::lengthBytes).containsExactly((long) CONTENT.length);
+        assertThat(store.inputs().list(ROOT))
+                .extracting(StoredFile::lengthBytes)
+                .containsExactly((long) CONTENT.length);
         Files.delete(folder.resolve(SealPaths.part(SEAL, 1)));
-        assertThat(store.inputs().list(ROOT)).extracting(StoredFile::lengthBytes).containsExactly(0L);
+        assertThat(store.inputs().list(ROOT))
+                .extracting(StoredFile::lengthBytes)
+                .containsExactly(0L);
         store.seals().deleteNight("night", seal -> false);
         byte[] rival = randomBytes(10, 5);
         deliver(store, sealOf(rival, 1), rival);
-        assertThat(store.inputs().list(ROOT)).extracting(StoredFile::lengthBytes).containsExactly(10L);
+        assertThat(store.inputs().list(ROOT))
+                .extracting(StoredFile::lengthBytes)
+                .containsExactly(10L);
     }
 
     @Test

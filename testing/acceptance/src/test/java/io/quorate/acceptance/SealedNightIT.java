@@ -58,7 +58,8 @@ class SealedNightIT {
 
     @BeforeAll
     static void admitTheBanks() throws IOException {
-        lab = Lab.shared("--cores 2 --heap 768M --rtt 10ms --site d:workers=2,store=hdfs --set deliveries.quotas." + SMALL_BANK + "=3M");
+        lab = Lab.shared("--cores 2 --heap 768M --rtt 10ms --site d:workers=2,store=hdfs --set deliveries.quotas."
+                + SMALL_BANK + "=3M");
         lab.run("lab write-night %s --size 24M --night dirty --expected %s", lab.file("night"), lab.file("expected"))
                 .expect(0);
         try (Stream<Path> files = Files.list(lab.file("night"))) {
@@ -101,7 +102,10 @@ class SealedNightIT {
         outage.await().expect(0);
         lab.run("lab restart d").expect(0);
         assertRefused(lab.runAs(home(A), "deliver 2027-01-03 %s", night.get(0)), 2, "duplicate");
-        assertThat(lab.run("dataset adopt lied --delivered 2027-01-04").expect(0).out()).contains("held by a, b, d");
+        assertThat(lab.run("dataset adopt lied --delivered 2027-01-04")
+                        .expect(0)
+                        .out())
+                .contains("held by a, b, d");
         assertThat(stored("c", "2027-01-04/held")).doesNotExist();
         lab.commit("lied", "--input lied --job settlement --prefer c,a");
         assertThat(lab.result("lied")).isEqualTo(Files.readString(lab.file("expected")));
@@ -298,7 +302,8 @@ class SealedNightIT {
             MoreFiles.deleteRecursively(stored(site, ".sent/" + A), RecursiveDeleteOption.ALLOW_INSECURE);
         }
         for (Path settled : List.of(first, lab.file("turns-2/day.csv"))) {
-            assertThatThrownBy(() -> deliver(A, "after-turns", List.of(settled))).hasMessageContaining("duplicate: night turns");
+            assertThatThrownBy(() -> deliver(A, "after-turns", List.of(settled)))
+                    .hasMessageContaining("duplicate: night turns");
         }
         assertRefused(lab.run("expect --delivered turns"), 2, "was removed");
         assertRefused(lab.runAs(home(B), "deliver turns %s", file("turns-3/b.csv", lines(B, 0, 1))), 2, "was removed");
@@ -316,7 +321,8 @@ class SealedNightIT {
         }
         assertThat(lab.run("deliveries quota").expect(0).err()).contains("has delivered anything");
         deliver(SMALL_BANK, "quota", files.subList(0, 2));
-        assertRefused(lab.runAs(home(SMALL_BANK), "deliver quota-2 %s %s", files.get(2), files.get(3)), 2, "quota of 3");
+        assertRefused(
+                lab.runAs(home(SMALL_BANK), "deliver quota-2 %s %s", files.get(2), files.get(3)), 2, "quota of 3");
         lab.run("deliveries quota --remove").expect(0);
         Lab.awaitUntil(
                 "the files are deleted",

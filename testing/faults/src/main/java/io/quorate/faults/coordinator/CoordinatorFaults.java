@@ -1,13 +1,13 @@
 package io.quorate.faults.coordinator;
 
-import io.quorate.transport.wire.BankServiceGrpc.BankServiceImplBase;
-import io.quorate.store.Store;
-import io.quorate.protocol.model.Signer;
 import io.quorate.coordinator.CoordinatorHook;
 import io.quorate.faults.control.Fault;
 import io.quorate.faults.control.Node;
 import io.quorate.protocol.core.Context;
+import io.quorate.protocol.model.Signer;
 import io.quorate.protocol.site.SiteCore;
+import io.quorate.store.Store;
+import io.quorate.transport.wire.BankServiceGrpc.BankServiceImplBase;
 import java.io.IOException;
 import java.util.Optional;
 
@@ -22,7 +22,8 @@ public final class CoordinatorFaults implements CoordinatorHook {
 
     @Override
     public BankServiceImplBase wrap(BankServiceImplBase desk, Store store, Signer signer) {
-        return node.<BankServiceImplBase>map(self -> new FalseSeals(desk, store, signer, self)).orElse(desk);
+        return node.<BankServiceImplBase>map(self -> new FalseSeals(desk, store, signer, self))
+                .orElse(desk);
     }
 
     @Override

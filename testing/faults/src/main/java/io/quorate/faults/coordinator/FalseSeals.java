@@ -99,7 +99,8 @@ final class FalseSeals extends BankServiceImplBase {
         signedFor.values().stream()
                 .filter(seal -> seal.content().getNight().equals(wanted.getNight()))
                 // Another bank's seal would give it away.
-                .filter(seal -> isHouse || !isClient || seal.signed().getSigner().equals(caller.name()))
+                .filter(seal ->
+                        isHouse || !isClient || seal.signed().getSigner().equals(caller.name()))
                 .forEach(seal -> page.addFilesBuilder().setSeal(seal.signed()).setIsWhole(true));
         answer(reply, page.build());
     }
