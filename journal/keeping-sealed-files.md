@@ -82,10 +82,4 @@ The guess was that the second compiler, which takes 30% of the client's CPU for 
 
 ## Duplicates that no refill carries
 
-A site refuses a bank's file if that bank has sent the same bytes before. For a removed night, all that it keeps for this is one mark for each file, under `quorate-seals/.sent`.
-
-In a trial, a night was closed and removed. Three of four sites then lost their stores in turn, and each was refilled as the guide says. They acknowledged the night's bytes again, for another night.
-
-A refill carries the files of the nights that the other sites list, and the marks come back with those files. A removed night is no longer listed, and no call hands out its marks. A mend needs such a call, and has not been tried.
-
-`BankDeskTest.aRefilledSiteStillRefusesWhatARemovedNightHasSettled` shows it for one site. It plays the refill's part itself, so a mend must add its call there too.
+The marks of a removed night's files were in the stores alone, and went with them. [settling-bytes-once.md](settling-bytes-once.md) has the mend.
