@@ -69,11 +69,21 @@ final class ReportBatch {
             words = atLeast(words, WORDS * count);
         }
         for (int line = 0; line < count; line++) {
-            if (!isScanned || words[WORDS * line + 4] == REJECTED) {
+            line = isScanned ? nextRejected(words, line, count) : line;
+            if (line < count) {
                 parseAlone(view.viewPart(text, starts[line], starts[line + 1] - 1), WORDS * line);
             }
         }
         return words;
+    }
+
+    /** The first such line from this one on, or else the count. */
+    static int nextRejected(long[] words, int from, int count) {
+        int line = from;
+        while (line < count && words[WORDS * line + 4] != REJECTED) {
+            line++;
+        }
+        return line;
     }
 
     private void parseAlone(Bytes line, int at) {
@@ -97,47 +107,60 @@ final class ReportBatch {
         scanner.read(uetrAndBanks, heads);
         scanner.read(terms, tails);
         scanner.requireInRest((byte) ',', ReportParser.LAST_COMMAS);
-        assemble(heads, tails, count, words);
-        for (int line = 0; line < count; line++) {
-            if (!scanner.matches(line)) {
-                words[WORDS * line + 4] = REJECTED;
-            }
+        assembleReports(heads, tails, count, words);
+        for (int line = 0; (line = assembleKeys(heads, tails, knownDates, line, count, words)) < count; ) {
+            learnDate((int) tails[NUMBERS * line + 3]);
+        }
+        for (int line = scanner.nextDropped(0); line < count; line = scanner.nextDropped(line + 1)) {
+            words[WORDS * line + 4] = REJECTED;
         }
         return words;
     }
 
-    private void assemble(long[] heads, long[] tails, int count, long[] words) {
+    /** Like the next, it has few variables and calls nothing that is not inlined. So they all stay in registers. */
+    private static void assembleReports(long[] heads, long[] tails, int count, long[] words) {
         for (int line = 0; line < count; line++) {
             int from = NUMBERS * line;
-            int at = WORDS * line;
-            words[at] = heads[from] << 32 | heads[from + 1];
-            words[at + 1] = heads[from + 2] << 32 | heads[from + 3];
             long reporter = heads[from + 4];
             long debtor = heads[from + 5];
             long creditor = heads[from + 6];
-            long bankA = Words.lesser(debtor, creditor);
-            int date = dateOf((int) tails[from + 3]);
             long fives = tails[from] - LETTERS_EXCESS;
-            words[at + 2] = NettingSet.high(date, (int) (fives >>> 10) & 0x7FFF, bankA);
-            words[at + 3] = NettingSet.low(bankA, debtor ^ creditor ^ bankA);
-            long highestDigits = (fives >>> 5 & 31) * 10 + (fives & 31);
-            long amount = (highestDigits * EIGHT_DIGITS + tails[from + 1]) * EIGHT_DIGITS + tails[from + 2];
-            long status = fives >>> 25;
-            long report = status == NEW
-                    ? Reports.of(bankA, reporter, debtor, amount)
-                    : status == CXL ? Reports.CANCELLED : REJECTED;
-            boolean isValid = date != ReportParser.INVALID && ReportParser.isOneOfTwo(reporter, debtor, creditor);
-            words[at + 4] = isValid ? report : REJECTED;
+            long report = fives >>> 25 == CXL ? Reports.CANCELLED : REJECTED;
+            if (fives >>> 25 == NEW) {
+                long highestDigits = (fives >>> 5 & 31) * 10 + (fives & 31);
+                long amount = (highestDigits * EIGHT_DIGITS + tails[from + 1]) * EIGHT_DIGITS + tails[from + 2];
+                report = Reports.of(Words.lesser(debtor, creditor), reporter, debtor, amount);
+            }
+            words[WORDS * line + 4] = ReportParser.isOneOfTwo(reporter, debtor, creditor) ? report : REJECTED;
         }
     }
 
-    private int dateOf(int digits) {
-        int slot = digits & (KNOWN_DATES - 1);
-        if (knownDates[slot] >>> Integer.SIZE != digits) {
-            int date = ReportParser.date(digits / 10_000, digits / 100 % 100, digits % 100);
-            knownDates[slot] = (long) digits << Integer.SIZE | Integer.toUnsignedLong(date);
+    /** Stops at the first line whose date is not known, and returns which that is. */
+    private static int assembleKeys(long[] heads, long[] tails, long[] knownDates, int first, int count, long[] words) {
+        for (int line = first; line < count; line++) {
+            int from = NUMBERS * line;
+            int at = WORDS * line;
+            long known = knownDates[(int) tails[from + 3] & (knownDates.length - 1)];
+            if (known >>> Integer.SIZE != tails[from + 3]) {
+                return line;
+            }
+            if ((int) known == ReportParser.INVALID) {
+                words[at + 4] = REJECTED;
+            }
+            words[at] = heads[from] << 32 | heads[from + 1];
+            words[at + 1] = heads[from + 2] << 32 | heads[from + 3];
+            long bankA = Words.lesser(heads[from + 5], heads[from + 6]);
+            long bankB = heads[from + 5] ^ heads[from + 6] ^ bankA;
+            int currency = (int) ((tails[from] - LETTERS_EXCESS) >>> 10) & 0x7FFF;
+            words[at + 2] = NettingSet.high((int) known, currency, bankA);
+            words[at + 3] = NettingSet.low(bankA, bankB);
         }
-        return (int) knownDates[slot];
+        return count;
+    }
+
+    private void learnDate(int digits) {
+        int date = ReportParser.date(digits / 10_000, digits / 100 % 100, digits % 100);
+        knownDates[digits & (KNOWN_DATES - 1)] = (long) digits << Integer.SIZE | Integer.toUnsignedLong(date);
     }
 
     private static long[] atLeast(long[] array, int length) {

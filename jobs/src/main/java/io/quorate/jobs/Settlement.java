@@ -123,16 +123,21 @@ public final class Settlement implements Job {
         public void mapBatch(Bytes text, int[] starts, int count, boolean[] left, Context context) {
             long[] words = batch.parse(text, starts, count);
             long bank = sealer(context);
+            for (int line = 0; bank != SealedFiles.UNSEALED && line < count; line++) {
+                if (words[WORDS * line + 4] != ReportBatch.REJECTED && SealedFiles.isForeign(bank, text, starts[line])) {
+                    words[WORDS * line + 4] = ReportBatch.REJECTED;
+                }
+            }
             int end = 0;
-            for (int line = 0, at = 0; line < count; line++, at += WORDS) {
-                if (words[at + 4] == ReportBatch.REJECTED || SealedFiles.isForeign(bank, text, starts[line])) {
-                    left[line] = true;
-                    continue;
+            for (int line = 0, rejected; line < count; line = rejected + 1) {
+                rejected = ReportBatch.nextRejected(words, line, count);
+                if (end < WORDS * line) {
+                    System.arraycopy(words, WORDS * line, words, end, WORDS * (rejected - line));
                 }
-                if (end < at) {
-                    System.arraycopy(words, at, words, end, WORDS);
+                end += WORDS * (rejected - line);
+                if (rejected < count) {
+                    left[rejected] = true;
                 }
-                end += WORDS;
             }
             scrambleAll(words, end);
             context.emitAll(paymentWidth(), words, end / WORDS);

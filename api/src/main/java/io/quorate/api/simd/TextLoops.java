@@ -13,6 +13,16 @@ public interface TextLoops {
     /** The cursor of a line that did not match. */
     int DROPPED = -1;
 
+    /** The first such line from this one on, or else the count. */
+    static int nextDropped(int[] cursors, int from, int count) {
+        for (int line = from; line < count; line++) {
+            if (cursors[line] == DROPPED) {
+                return line;
+            }
+        }
+        return count;
+    }
+
     /** How many bytes an instruction takes on this processor. */
     int widthBytes();
 

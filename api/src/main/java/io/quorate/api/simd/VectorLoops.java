@@ -90,10 +90,8 @@ final class VectorLoops implements TextLoops {
                 clear(number, count, numbers);
             }
         }
-        for (int line = 0; line < count; line++) {
-            if (cursors[line] == DROPPED) {
-                Arrays.fill(numbers, NUMBERS * line, NUMBERS * (line + 1), 0);
-            }
+        for (int line = 0; (line = TextLoops.nextDropped(cursors, line, count)) < count; line++) {
+            Arrays.fill(numbers, NUMBERS * line, NUMBERS * (line + 1), 0);
         }
     }
 

@@ -151,10 +151,9 @@ final class Collector extends TaskContext {
 
     /** For records of the declared width, of which none is to be counted. Returns where they end. */
     private int emitAsWords(byte[] records, int start, int count) {
-        int size = Records.size(words.width());
-        int keyLength = records[start];
+        words.loops().partition(partitioner, partitions, records, start, count, chosen);
         for (int index = 0; index < count; index++) {
-            chosen[index] = partitionOf(keyView.view(records, start + 2 + index * size, keyLength));
+            checked(chosen[index]);
         }
         try {
             words.addAll(chosen, records, start, count);
@@ -162,7 +161,7 @@ final class Collector extends TaskContext {
         } catch (Throwable thrown) {
             throw task.blame().onMachine(thrown);
         }
-        return start + count * size;
+        return start + count * Records.size(words.width());
     }
 
     private Bytes keyOfRecord() {
@@ -174,7 +173,10 @@ final class Collector extends TaskContext {
     }
 
     private int partitionOf(Bytes key) {
-        int partition = partitioner.partition(key, partitions);
+        return checked(partitioner.partition(key, partitions));
+    }
+
+    private int checked(int partition) {
         if (partition < 0 || partition >= partitions) {
             throw new IllegalArgumentException("the partitioner chose partition " + partition + " of " + partitions);
         }

@@ -48,6 +48,11 @@ final class DealingContext extends TaskContext {
 
     private final StripeRanges.BatchSearch search;
 
+    /** Has a list for each stripe, with room for {@link #DEALT_PAIRS}: where its pairs start in a batch. */
+    private int[] lists = {};
+
+    private final int[] listEnds;
+
     DealingContext(
             Task task,
             Round round,
@@ -60,6 +65,7 @@ final class DealingContext extends TaskContext {
         this.stripeKey = ranges.count() == 1 ? StripeKey.ITSELF : round.stripeKey();
         this.collectors = new Collector[ranges.count()];
         this.writers = new SetAsideWriter[ranges.count()];
+        this.listEnds = new int[ranges.count()];
         this.blocks = new FrameBuilder[ranges.count()];
         Arrays.setAll(
                 blocks,
@@ -95,15 +101,28 @@ final class DealingContext extends TaskContext {
         }
         checkFromIndexSize(0, pairs, words.length / width.words());
         task.requireOpen();
-        long[] stripes = search.stripesOf(
-                words, within.start() / Long.BYTES, width.words(), pairs, within.end() - within.start());
+        long[] stripes = search.stripesOf(width, words, pairs, within);
+        lists = lists.length > 0 ? lists : new int[blocks.length * DEALT_PAIRS];
         for (int first = 0; first < pairs; first += DEALT_PAIRS) {
-            FrameBuilder.deal(width, words, first, Math.min(pairs, first + DEALT_PAIRS), stripes, blocks);
             for (int stripe = 0; stripe < blocks.length; stripe++) {
+                listEnds[stripe] = stripe * DEALT_PAIRS;
+            }
+            list(stripes, first, Math.min(pairs, first + DEALT_PAIRS), width.words(), lists, listEnds);
+            for (int stripe = 0; stripe < blocks.length; stripe++) {
+                if (collectors[stripe] != null || writers[stripe] != null) {
+                    int from = stripe * DEALT_PAIRS;
+                    blocks[stripe].addListed(width, words, lists, from, listEnds[stripe] - from);
+                }
                 if (blocks[stripe].length() >= BLOCK_BYTES) {
                     passOn(stripe);
                 }
             }
+        }
+    }
+
+    private static void list(long[] stripes, int from, int to, int pairWords, int[] lists, int[] ends) {
+        for (int pair = from, first = from * pairWords; pair < to; pair++, first += pairWords) {
+            lists[ends[(int) stripes[pair]]++] = first;
         }
     }
 

@@ -1,6 +1,6 @@
 package io.quorate.kernel;
 
-import java.util.Arrays;
+import io.quorate.api.PairWidth;
 
 /**
  * Writes one field's column for a {@link Packer}, as a dictionary and a code for each record. Little-endian:
@@ -24,7 +24,7 @@ final class FieldCoder {
     /** In a larger piece few values are new. */
     private static final int FEW_RECORDS = 128;
 
-    private static final int SLOT_BITS = 11;
+    private static final int SLOT_BITS = 12;
 
     /** Values that were made to collide are escaped, instead of making the search slow. */
     private static final int MAX_PROBES = 4;
@@ -33,8 +33,9 @@ final class FieldCoder {
 
     private final int width;
     private final int stride;
+    private final PairLoops loops;
 
-    /** The numbers of the known values, by their hash. {@link #ESCAPED} stands for none. */
+    /** The numbers of the known values, by their hash. A free slot has zero, which is no harm, since the value is compared. */
     private final byte[] slots = new byte[1 << SLOT_BITS];
 
     // By number.
@@ -51,11 +52,14 @@ final class FieldCoder {
     /** By record, its value's number and then its code. Eight bytes follow. */
     private byte[] codes = {};
 
-    /** @param stride from one record to the next */
-    FieldCoder(int width, int stride) {
+    FieldCoder(int width, PairWidth ofPair) {
         this.width = width;
-        this.stride = stride;
-        Arrays.fill(slots, (byte) ESCAPED);
+        this.stride = Records.size(ofPair);
+        this.loops = PairLoops.of(ofPair);
+    }
+
+    static int slotOf(long value) {
+        return (int) ((value * ODD_MULTIPLIER) >>> (Long.SIZE - SLOT_BITS));
     }
 
     static int bitsFor(int values) {
@@ -72,49 +76,39 @@ final class FieldCoder {
             codes = new byte[2 * count + Long.BYTES];
         }
         if (count <= FEW_RECORDS && known <= Long.SIZE) {
-            long used = lookUp(records, first, count);
+            lookUp(records, first, count);
             if (known <= Long.SIZE && escaped == 0) {
-                return write(picked, pick(used, count), records, first, count, target, start);
+                return write(picked, pick(count), records, first, count, target, start);
             }
         }
         while (known > 0) {
-            slots[slotsInUse[--known]] = (byte) ESCAPED;
+            slots[slotsInUse[--known]] = 0;
         }
         lookUp(records, first, count);
         return write(values, known, records, first, count, target, start);
     }
 
-    /** Returns a bit for each number that it has given, modulo 64. */
-    private long lookUp(byte[] records, int first, int count) {
+    private void lookUp(byte[] records, int first, int count) {
         escaped = 0;
-        byte[] numbers = codes;
-        byte[] numberBySlot = slots;
-        long[] valueByNumber = values;
         long mask = Records.maskOfBytes(width);
-        int step = stride;
-        long used = 0;
-        for (int index = 0, from = first; index < count; index++, from += step) {
-            long value = Records.readLittle(records, from) & mask;
-            int slot = (int) ((value * ODD_MULTIPLIER) >>> (Long.SIZE - SLOT_BITS));
-            // The masks change nothing, and spare the checks of the indexes.
-            int number = numberBySlot[slot & (numberBySlot.length - 1)] & (valueByNumber.length - 1);
-            if (valueByNumber[number] != value || number == ESCAPED) {
-                number = findOrAdd(value, slot);
+        for (int index = 0; ; index++) {
+            index = known == 0 ? 0 : loops.lookUp(slots, values, mask, records, first, index, count, codes);
+            if (index == count) {
+                return;
             }
-            numbers[index] = (byte) number;
-            used |= 1L << number;
+            codes[index] = (byte) findOrAdd(Records.readLittle(records, first + index * stride) & mask);
         }
-        return used;
     }
 
-    private int findOrAdd(long value, int firstSlot) {
+    private int findOrAdd(long value) {
         for (int probe = 0; probe < MAX_PROBES; probe++) {
-            int slot = (firstSlot + probe) & (slots.length - 1);
+            int slot = (slotOf(value) + probe) & (slots.length - 1);
             int number = slots[slot] & 0xFF;
-            if (number != ESCAPED && values[number] == value) {
+            boolean isFree = known == 0 || slotsInUse[number] != slot;
+            if (!isFree && values[number] == value) {
                 return number;
             }
-            if (number == ESCAPED && known < ESCAPED) {
+            if (isFree && known < ESCAPED) {
                 slots[slot] = (byte) known;
                 slotsInUse[known] = (short) slot;
                 values[known] = value;
@@ -126,7 +120,11 @@ final class FieldCoder {
     }
 
     /** Returns how many values are used. */
-    private int pick(long used, int count) {
+    private int pick(int count) {
+        long used = 0;
+        for (int index = 0; index < count; index++) {
+            used |= 1L << codes[index];
+        }
         int size = 0;
         for (long left = used; left != 0; left &= left - 1) {
             int number = Long.numberOfTrailingZeros(left);

@@ -63,26 +63,15 @@ final class FrameBuilder {
     /** Adds so many pairs, from {@code words[first]} on. */
     void addAll(PairWidth width, long[] words, int first, int pairs) {
         reserve(pairs * Records.size(width));
-        int header = Records.headerOf(width);
-        int count = width.words();
-        int end = length;
-        for (int at = first; at < first + pairs * count; at += count) {
-            end = Records.write(header, words, at, count, records, end);
-        }
-        length = end;
+        PairLoops.of(width).encode(Records.headerOf(width), words, first, pairs, records, length);
+        length += pairs * Records.size(width);
     }
 
-    /** Adds each of the pairs from {@code from} up to {@code to} to the builder that its choice names. */
-    static void deal(PairWidth width, long[] words, int from, int to, long[] choices, FrameBuilder[] builders) {
-        for (FrameBuilder builder : builders) {
-            builder.reserve((to - from) * Records.size(width));
-        }
-        int header = Records.headerOf(width);
-        int count = width.words();
-        for (int pair = from; pair < to; pair++) {
-            FrameBuilder builder = builders[(int) choices[pair]];
-            builder.length = Records.write(header, words, pair * count, count, builder.records, builder.length);
-        }
+    /** Adds so many pairs, which start at {@code firsts[from]} and so on. */
+    void addListed(PairWidth width, long[] words, int[] firsts, int from, int pairs) {
+        reserve(pairs * Records.size(width));
+        PairLoops.of(width).encodeListed(Records.headerOf(width), words, firsts, from, pairs, records, length);
+        length += pairs * Records.size(width);
     }
 
     void add(byte[] wholeRecords, int start, int end) {

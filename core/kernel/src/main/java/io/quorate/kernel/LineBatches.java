@@ -11,6 +11,8 @@ final class LineBatches {
     /** Each loop over a batch takes some time to start. More lines would hardly help. */
     private static final int MAX_LINES = 256;
 
+    private static final boolean[] NONE_LEFT = new boolean[MAX_LINES];
+
     private final BatchMapper mapper;
     private final LineReader lines;
     private final TaskContext context;
@@ -42,23 +44,26 @@ final class LineBatches {
     private void mapLeftLines(int count) throws IOException, JobFailure {
         LineTally tally = context.task.lines;
         int counted = 0;
-        for (int line = 0; line < count; line++) {
-            if (left[line]) {
-                tally.addLines(line + 1 - counted);
-                counted = line + 1;
-                long rejected = tally.rejected();
-                try {
-                    mapper.map(lines.lineAt(starts, line), context);
-                } catch (Throwable thrown) {
-                    throw context.task.blame().onJob(thrown, lines.describePlace());
-                }
-                context.task.blame().step();
-                if (tally.rejected() > rejected) {
-                    lines.onRejected();
-                }
+        for (int line = nextLeft(0); line < count; line = nextLeft(line + 1)) {
+            tally.addLines(line + 1 - counted);
+            counted = line + 1;
+            long rejected = tally.rejected();
+            try {
+                mapper.map(lines.lineAt(starts, line), context);
+            } catch (Throwable thrown) {
+                throw context.task.blame().onJob(thrown, lines.describePlace());
+            }
+            context.task.blame().step();
+            if (tally.rejected() > rejected) {
+                lines.onRejected();
             }
         }
         Arrays.fill(left, false);
         tally.addLines(count - counted);
+    }
+
+    private int nextLeft(int from) {
+        int skipped = Arrays.mismatch(left, from, MAX_LINES, NONE_LEFT, from, MAX_LINES);
+        return skipped < 0 ? MAX_LINES : from + skipped;
     }
 }

@@ -31,6 +31,7 @@ final class Packer {
     /** @param coder null unless the column is a field */
     private record Column(int place, int width, FieldCoder coder) {}
 
+    private final PairLoops loops;
     private final int words;
     private final int header;
     private final int recordBytes;
@@ -41,6 +42,7 @@ final class Packer {
     private int length;
 
     Packer(PairForm form) {
+        this.loops = PairLoops.of(form.width());
         this.words = form.width().keyWords() << 4 | form.width().valueWords();
         this.header = Records.headerOf(form.width());
         this.recordBytes = Records.size(form.width());
@@ -49,7 +51,7 @@ final class Packer {
         for (PairForm.Field field : form.fields()) {
             int width = field.end() - field.start();
             addPlainColumns(place, 2 + field.start(), all);
-            all.add(0, new Column(2 + field.start(), width, new FieldCoder(width, recordBytes)));
+            all.add(0, new Column(2 + field.start(), width, new FieldCoder(width, form.width())));
             place = 2 + field.end();
         }
         addPlainColumns(place, recordBytes, all);
@@ -76,11 +78,8 @@ final class Packer {
         reserve(1);
         packed[length++] = (byte) words;
         for (int start = 0; start < end && length < end; ) {
-            int formEnd = start;
-            int count = 0;
-            for (; formEnd <= end - recordBytes && Records.headerAt(records, formEnd) == header; count++) {
-                formEnd += recordBytes;
-            }
+            int count = loops.countAlike(header, records, start, end, end);
+            int formEnd = start + count * recordBytes;
             int othersEnd = formEnd;
             while (othersEnd < end
                     && (Records.headerAt(records, othersEnd) != header || othersEnd > end - recordBytes)) {
@@ -113,14 +112,9 @@ final class Packer {
 
     /** Returns where the column ends. What it writes beyond a value is overwritten next. */
     private int writePlain(byte[] records, int first, int width, int count) {
-        byte[] target = packed;
-        int stride = recordBytes;
-        target[length] = (byte) (width - 1);
-        int end = length + 1 + count * width;
-        for (int at = length + 1, from = first; at < end; at += width, from += stride) {
-            Records.writeLittle(target, at, Records.readLittle(records, from));
-        }
-        return end;
+        packed[length] = (byte) (width - 1);
+        loops.copyToColumn(records, first, width, count, packed, length + 1);
+        return length + 1 + count * width;
     }
 
     private void reserve(int bytes) {

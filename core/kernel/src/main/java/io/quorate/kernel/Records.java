@@ -62,14 +62,15 @@ final class Records {
             }
             return offset + Long.BYTES * count;
         }
+        // The ends first, since the indexes between them then need no check.
         LONGS.set(target, offset, words[first]);
+        LONGS.set(target, offset + Long.BYTES * (count - 1), words[first + count - 1]);
         LONGS.set(target, offset + 8, words[first + 1]);
-        LONGS.set(target, offset + 16, words[first + 2]);
         if (count > 3) {
-            LONGS.set(target, offset + 24, words[first + 3]);
+            LONGS.set(target, offset + 16, words[first + 2]);
         }
         if (count > 4) {
-            LONGS.set(target, offset + 32, words[first + 4]);
+            LONGS.set(target, offset + 24, words[first + 3]);
         }
         return offset + Long.BYTES * count;
     }
@@ -82,13 +83,13 @@ final class Records {
             return;
         }
         words[first] = wordAt(array, offset);
+        words[first + count - 1] = wordAt(array, offset + Long.BYTES * (count - 1));
         words[first + 1] = wordAt(array, offset + 8);
-        words[first + 2] = wordAt(array, offset + 16);
         if (count > 3) {
-            words[first + 3] = wordAt(array, offset + 24);
+            words[first + 2] = wordAt(array, offset + 16);
         }
         if (count > 4) {
-            words[first + 4] = wordAt(array, offset + 32);
+            words[first + 3] = wordAt(array, offset + 24);
         }
     }
 

@@ -10,6 +10,7 @@ final class Unpacker {
     private final byte[] target;
     private int position;
     private int recordBytes;
+    private PairLoops loops;
 
     /** Of the block that is being restored: where its first record starts, and how many have the form. */
     private int first;
@@ -34,6 +35,7 @@ final class Unpacker {
         int header = Long.BYTES * (words >> 4 | (words & 0xF) << Byte.SIZE);
         recordBytes = Records.sizeOfSimple(header);
         require(recordBytes > Long.BYTES);
+        loops = PairLoops.ofWords(recordBytes / Long.BYTES);
         int leading = 0;
         for (first = offset; position < end; ) {
             count = takeVarint();
@@ -60,23 +62,22 @@ final class Unpacker {
             width = 1 + (kind & ((1 << Packer.WIDTH_BITS) - 1));
             require(width <= stop - 2);
             if (size == 0) {
-                restorePlain(packed, take(count * width), width, count, target, first + stop, recordBytes, stop);
+                restorePlain(take(count * width), width, stop);
             } else {
                 restoreCoded(stop, width, size == FieldCoder.MANY_VALUES ? takeByte() : size);
             }
         }
-        for (int at = first, stop = first + count * recordBytes; at < stop; at += recordBytes) {
-            Records.writeHeader(target, at, header);
-        }
+        loops.writeHeaders(header, target, first, count);
     }
 
-    private static void restorePlain(
-            byte[] packed, int start, int width, int count, byte[] target, int firstEnd, int stride, int stop) {
-        int shift = Long.SIZE - Byte.SIZE * width;
-        for (int from = start, at = firstEnd, limit = start + count * width;
-                from < limit;
-                from += width, at += stride) {
-            put(target, at, stop, Records.readLittle(packed, from) << shift);
+    private void restorePlain(int start, int width, int stop) {
+        if (stop >= Long.BYTES) {
+            loops.copyFromColumn(packed, start, width, count, target, first + stop - Long.BYTES);
+            return;
+        }
+        for (int index = 0; index < count; index++) {
+            long word = Records.readLittle(packed, start + index * width) << (Long.SIZE - Byte.SIZE * width);
+            put(target, first + stop + index * recordBytes, stop, word);
         }
     }
 
@@ -91,6 +92,10 @@ final class Unpacker {
         int codesEnd = position;
         // Only one way to write a column passes, so that every flip is found.
         require((count * bits & 7) == 0 || (packed[codesEnd - 1] & 0xFF) >> (count * bits & 7) == 0);
+        if (!hasEscapes && stop >= Long.BYTES) {
+            require(loops.decode(packed, codes, bits, dictionary, size, count, target, first + stop - Long.BYTES));
+            return;
+        }
         byte[] records = target;
         int stride = recordBytes;
         long eightCodes = 0;

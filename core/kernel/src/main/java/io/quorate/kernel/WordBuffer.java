@@ -32,17 +32,19 @@ final class WordBuffer {
 
     private final Workspace workspace;
     private final PairWidth width;
+    private final PairLoops loops;
     private final int words;
     private final int header;
     private final int recordBytes;
     private final int blockPairs;
     private final int blockWords;
 
-    // By bucket: the address of its next pair and of its block's end, the number of that block, and how many it has.
-    private final int[] positions;
-    private final int[] limits;
+    // By bucket: | the address of its block's end | that of its next pair |, the number of that block, and how many it has.
+    private final long[] places;
     private final int[] lastBlocks;
     private final int[] blockCounts;
+
+    private final int[] firstBytes = new int[256];
 
     // By a block's number.
     private int[] blockAddresses = new int[16];
@@ -61,20 +63,24 @@ final class WordBuffer {
     WordBuffer(Workspace workspace, PairWidth width, int buckets, long limitBytes) {
         this.workspace = workspace;
         this.width = width;
+        this.loops = PairLoops.of(width);
         this.words = width.words();
         this.header = Records.headerOf(width);
         this.recordBytes = Records.size(width);
         long wantedPairs = Math.min(OPEN_BLOCKS_BYTES, limitBytes / 8) / buckets / words / Long.BYTES;
         this.blockPairs = (int) Math.max(LEAST_BLOCK_PAIRS, Math.min(MOST_BLOCK_PAIRS, wantedPairs));
         this.blockWords = blockPairs * words;
-        this.positions = new int[buckets];
-        this.limits = new int[buckets];
+        this.places = new long[buckets];
         this.lastBlocks = new int[buckets];
         this.blockCounts = new int[buckets];
     }
 
     PairWidth width() {
         return width;
+    }
+
+    PairLoops loops() {
+        return loops;
     }
 
     boolean isEmpty() {
@@ -89,13 +95,7 @@ final class WordBuffer {
 
     /** How many records from this one on have the width, up to the most. */
     int countFitting(byte[] records, int start, int end, int most) {
-        int count = 0;
-        for (int at = start;
-                count < most && at <= end - recordBytes && Records.headerAt(records, at) == header;
-                at += recordBytes) {
-            count++;
-        }
-        return count;
+        return loops.countAlike(header, records, start, end, most);
     }
 
     boolean fits(byte[] records, int start) {
@@ -116,26 +116,26 @@ final class WordBuffer {
 
     /** Adds so many records that fit and lie end to end, each to the bucket that is given for it. */
     void addAll(int[] buckets, byte[] records, int start, int count) {
-        for (int index = 0, from = start + 2; index < count; index++, from += recordBytes) {
-            int address = place(buckets[index]);
-            Records.readWords(records, from, pages[address >>> OFFSET_BITS], address & OFFSET_MASK, words);
+        for (int index = 0; (index = loops.scatter(records, start, index, count, buckets, places, pages)) < count; ) {
+            addBlock(buckets[index]);
         }
     }
 
     /** The same, each to the bucket of its key's first byte. */
     void addByFirstByte(byte[] records, int start, int count) {
-        for (int index = 0, from = start + 2; index < count; index++, from += recordBytes) {
-            int address = place(records[from] & 0xFF);
-            Records.readWords(records, from, pages[address >>> OFFSET_BITS], address & OFFSET_MASK, words);
+        for (int done = 0; done < count; done += firstBytes.length) {
+            int step = Math.min(firstBytes.length, count - done);
+            loops.firstBytes(records, start + done * recordBytes, step, firstBytes);
+            addAll(firstBytes, records, start + done * recordBytes, step);
         }
     }
 
     int buckets() {
-        return positions.length;
+        return places.length;
     }
 
     int pairsIn(int bucket) {
-        return blockCounts[bucket] * blockPairs - (limits[bucket] - positions[bucket]) / words;
+        return blockCounts[bucket] * blockPairs - roomIn(bucket);
     }
 
     int mostPairsInABucket() {
@@ -158,13 +158,11 @@ final class WordBuffer {
     void listPairs(int bucket, long[] entries) {
         fetch(bucket);
         int count = 0;
-        int filled = blockWords - (limits[bucket] - positions[bucket]);
-        for (int block = lastBlocks[bucket]; block != NO_BLOCK; block = earlierBlocks[block], filled = blockWords) {
+        int filled = blockPairs - roomIn(bucket);
+        for (int block = lastBlocks[bucket]; block != NO_BLOCK; block = earlierBlocks[block], filled = blockPairs) {
             int address = blockAddresses[block];
-            long[] page = pages[address >>> OFFSET_BITS];
-            for (int end = address + filled; address < end; address += words) {
-                entries[count++] = page[address & OFFSET_MASK] >>> Integer.SIZE << Integer.SIZE | address;
-            }
+            loops.list(pages[address >>> OFFSET_BITS], address, filled, entries, count);
+            count += filled;
         }
     }
 
@@ -194,8 +192,7 @@ final class WordBuffer {
             pages[pageCount] = null;
         }
         if (blocks > 0) {
-            Arrays.fill(positions, 0);
-            Arrays.fill(limits, 0);
+            Arrays.fill(places, 0);
             Arrays.fill(blockCounts, 0);
         }
         pageEnd = PAGE_WORDS;
@@ -203,16 +200,20 @@ final class WordBuffer {
         mostBlocks = 0;
     }
 
-    private int place(int bucket) {
-        int address = positions[bucket];
-        if (address == limits[bucket]) {
-            address = addBlock(bucket);
-        }
-        positions[bucket] = address + words;
-        return address;
+    /** In pairs. */
+    private int roomIn(int bucket) {
+        return ((int) (places[bucket] >>> Integer.SIZE) - (int) places[bucket]) / words;
     }
 
-    private int addBlock(int bucket) {
+    private int place(int bucket) {
+        if ((int) (places[bucket] >>> Integer.SIZE) == (int) places[bucket]) {
+            addBlock(bucket);
+        }
+        places[bucket] += words;
+        return (int) places[bucket] - words;
+    }
+
+    private void addBlock(int bucket) {
         if (blocks == blockAddresses.length || pageEnd + blockWords > PAGE_WORDS) {
             grow();
         }
@@ -224,8 +225,7 @@ final class WordBuffer {
         earlierBlocks[blocks] = blockCounts[bucket] == 0 ? NO_BLOCK : lastBlocks[bucket];
         lastBlocks[bucket] = blocks++;
         mostBlocks = Math.max(mostBlocks, ++blockCounts[bucket]);
-        limits[bucket] = address + blockWords;
-        return address;
+        places[bucket] = (long) (address + blockWords) << Integer.SIZE | address;
     }
 
     private void grow() {

@@ -99,10 +99,7 @@ final class WordRun extends Cursor implements SortedRecords {
         // The current pair is the one before the window's next, and the last of those that follow becomes current.
         int first = position - words;
         int limit = endOfPlainPairs(builder.roomFor(recordBytes), below);
-        int last = first;
-        while (last + words < limit && window[last] != window[last + words]) {
-            last += words;
-        }
+        int last = buffer.loops().passLone(window, first, limit);
         if (last == first) {
             return this;
         }

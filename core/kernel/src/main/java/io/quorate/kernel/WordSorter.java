@@ -22,6 +22,7 @@ final class WordSorter {
     private static final int MOST_PASS_BITS = 11;
 
     private final long[][] pages;
+    private final PairLoops loops;
     private final int words;
     private final long[] entries;
     private final long[] spare;
@@ -30,6 +31,7 @@ final class WordSorter {
     WordSorter(WordBuffer buffer, SortIndex index) {
         index.reserve(buffer.mostPairsInABucket());
         this.pages = buffer.pages();
+        this.loops = buffer.loops();
         this.words = buffer.width().words();
         this.entries = index.entries();
         this.spare = index.spare();
@@ -51,48 +53,17 @@ final class WordSorter {
      * {@link #MOST_DISPLACEMENT} pairs before them, and so many at its end may still move in the next call.
      */
     void gather(int from, int to, long[] window, int end) {
-        for (int index = from, at = end; index < to; index++, at += words) {
-            int address = (int) entries[index];
-            copy(pages[address >>> OFFSET_BITS], address & OFFSET_MASK, window, at, words);
-        }
-        for (int at = Math.max(words, end); at < end + (to - from) * words; at += words) {
-            if (window[at] + Long.MIN_VALUE <= window[at - words] + Long.MIN_VALUE) {
+        loops.gather(pages, entries, from, to - from, window, end);
+        int stop = end + (to - from) * words;
+        for (int at = end; at < stop; at += words) {
+            at = at < 2 * words ? at : loops.passOrdered(window, at, stop);
+            if (at < stop) {
                 insert(window, at);
             }
         }
     }
 
-    /** Starting a loop, or calling the JDK, costs more than a few words do. */
-    private static void copy(long[] source, int from, long[] target, int to, int words) {
-        if (words < 3 || words > 6) {
-            System.arraycopy(source, from, target, to, words);
-            return;
-        }
-        target[to] = source[from];
-        target[to + 1] = source[from + 1];
-        target[to + 2] = source[from + 2];
-        if (words > 3) {
-            target[to + 3] = source[from + 3];
-            target[to + words - 1] = source[from + words - 1];
-        }
-        if (words == 6) {
-            target[to + 4] = source[from + 4];
-        }
-    }
-
     private void insert(long[] window, int start) {
-        int last = words - 1;
-        int before = start - words;
-        if (startAlike(window, before, start, last)
-                && (before == 0 || isBelow(window[before - words], window[start]))) {
-            // Two values of one key, as a join has them. Which is less is a coin toss, so there is no branch on it.
-            long earlier = window[before + last];
-            long later = window[start + last];
-            long change = (earlier ^ later) & Records.maskIfLess(later, earlier);
-            window[before + last] = earlier ^ change;
-            window[start + last] = later ^ change;
-            return;
-        }
         for (int at = start;
                 at > 0 && Arrays.compareUnsigned(window, at - words, at, window, at, at + words) > 0;
                 at -= words) {
@@ -102,19 +73,6 @@ final class WordSorter {
                 window[word - words] = moved;
             }
         }
-    }
-
-    /** Whether the first words are equal, and all others before the last. */
-    private static boolean startAlike(long[] window, int left, int right, int last) {
-        long differences = window[left] ^ window[right];
-        for (int word = 1; word < last; word++) {
-            differences |= window[left + word] ^ window[right + word];
-        }
-        return differences == 0;
-    }
-
-    private static boolean isBelow(long left, long right) {
-        return left + Long.MIN_VALUE < right + Long.MIN_VALUE;
     }
 
     /** Each level uses up ten bits of the pairs, or the rest of a digit, so the recursion stays shallow. */

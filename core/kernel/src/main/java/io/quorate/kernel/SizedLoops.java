@@ -1,0 +1,229 @@
+package io.quorate.kernel;
+
+import static io.quorate.kernel.WordBuffer.OFFSET_BITS;
+import static io.quorate.kernel.WordBuffer.OFFSET_MASK;
+
+import io.quorate.api.Bytes;
+import io.quorate.api.Partitioner;
+import java.lang.constant.ConstantDescs;
+import java.lang.invoke.MethodHandles;
+
+/** Only its copies are loaded: see {@link PairLoops}. They have no name, so it may have no lambda or nested class. */
+final class SizedLoops extends PairLoops {
+    private static final int WORDS = wordsOfThisCopy();
+    private static final int RECORD_BYTES = 2 + Long.BYTES * WORDS;
+
+    private static int wordsOfThisCopy() {
+        try {
+            return MethodHandles.classData(MethodHandles.lookup(), ConstantDescs.DEFAULT_NAME, Integer.class);
+        } catch (IllegalAccessException e) {
+            throw new LinkageError("a class may read its own data", e);
+        }
+    }
+
+    @Override
+    int countAlike(int header, byte[] records, int start, int end, int most) {
+        int room = Math.min(most, (end - start) / RECORD_BYTES);
+        int count = 0;
+        while (count < room && Records.headerAt(records, start + count * RECORD_BYTES) == header) {
+            count++;
+        }
+        return count;
+    }
+
+    @Override
+    void encode(int header, long[] words, int first, int count, byte[] records, int start) {
+        for (int pair = 0; pair < count; pair++) {
+            Records.write(header, words, first + pair * WORDS, WORDS, records, start + pair * RECORD_BYTES);
+        }
+    }
+
+    @Override
+    void encodeListed(int header, long[] words, int[] firsts, int from, int count, byte[] records, int start) {
+        for (int pair = 0; pair < count; pair++) {
+            Records.write(header, words, firsts[from + pair], WORDS, records, start + pair * RECORD_BYTES);
+        }
+    }
+
+    @Override
+    void pickWord(long[] words, int first, int count, long[] picked) {
+        for (int pair = 0; pair < count; pair++) {
+            picked[pair] = words[first + pair * WORDS];
+        }
+    }
+
+    @Override
+    void partition(Partitioner partitioner, int partitions, byte[] records, int start, int count, int[] chosen) {
+        int keyLength = records[start];
+        Bytes key = new Bytes();
+        for (int index = 0; index < count; index++) {
+            chosen[index] =
+                    partitioner.partition(key.view(records, start + 2 + index * RECORD_BYTES, keyLength), partitions);
+        }
+    }
+
+    @Override
+    void firstBytes(byte[] records, int start, int count, int[] chosen) {
+        for (int index = 0; index < count; index++) {
+            chosen[index] = records[start + 2 + index * RECORD_BYTES] & 0xFF;
+        }
+    }
+
+    @Override
+    int scatter(byte[] records, int start, int from, int count, int[] buckets, long[] places, long[][] pages) {
+        for (int index = from; index < count; index++) {
+            int bucket = buckets[index];
+            long place = places[bucket];
+            int address = (int) place;
+            if (address == (int) (place >>> Integer.SIZE)) {
+                return index;
+            }
+            places[bucket] = place + WORDS;
+            long[] page = pages[address >>> OFFSET_BITS];
+            Records.readWords(records, start + 2 + index * RECORD_BYTES, page, address & OFFSET_MASK, WORDS);
+        }
+        return count;
+    }
+
+    @Override
+    void list(long[] page, int address, int count, long[] entries, int firstEntry) {
+        int first = address & OFFSET_MASK;
+        for (int pair = 0; pair < count; pair++) {
+            entries[firstEntry + pair] = (page[first + pair * WORDS] & -1L << Integer.SIZE) | (address + pair * WORDS);
+        }
+    }
+
+    @Override
+    void gather(long[][] pages, long[] entries, int firstEntry, int count, long[] window, int start) {
+        for (int pair = 0; pair < count; pair++) {
+            int address = (int) entries[firstEntry + pair];
+            copy(pages[address >>> OFFSET_BITS], address & OFFSET_MASK, window, start + pair * WORDS);
+        }
+    }
+
+    /** Starting a loop, or calling the JDK, costs more than a few words do. */
+    private static void copy(long[] source, int from, long[] target, int to) {
+        if (WORDS > 6) {
+            System.arraycopy(source, from, target, to, WORDS);
+            return;
+        }
+        target[to] = source[from];
+        target[to + WORDS - 1] = source[from + WORDS - 1];
+        if (WORDS > 2) {
+            target[to + 1] = source[from + 1];
+        }
+        if (WORDS > 3) {
+            target[to + 2] = source[from + 2];
+        }
+        if (WORDS > 4) {
+            target[to + 3] = source[from + 3];
+        }
+        if (WORDS > 5) {
+            target[to + 4] = source[from + 4];
+        }
+    }
+
+    @Override
+    int passOrdered(long[] window, int start, int end) {
+        for (int at = start; at < end; at += WORDS) {
+            if (isBelow(window[at - WORDS], window[at])) {
+                continue;
+            }
+            long differences = window[at - WORDS] ^ window[at];
+            for (int word = 1; word < WORDS - 1; word++) {
+                differences |= window[at - WORDS + word] ^ window[at + word];
+            }
+            if (differences != 0 || !isBelow(window[at - 2 * WORDS], window[at])) {
+                return at;
+            }
+            // Two values of one key, as a join has them. Which is less is a coin toss, so there is no branch on it.
+            long earlier = window[at - 1];
+            long later = window[at + WORDS - 1];
+            long change = (earlier ^ later) & Records.maskIfLess(later, earlier);
+            window[at - 1] = earlier ^ change;
+            window[at + WORDS - 1] = later ^ change;
+        }
+        return end;
+    }
+
+    private static boolean isBelow(long left, long right) {
+        return left + Long.MIN_VALUE < right + Long.MIN_VALUE;
+    }
+
+    @Override
+    int passLone(long[] window, int start, int limit) {
+        int at = start;
+        while (at < limit - WORDS && window[at] != window[at + WORDS]) {
+            at += WORDS;
+        }
+        return at;
+    }
+
+    @Override
+    void copyToColumn(byte[] records, int first, int width, int count, byte[] column, int start) {
+        // The usual width is a constant too.
+        if (width == Long.BYTES) {
+            for (int index = 0; index < count; index++) {
+                long value = Records.readLittle(records, first + index * RECORD_BYTES);
+                Records.writeLittle(column, start + index * Long.BYTES, value);
+            }
+        } else {
+            for (int index = 0, at = start; index < count; index++, at += width) {
+                Records.writeLittle(column, at, Records.readLittle(records, first + index * RECORD_BYTES));
+            }
+        }
+    }
+
+    @Override
+    int lookUp(byte[] slots, long[] values, long mask, byte[] records, int first, int from, int count, byte[] numbers) {
+        for (int index = from; index < count; index++) {
+            long value = Records.readLittle(records, first + index * RECORD_BYTES) & mask;
+            // These masks change nothing, and spare the checks of the indexes.
+            int number = slots[FieldCoder.slotOf(value) & (slots.length - 1)] & (values.length - 1);
+            if (values[number] != value) {
+                return index;
+            }
+            numbers[index] = (byte) number;
+        }
+        return count;
+    }
+
+    @Override
+    void copyFromColumn(byte[] column, int start, int width, int count, byte[] records, int first) {
+        if (width == Long.BYTES) {
+            for (int index = 0; index < count; index++) {
+                long value = Records.readLittle(column, start + index * Long.BYTES);
+                Records.writeLittle(records, first + index * RECORD_BYTES, value);
+            }
+        } else {
+            int shift = Long.SIZE - Byte.SIZE * width;
+            for (int index = 0, from = start; index < count; index++, from += width) {
+                Records.writeLittle(records, first + index * RECORD_BYTES, Records.readLittle(column, from) << shift);
+            }
+        }
+    }
+
+    @Override
+    boolean decode(
+            byte[] codes, int start, int bits, long[] dictionary, int size, int count, byte[] records, int first) {
+        int room = 0;
+        long eightCodes = 0;
+        for (int index = 0; index < count; index++) {
+            if ((index & 7) == 0) {
+                eightCodes = Records.readLittle(codes, start + (index >> 3) * bits);
+            }
+            int code = (int) eightCodes & (dictionary.length - 1);
+            eightCodes >>>= bits;
+            room |= size - 1 - code;
+            Records.writeLittle(records, first + index * RECORD_BYTES, dictionary[code]);
+        }
+        return room >= 0;
+    }
+
+    @Override
+    void writeHeaders(int header, byte[] records, int start, int count) {
+        for (int index = 0; index < count; index++) {
+            Records.writeHeader(records, start + index * RECORD_BYTES, header);
+        }
+    }
+}
