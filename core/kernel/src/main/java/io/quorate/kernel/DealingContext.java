@@ -101,7 +101,8 @@ final class DealingContext extends TaskContext {
         }
         checkFromIndexSize(0, pairs, words.length / width.words());
         task.requireOpen();
-        long[] stripes = search.stripesOf(width, words, pairs, within);
+        long[] stripes = search.stripesOf(
+                words, within.start() / Long.BYTES, width.words(), pairs, within.end() - within.start());
         lists = lists.length > 0 ? lists : new int[blocks.length * DEALT_PAIRS];
         for (int first = 0; first < pairs; first += DEALT_PAIRS) {
             for (int stripe = 0; stripe < blocks.length; stripe++) {

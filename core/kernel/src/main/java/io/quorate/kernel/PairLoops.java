@@ -7,8 +7,6 @@ import io.quorate.api.Partitioner;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.invoke.MethodHandles;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The loops that visit every pair of one size, as words or as {@link Records} that lie end to end. Each size gets its own
@@ -17,15 +15,23 @@ import java.util.concurrent.ConcurrentHashMap;
  * it returns instead, and is called again. See journal/every-core-second.md.
  */
 abstract class PairLoops {
-    private static final Map<Integer, PairLoops> BY_WORDS = new ConcurrentHashMap<>();
+    /** They have no state, so a thread needs no lock to use one. */
+    private static final PairLoops[] BY_WORDS = new PairLoops[2 * PairWidth.MAX_WORDS + 1];
 
     static PairLoops of(PairWidth width) {
         return ofWords(width.words());
     }
 
-    /** There are no more copies than {@link PairWidth} allows sizes. */
     static PairLoops ofWords(int words) {
-        return BY_WORDS.computeIfAbsent(words, PairLoops::copyFor);
+        PairLoops known = BY_WORDS[words];
+        return known != null ? known : define(words);
+    }
+
+    private static synchronized PairLoops define(int words) {
+        if (BY_WORDS[words] == null) {
+            BY_WORDS[words] = copyFor(words);
+        }
+        return BY_WORDS[words];
     }
 
     private static PairLoops copyFor(int words) {
@@ -49,9 +55,6 @@ abstract class PairLoops {
 
     /** The same for the pairs that start at {@code firsts[from]} and so on. */
     abstract void encodeListed(int header, long[] words, int[] firsts, int from, int count, byte[] records, int start);
-
-    /** Copies one word of each pair, the first pair's from {@code words[first]}. */
-    abstract void pickWord(long[] words, int first, int count, long[] picked);
 
     /** Writes what the partitioner says of each record's key, unchecked. */
     abstract void partition(

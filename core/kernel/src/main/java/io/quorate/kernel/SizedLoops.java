@@ -46,13 +46,6 @@ final class SizedLoops extends PairLoops {
     }
 
     @Override
-    void pickWord(long[] words, int first, int count, long[] picked) {
-        for (int pair = 0; pair < count; pair++) {
-            picked[pair] = words[first + pair * WORDS];
-        }
-    }
-
-    @Override
     void partition(Partitioner partitioner, int partitions, byte[] records, int start, int count, int[] chosen) {
         int keyLength = records[start];
         Bytes key = new Bytes();
@@ -207,13 +200,18 @@ final class SizedLoops extends PairLoops {
     boolean decode(
             byte[] codes, int start, int bits, long[] dictionary, int size, int count, byte[] records, int first) {
         int room = 0;
-        long eightCodes = 0;
-        for (int index = 0; index < count; index++) {
-            if ((index & 7) == 0) {
-                eightCodes = Records.readLittle(codes, start + (index >> 3) * bits);
+        for (int eight = 0; eight < count / 8; eight++) {
+            long eightCodes = Records.readLittle(codes, start + eight * bits);
+            int at = first + eight * 8 * RECORD_BYTES;
+            for (int index = 0; index < 8; index++, eightCodes >>>= bits) {
+                int code = (int) eightCodes & (dictionary.length - 1);
+                room |= size - 1 - code;
+                Records.writeLittle(records, at + index * RECORD_BYTES, dictionary[code]);
             }
-            int code = (int) eightCodes & (dictionary.length - 1);
-            eightCodes >>>= bits;
+        }
+        long lastCodes = Records.readLittle(codes, start + count / 8 * bits);
+        for (int index = count & -8; index < count; index++, lastCodes >>>= bits) {
+            int code = (int) lastCodes & (dictionary.length - 1);
             room |= size - 1 - code;
             Records.writeLittle(records, first + index * RECORD_BYTES, dictionary[code]);
         }

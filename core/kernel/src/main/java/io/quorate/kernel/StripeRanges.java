@@ -1,8 +1,6 @@
 package io.quorate.kernel;
 
 import io.quorate.api.Bytes;
-import io.quorate.api.PairWidth;
-import io.quorate.api.StripeKey;
 import java.util.Arrays;
 import java.util.List;
 
@@ -108,45 +106,41 @@ final class StripeRanges {
 
     /** Finds the stripes of many keys of one or two words, bound after bound, in a loop that the compiler vectorises. */
     final class BatchSearch {
-        private long[] highs = {};
-        private long[] lows = {};
+        private long[] starts = {};
+        private long[] middles = {};
+        private long[] ends = {};
         private long[] stripes = {};
 
         /** The result lasts until the next call. */
-        long[] stripesOf(PairWidth width, long[] words, int keys, StripeKey.Within place) {
+        long[] stripesOf(long[] words, int first, int stride, int keys, int keyBytes) {
             if (stripes.length < keys) {
-                highs = new long[keys];
-                lows = new long[keys];
+                starts = new long[keys];
+                middles = new long[keys];
+                ends = new long[keys];
                 stripes = new long[keys];
             }
-            int keyBytes = place.end() - place.start();
-            PairLoops loops = PairLoops.of(width);
-            loops.pickWord(words, place.start() / Long.BYTES, keys, highs);
-            if (keyBytes > Long.BYTES) {
-                loops.pickWord(words, place.start() / Long.BYTES + 1, keys, lows);
-            } else {
-                Arrays.fill(lows, 0);
+            for (int key = 0, at = first; key < keys; key++, at += stride) {
+                long low = keyBytes > Long.BYTES ? words[at + 1] : 0;
+                starts[key] = words[at] >>> 8;
+                middles[key] = middleOf(words[at], low);
+                ends[key] = (low & 0xFFFF) << 8 | keyBytes;
             }
             Arrays.fill(stripes, count - 1);
             for (int stripe = 1; stripe < count; stripe++) {
-                Bytes bound = bounds[stripe].key();
-                lowerThoseBelow(high(bound), low(bound), bound.length() > keyBytes ? 1 : 0, keys);
+                lowerThoseBelow(bounds[stripe], keys);
             }
             return stripes;
         }
 
-        /** @param ifAlike one if a key is below the bound when the two words, filled up with zeros, are the same */
-        private void lowerThoseBelow(long high, long low, long ifAlike, int keys) {
+        private void lowerThoseBelow(Bound bound, int keys) {
+            long start = bound.start();
+            long middle = bound.middle();
+            long end = bound.end();
             for (int key = 0; key < keys; key++) {
-                stripes[key] -= borrow(highs[key], high, borrow(lows[key], low, ifAlike));
+                // The borrows of a subtraction. AVX2 has no shift that would keep their sign.
+                stripes[key] -=
+                        (starts[key] - start - ((middles[key] - middle - ((ends[key] - end) >>> 63)) >>> 63)) >>> 63;
             }
-        }
-
-        /** Of an unsigned subtraction, as one or zero. */
-        private static long borrow(long left, long right, long earlier) {
-            // Where the highest bits differ, the right one's is the borrow, and otherwise that of the difference.
-            long difference = left - right - earlier;
-            return (difference ^ ((difference ^ right) & (left ^ right))) >>> 63;
         }
     }
 }
