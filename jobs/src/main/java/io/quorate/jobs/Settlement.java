@@ -124,7 +124,8 @@ public final class Settlement implements Job {
             long[] words = batch.parse(text, starts, count);
             long bank = sealer(context);
             for (int line = 0; bank != SealedFiles.UNSEALED && line < count; line++) {
-                if (words[WORDS * line + 4] != ReportBatch.REJECTED && SealedFiles.isForeign(bank, text, starts[line])) {
+                if (words[WORDS * line + 4] != ReportBatch.REJECTED
+                        && SealedFiles.isForeign(bank, text, starts[line])) {
                     words[WORDS * line + 4] = ReportBatch.REJECTED;
                 }
             }

@@ -67,8 +67,7 @@ abstract class PairLoops {
      * Copies each record from this one on to the place of its bucket in a {@link WordBuffer}, and moves that on. It stops at
      * the first whose bucket has no room, and returns which that is.
      */
-    abstract int scatter(
-            byte[] records, int start, int from, int count, int[] buckets, long[] places, long[][] pages);
+    abstract int scatter(byte[] records, int start, int from, int count, int[] buckets, long[] places, long[][] pages);
 
     /** Writes {@link WordBuffer#listPairs its entries} for so many pairs of a block. */
     abstract void list(long[] page, int address, int count, long[] entries, int firstEntry);

@@ -39,7 +39,8 @@ final class WordBuffer {
     private final int blockPairs;
     private final int blockWords;
 
-    // By bucket: | the address of its block's end | that of its next pair |, the number of that block, and how many it has.
+    // By bucket: | the address of its block's end | that of its next pair |, the number of that block, and how many it
+    // has.
     private final long[] places;
     private final int[] lastBlocks;
     private final int[] blockCounts;
