@@ -3,6 +3,7 @@ package io.quorate.engine.plan;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
@@ -12,6 +13,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -26,6 +29,9 @@ final class BatchQueue {
 
     private static final String ANY_HOST = "";
 
+    /** A host that has the input of one of this holder's batches. */
+    private record Opening(MachineInfo holder, String host) {}
+
     final RoundState round;
     final TaskRequest request;
 
@@ -37,8 +43,9 @@ final class BatchQueue {
     private final SetMultimap<String, QueuedBatch> byHost = LinkedHashMultimap.create();
     private final SetMultimap<MachineInfo, QueuedBatch> tied = LinkedHashMultimap.create();
 
-    /** Those of the tied ones that are open, by the hosts of their input. */
-    private final SetMultimap<String, QueuedBatch> open = LinkedHashMultimap.create();
+    /** Those of the tied ones that are open. */
+    private final ListMultimap<Opening, QueuedBatch> open =
+            MultimapBuilder.hashKeys().linkedListValues().build();
 
     /** The reduces that have a home. They are not among the free ones. */
     private final ListMultimap<MachineInfo, QueuedBatch> atHome =
@@ -53,7 +60,7 @@ final class BatchQueue {
         batch.tasks.forEach(task -> round.assign(task, batch));
         if (batch.holder.isPresent()) {
             tied.put(batch.holder.get(), batch);
-            openingsOf(batch).forEach(host -> open.put(host, batch));
+            openingsOf(batch).forEach(opening -> open.put(opening, batch));
         } else if (batch.home.isPresent()) {
             atHome.put(batch.home.get().machine(), batch);
         } else {
@@ -62,8 +69,12 @@ final class BatchQueue {
         }
     }
 
-    private static List<String> openingsOf(QueuedBatch batch) {
-        return batch.isOpen && batch.hosts.isEmpty() ? List.of(ANY_HOST) : batch.hosts;
+    private static List<Opening> openingsOf(QueuedBatch batch) {
+        return !batch.isOpen
+                ? List.of()
+                : Lists.transform(
+                        batch.hosts.isEmpty() ? List.of(ANY_HOST) : batch.hosts,
+                        host -> new Opening(batch.holder.orElseThrow(), host));
     }
 
     int size() {
@@ -107,11 +118,31 @@ final class BatchQueue {
                         .findFirst()));
     }
 
-    /** For a core that has nothing else to do. */
-    Optional<QueuedBatch> takeOpen(MachineInfo machine) {
-        return take(() -> open.get(machine.host()).stream()
+    /** Open batches are short, for those who read the input. Their holder, which has just taken the first, runs up to so many maps as one. */
+    QueuedBatch withNextOpen(QueuedBatch first, int mostMaps) {
+        if (!first.isOpen) {
+            return first;
+        }
+        SortedSet<Integer> maps = new TreeSet<>(first.assignedTasks());
+        for (QueuedBatch next : List.copyOf(tied.get(first.holder.orElseThrow()))) {
+            if (!next.isOpen || maps.size() + next.tasks.size() > mostMaps) {
+                break;
+            }
+            remove(next);
+            maps.addAll(next.assignedTasks());
+        }
+        QueuedBatch joined = first.opened(List.copyOf(maps), List.of());
+        maps.forEach(map -> round.assign(map, joined));
+        return joined;
+    }
+
+    /** For a core that has nothing else to do: of the first of these holders that it can relieve, the batch that the holder would run last. */
+    Optional<QueuedBatch> takeOpen(MachineInfo machine, List<MachineInfo> holders) {
+        return take(() -> holders.stream()
+                .flatMap(holder -> Stream.of(new Opening(holder, machine.host()), new Opening(holder, ANY_HOST)))
+                .filter(open::containsKey)
                 .findFirst()
-                .or(() -> open.get(ANY_HOST).stream().findFirst()));
+                .map(opening -> Iterables.getLast(open.get(opening))));
     }
 
     /** Each as often as it has a reduce here. */
@@ -141,7 +172,7 @@ final class BatchQueue {
         batch.home.ifPresent(home -> atHome.remove(home.machine(), batch));
         batch.hosts.forEach(host -> byHost.remove(host, batch));
         batch.holder.ifPresent(holder -> tied.remove(holder, batch));
-        openingsOf(batch).forEach(host -> open.remove(host, batch));
+        openingsOf(batch).forEach(opening -> open.remove(opening, batch));
     }
 
     /** Takes out the batches that are tied to these machines. */

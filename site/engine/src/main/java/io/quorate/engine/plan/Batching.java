@@ -194,8 +194,11 @@ public final class Batching {
 
     /** A small map that reads set-aside records costs less than a batch's messages do, and even large ones go a few at a time. */
     List<List<Integer>> cutAtHolders(List<Integer> maps, int cores, IntFunction<String> holderOf) {
-        int most = mapBytes < LEAST_LARGE_MAP_BYTES ? mapsIn(INPUT_BYTES_OF_A_TIED_BATCH) : FEW_MAPS;
-        return cut(maps, cores, Math.max(most, mostMaps), holderOf);
+        return cut(maps, cores, mostTiedMaps(), holderOf);
+    }
+
+    int mostTiedMaps() {
+        return Math.max(mostMaps, mapBytes < LEAST_LARGE_MAP_BYTES ? mapsIn(INPUT_BYTES_OF_A_TIED_BATCH) : FEW_MAPS);
     }
 
     /** Into runs of maps that have the same hosts, and that end soon even if they read their input. */

@@ -113,8 +113,9 @@ public final class JobStages {
 
         this.setAside = new SetAsideTable(reuse, placement);
         this.deferred = new DeferredMaps(rounds, setAside, layout.maps());
-        this.queue = new TaskQueue(executors, feeds, batching, placement, reporter, reuse, setAside, deferred);
-        this.lateHolders = new LateHolders(executors, queue, batching, machinesPerSpeculation);
+        this.lateHolders = new LateHolders(executors, batching, machinesPerSpeculation);
+        this.queue =
+                new TaskQueue(executors, feeds, batching, placement, reporter, reuse, setAside, deferred, lateHolders);
         this.remakes = new Remakes(rounds, queue, executors, runs.values());
         this.newSpeculation = round -> new Speculation(round, executors, placement, machinesPerSpeculation, overtaken);
         suspects.forEach(isolatedRetries::suspect);
@@ -189,7 +190,7 @@ public final class JobStages {
             }
             speculationOf(run.round).tick(run);
         }
-        lateHolders.tick(runs.values());
+        lateHolders.tick(runs.values(), queue.queues());
         placement.tick();
         queue.locality().tick();
         deferred.tick(batching.slowTicks(OptionalLong.empty()));

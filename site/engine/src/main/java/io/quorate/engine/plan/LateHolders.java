@@ -5,24 +5,25 @@ import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import io.quorate.engine.model.MachineInfo;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
  * Finds the machines that would end a takeover's maps long after the others, and <em>opens</em> their batches: a core that has nothing
- * else to do may then run one from its own copy of the input. The holder goes on meanwhile, so a wrong guess costs only idle time, and
- * nothing is read from the late machine. See journal/a-takeover-on-many-machines.md.
+ * else to do may then run the last of them from its own copy of the input. The holder goes on from the first, in runs as long as before. So a
+ * wrong guess costs only idle time, and nothing is read from the late machine. See journal/a-takeover-without-a-tail.md.
  */
 final class LateHolders {
     // Late is half as long again as the typical machine needs, and a second more for the ticks' coarseness.
     private static final double LATE_FACTOR = 1.5;
     private static final int LATE_TICKS = 2;
 
+    /** Of a holder's run of open batches. Nobody can relieve it of those, and a shorter run would mostly wait for the driver. */
+    private static final int RUN_TICKS = 2;
+
     private final ExecutorRegistry executors;
-    private final TaskQueue queue;
     private final Batching batching;
     private final int machinesPerSpeculation;
 
@@ -31,9 +32,11 @@ final class LateHolders {
 
     private final Multiset<MachineInfo> spentTicks = HashMultiset.create();
 
-    LateHolders(ExecutorRegistry executors, TaskQueue queue, Batching batching, int machinesPerSpeculation) {
+    /** The latest first. */
+    private List<MachineInfo> late = List.of();
+
+    LateHolders(ExecutorRegistry executors, Batching batching, int machinesPerSpeculation) {
         this.executors = executors;
-        this.queue = queue;
         this.batching = batching;
         this.machinesPerSpeculation = machinesPerSpeculation;
     }
@@ -44,46 +47,53 @@ final class LateHolders {
         }
     }
 
-    void tick(Collection<BatchAttempt> runs) {
-        List<BatchAttempt> reading =
-                runs.stream().filter(BatchAttempt::readsSetAside).toList();
-        if (reading.isEmpty() || Speculation.mostLateMachines(executors, machinesPerSpeculation) == 0) {
-            return;
-        }
-        reading.forEach(run -> spentTicks.add(run.machine));
-        Set<MachineInfo> late = lateAmong(ticksLeft(reading));
-        reading.stream()
-                .filter(run -> late.contains(run.machine) && !run.batch.isOpen)
-                .forEach(BatchAttempt::putBackUnstarted);
-        queue.queues().forEach(batches -> late.forEach(holder -> open(batches, holder)));
+    /** Those whose open batches others may run, the latest first. */
+    List<MachineInfo> late() {
+        return late;
     }
 
-    /** By the pace that each holder has had so far, unless its running map already takes longer. */
-    private Map<MachineInfo, Double> ticksLeft(List<BatchAttempt> reading) {
+    /** How many maps of its open batches the holder should take at once. */
+    int mapsForARun(MachineInfo holder) {
+        return (int) Math.min(batching.mostTiedMaps(), RUN_TICKS / ticksForAMap(holder));
+    }
+
+    private double ticksForAMap(MachineInfo holder) {
+        return (double) spentTicks.count(holder) / (made.count(holder) + holder.cores());
+    }
+
+    void tick(Collection<BatchAttempt> runs, Collection<BatchQueue> queues) {
+        List<BatchAttempt> reading =
+                runs.stream().filter(BatchAttempt::readsSetAside).toList();
+        reading.forEach(run -> spentTicks.add(run.machine));
+        late = lateAmong(ticksLeft(reading, queues));
+        queues.forEach(batches -> late.forEach(holder -> open(batches, holder)));
+    }
+
+    /** By the pace that each holder has had so far, unless its running map already takes longer. One that is between two runs counts too. */
+    private Map<MachineInfo, Double> ticksLeft(List<BatchAttempt> reading, Collection<BatchQueue> queues) {
         Multiset<MachineInfo> maps = LinkedHashMultiset.create();
-        queue.queues().forEach(batches -> batches.countTiedMaps(maps));
+        queues.forEach(batches -> batches.countTiedMaps(maps));
         reading.forEach(run -> maps.add(run.machine, run.tasks.size()));
         Map<MachineInfo, Double> left = new HashMap<>();
-        for (BatchAttempt run : reading) {
-            double mean = (double) spentTicks.count(run.machine) / (made.count(run.machine) + run.machine.cores());
-            double ticks = Math.max(mean, run.taskTicks - 1) * maps.count(run.machine) / run.machine.cores();
-            left.merge(run.machine, ticks, Math::max);
-        }
+        maps.forEachEntry((holder, count) -> left.put(holder, ticksForAMap(holder) * count / holder.cores()));
+        reading.forEach(run -> left.merge(
+                run.machine, (run.taskTicks - 1.0) * maps.count(run.machine) / run.machine.cores(), Math::max));
         return left;
     }
 
-    private Set<MachineInfo> lateAmong(Map<MachineInfo, Double> ticksLeft) {
-        double typical = ticksLeft.values().stream()
-                .mapToDouble(ticks -> -ticks)
-                .sorted()
-                .skip(executors.size() / 2)
-                .map(Math::abs)
-                .findFirst()
-                .orElse(0);
+    /** Only a few at a time. A map takes 25 times as long from its input, so help that is spread thin gains nothing. */
+    private List<MachineInfo> lateAmong(Map<MachineInfo, Double> ticksLeft) {
+        List<MachineInfo> latestFirst = ticksLeft.keySet().stream()
+                .sorted(Comparator.<MachineInfo>comparingDouble(holder -> -ticksLeft.get(holder))
+                        .thenComparing(MachineInfo::executor))
+                .toList();
+        int middle = executors.size() / 2;
+        double typical = middle < latestFirst.size() ? ticksLeft.get(latestFirst.get(middle)) : 0;
         double limit = LATE_FACTOR * typical + LATE_TICKS + batching.ticksToReadInput();
-        return ticksLeft.keySet().stream()
+        return latestFirst.stream()
+                .limit(Speculation.mostLateMachines(executors, machinesPerSpeculation))
                 .filter(holder -> ticksLeft.get(holder) > limit)
-                .collect(Collectors.toSet());
+                .toList();
     }
 
     /** A batch stays as it is until the store has said where its input lies. */

@@ -47,6 +47,7 @@ final class TaskQueue {
     private final Reuse reuse;
     private final SetAsideTable setAside;
     private final DeferredMaps deferred;
+    private final LateHolders lateHolders;
     private final Map<Key, BatchQueue> queues = new LinkedHashMap<>();
     private final Multiset<RoundState> runsByRound = HashMultiset.create();
     private long admittedAtTick;
@@ -59,7 +60,8 @@ final class TaskQueue {
             AttemptReporter reporter,
             Reuse reuse,
             SetAsideTable setAside,
-            DeferredMaps deferred) {
+            DeferredMaps deferred,
+            LateHolders lateHolders) {
         this.rounds = reuse.rounds();
         this.executors = executors;
         this.batching = batching;
@@ -71,6 +73,7 @@ final class TaskQueue {
         this.reuse = reuse;
         this.setAside = setAside;
         this.deferred = deferred;
+        this.lateHolders = lateHolders;
     }
 
     Locality locality() {
@@ -233,8 +236,9 @@ final class TaskQueue {
                         .thenComparingInt(queue -> -queue.round.round())
                         .thenComparingInt(queue -> queue.round.stripes().get(0)))
                 .toList();
-        return takeFirst(candidates, queue -> queue.take(machine, locality))
-                .or(() -> takeFirst(candidates, queue -> queue.takeOpen(machine)))
+        return takeFirst(candidates, queue -> queue.take(machine, locality)
+                        .map(batch -> queue.withNextOpen(batch, lateHolders.mapsForARun(machine))))
+                .or(() -> takeFirst(candidates, queue -> queue.takeOpen(machine, lateHolders.late())))
                 .or(() -> takeFirst(
                         Lists.reverse(candidates),
                         queue -> queue.steal(() -> stealing.victim(machine, queue, candidates))))
