@@ -22,6 +22,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
+import java.util.List;
 import org.slf4j.LoggerFactory;
 
 /** The loopback socket that the coordinator connects to. It sends the token and a line feed, then commands. */
@@ -100,16 +101,16 @@ final class ControlServer {
         private final Socket socket;
         private final long acceptedNanos = System.nanoTime();
         // Bounded by the tasks asked for, since a coordinator that reads nothing soon asks for nothing.
-        private final BlockingQueue<EngineEvent> outbox = new LinkedBlockingQueue<>();
+        private final BlockingQueue<List<EngineEvent>> outbox = new LinkedBlockingQueue<>();
 
         private Connection(Socket socket) {
             this.socket = socket;
         }
 
         /** Never blocks. What a closed connection loses, the coordinator asks for again. */
-        void send(EngineEvent event) {
-            if (!socket.isClosed()) {
-                outbox.add(event);
+        void send(List<EngineEvent> events) {
+            if (!socket.isClosed() && !events.isEmpty()) {
+                outbox.add(events);
             }
         }
 
@@ -168,7 +169,9 @@ final class ControlServer {
             try {
                 OutputStream out = new BufferedOutputStream(socket.getOutputStream());
                 while (true) {
-                    outbox.take().writeDelimitedTo(out);
+                    for (EngineEvent event : outbox.take()) {
+ event.writeDelimitedTo(out);
+}
                     if (outbox.isEmpty()) {
                         out.flush();
                     }

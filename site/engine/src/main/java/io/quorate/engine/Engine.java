@@ -160,7 +160,8 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
             if (planner.kept().takeVoid()) {
                 keptList.remove();
             }
-            effects.events().forEach(this::send);
+            effects.events().built().forEach(Engine::log);
+            coordinator.ifPresent(connection -> connection.send(effects.events()));
             effects.slots().forEach(request -> spark.submit(request));
             effects.endedRuns()
                     .forEach(run -> Optional.ofNullable(markedRuns.remove(run)).ifPresent(markers::clear));
@@ -182,6 +183,11 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
     }
 
     void send(EngineEvent event) {
+        log(event);
+        coordinator.ifPresent(connection -> connection.send(List.of(event)));
+    }
+
+    private static void log(EngineEvent event) {
         if (event.hasMachines()) {
             LOG.info("Machines alive: {}", event.getMachines().getNamesList());
         } else if (event.hasMended()) {
@@ -196,7 +202,6 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
                     "Machines that cannot run a task: {}",
                     event.getMachineProblems().getByNameMap());
         }
-        coordinator.ifPresent(connection -> connection.send(event));
     }
 
     void run(RunTasks request) {

@@ -1,7 +1,6 @@
 package io.quorate.exchange;
 
 import java.io.Serializable;
-import java.util.Comparator;
 
 /**
  * Names what one attempt of one task wrote. No other attempt may ever have it, in any engine's life: kept outputs outlive
@@ -12,9 +11,6 @@ import java.util.Comparator;
  */
 public record OutputId(long owner, long serial) implements Serializable, Comparable<OutputId> {
     private static final long ODD = 0x9E37_79B9_7F4A_7C15L;
-
-    private static final Comparator<OutputId> ORDER =
-            Comparator.comparingLong(OutputId::owner).thenComparingLong(OutputId::serial);
 
     /** A record's own would give thousands of outputs one value. */
     @Override
@@ -29,6 +25,6 @@ public record OutputId(long owner, long serial) implements Serializable, Compara
 
     @Override
     public int compareTo(OutputId other) {
-        return ORDER.compare(this, other);
+        return owner == other.owner ? Long.compare(serial, other.serial) : Long.compare(owner, other.owner);
     }
 }

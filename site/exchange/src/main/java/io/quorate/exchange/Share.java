@@ -10,6 +10,10 @@ import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.IntFunction;
 import java.util.TreeMap;
 
 /** Those of a round's outputs that lie with one holder. Immutable, and serialised as three arrays. */
@@ -34,14 +38,22 @@ public final class Share implements Serializable {
 
     /** @param outputs each with its task's number in the job that reads. Frames are renumbered to that */
     public Share(Map<OutputId, Integer> outputs) {
-        this(new TreeMap<>(outputs));
+        this(outputs.entrySet().stream().sorted(Map.Entry.comparingByKey()).toList());
     }
 
-    private Share(SortedMap<OutputId, Integer> sorted) {
+    /** Each task has an output of its own. */
+    public static Share of(Collection<Integer> tasks, IntFunction<OutputId> outputOf) {
+        List<Map.Entry<OutputId, Integer>> entries = new ArrayList<>(tasks.size());
+        tasks.forEach(task -> entries.add(Map.entry(outputOf.apply(task), task)));
+        entries.sort(Map.Entry.comparingByKey());
+        return new Share(entries);
+    }
+
+    private Share(List<Map.Entry<OutputId, Integer>> sorted) {
         this(
-                sorted.keySet().stream().mapToLong(OutputId::owner).toArray(),
-                sorted.keySet().stream().mapToLong(OutputId::serial).toArray(),
-                sorted.values().stream().mapToInt(Integer::intValue).toArray());
+                sorted.stream().mapToLong(entry -> entry.getKey().owner()).toArray(),
+                sorted.stream().mapToLong(entry -> entry.getKey().serial()).toArray(),
+                sorted.stream().mapToInt(Map.Entry::getValue).toArray());
     }
 
     private Share(long[] owners, long[] serials, int[] tasks) {

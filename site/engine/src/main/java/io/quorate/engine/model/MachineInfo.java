@@ -15,4 +15,21 @@ public record MachineInfo(String executor, String name, String host, int cores, 
     public MachineInfo(String executor, String name, String host, int cores) {
         this(executor, name, host, cores, new Holder(host, 0));
     }
+
+    /** The planner looks a machine up several times for each task. */
+    @Override
+    public int hashCode() {
+        return executor.hashCode();
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return this == other
+                || (other instanceof MachineInfo that
+                        && executor.equals(that.executor)
+                        && name.equals(that.name)
+                        && host.equals(that.host)
+                        && cores == that.cores
+                        && holder.equals(that.holder));
+    }
 }

@@ -14,7 +14,7 @@ import java.util.List;
 record AttemptReporter(JobHandle job, PlannerEffects effects) {
 
     /** Gives each stripe's attempt the number that the coordinator knows. */
-    void report(RoundState round, List<Attempt> attempts, ByteString consumed, boolean repeated) {
+    void report(RoundState round, List<Attempt> attempts, ByteString consumed) {
         checkState(
                 attempts.size() == round.stripes().size(),
                 "%s attempts for the stripes %s",
@@ -25,7 +25,23 @@ record AttemptReporter(JobHandle job, PlannerEffects effects) {
                     .setTask(job.jobTask(
                             attempts.get(index).getTask(), round.stripes().get(index)))
                     .setConsumed(consumed)
-                    .setRepeated(repeated)
+                    .build());
+        }
+    }
+
+    /** Answers with the output that the task has already. */
+    void reportAtOnce(RoundState round, int task, ByteString consumed, boolean repeated) {
+        RoundState.Output output = round.output(task).orElseThrow();
+        List<Integer> stripes = round.stripes();
+        for (int each = 0; each < stripes.size(); each++) {
+            int index = each;
+            effects.events().addUnbuilt(() -> EngineEvent.newBuilder()
+                    .setAttempt(output.attempts().get(index).unpack().toBuilder()
+                            .setJobId(job.id())
+                            .setTask(job.jobTask(task, stripes.get(index)))
+                            .setConsumed(consumed)
+                            .setReused(output.isReused())
+                            .setRepeated(repeated))
                     .build());
         }
     }

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.IntFunction;
+import io.quorate.engine.model.MachineInfo;
 import java.util.stream.Collectors;
 
 /**
@@ -169,7 +170,8 @@ public final class Batching {
                 maps,
                 cores,
                 hostsByMap.isEmpty() ? mostMaps : Math.min(mostMaps, MOST_LOCATED_MAPS),
-                homesOf(maps)::get);
+                homesOf(maps)::get,
+                FIRST_TO_LAST);
     }
 
     /**
@@ -192,9 +194,18 @@ public final class Batching {
         return homes;
     }
 
-    /** A small map that reads set-aside records costs less than a batch's messages do, and even large ones go a few at a time. */
-    List<List<Integer>> cutAtHolders(List<Integer> maps, int cores, IntFunction<String> holderOf) {
-        return cut(maps, cores, mostTiedMaps(), holderOf);
+    /**
+     * A small map that reads set-aside records costs less than a batch's messages do, and even large ones go a few at a time. Batches shrink
+     * only where a holder has several cores to share them.
+     */
+    List<List<Integer>> cutAtHolders(Map<Integer, MachineInfo> holders, int cores) {
+        boolean shrinks = holders.values().stream().anyMatch(holder -> holder.cores() > 1);
+        return cut(
+                List.copyOf(holders.keySet()),
+                cores,
+                mostTiedMaps(),
+                map -> holders.get(map).executor(),
+                shrinks ? FIRST_TO_LAST : 1);
     }
 
     int mostTiedMaps() {
@@ -222,9 +233,9 @@ public final class Batching {
     }
 
     /** The maps of a batch have the same home. */
-    private List<List<Integer>> cut(List<Integer> maps, int cores, int limit, IntFunction<String> homeOf) {
+    private List<List<Integer>> cut(List<Integer> maps, int cores, int limit, IntFunction<String> homeOf, int firstToLast) {
         int most = Math.min(limit, divide(maps.size(), LEAST_BATCHES_FOR_EACH_CORE * cores, CEILING));
-        int least = divide(most, FIRST_TO_LAST, CEILING);
+        int least = divide(most, firstToLast, CEILING);
         List<List<Integer>> batches = new ArrayList<>();
         Map<String, List<Integer>> openByHost = new HashMap<>();
         int left = maps.size();

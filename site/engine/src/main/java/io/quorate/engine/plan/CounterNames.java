@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Collections;
 import java.util.Optional;
 
 /** Numbers the names of one job's counters, so that a task's counter is kept in a few bytes. */
@@ -19,7 +20,10 @@ final class CounterNames {
     private static final int MAX_BYTES = 4 * Limits.MAX_COUNTER_BYTES;
 
     private final Map<String, Integer> numbers = new HashMap<>();
-    private final List<String> names = new ArrayList<>();
+
+    /** Any thread may unpack. */
+    private final List<String> names = Collections.synchronizedList(new ArrayList<>());
+
     private int bytes;
 
     /** Two varints for each counter: its name's number and its value. Empty if there is no room for a new name. */

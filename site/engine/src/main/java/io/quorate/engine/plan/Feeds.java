@@ -173,10 +173,9 @@ public final class Feeds {
     private static double expectedBytes(JobStages job, RoundState round) {
         return job.job().stripes().layout().size(round.round())
                 * round.outputs().stream()
-                        .filter(RoundState.Output::canBeReported)
                         .limit(SAMPLED_OUTPUTS)
-                        .mapToLong(output -> output.toReport().stream()
-                                .mapToLong(attempt -> attempt.getResult().getOutputBytes())
+                        .mapToLong(output -> output.attempts().stream()
+                                .mapToLong(attempt -> attempt.withoutCounters().getResult().getOutputBytes())
                                 .sum())
                         .average()
                         .orElse(0);

@@ -155,7 +155,8 @@ public final class JobStages {
         Stripes stripes = job.stripes();
         for (int jobTask : request.getTasksList()) {
             if (stripes.contains(jobTask)) {
-                int task = job.ownTask(jobTask);
+                int inStripe = stripes.taskInStripe(jobTask);
+                int task = inStripe < layout.maps() ? inStripe : job.ownTask(jobTask);
                 RoundState round = rounds.of(layout.roundOf(task), stripes.stripeOf(jobTask));
                 if (how.again()) {
                     reuse.discardRecords(task);
@@ -328,7 +329,7 @@ public final class JobStages {
                 deferred.mapEnded(task);
                 List<Attempt> troubles =
                         Collections.nCopies(batch.round.stripes().size(), trouble(job.id(), task, "", description));
-                reporter.report(batch.round, troubles, ByteString.EMPTY, false);
+                reporter.report(batch.round, troubles, ByteString.EMPTY);
             }
         }
     }
@@ -642,7 +643,7 @@ public final class JobStages {
             failedRuns.gotResult(attempts.get(0).getTask());
         }
         deferred.mapEnded(attempts.get(0).getTask());
-        reporter.report(run.round, attempts, run.lineage, false);
+        reporter.report(run.round, attempts, run.lineage);
     }
 
     /** The executor has only these runs left. Returns the IDs of those that have ended. */

@@ -30,15 +30,4 @@ record KeptAttempt(Attempt withoutCounters, CounterNames names, Optional<ByteStr
                         .addAllCounters(names.unpack(counters.orElseThrow()))
                         .build();
     }
-
-    KeptAttempt reusedAs(String jobId, int task) {
-        return new KeptAttempt(
-                withoutCounters.toBuilder()
-                        .setJobId(jobId)
-                        .setTask(task)
-                        .setReused(true)
-                        .build(),
-                names,
-                counters);
-    }
 }

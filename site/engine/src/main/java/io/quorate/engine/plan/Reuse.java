@@ -43,6 +43,8 @@ public final class Reuse {
     private final ByteString layoutWithoutLimit;
 
     private final Predicate<MapOutputCache.Key> usable;
+    private final Predicate<MapOutputCache.Key> usableAsItIs;
+    private final Predicate<MapOutputCache.Key> usableWithoutLimit;
     private final SegmentSums unknownSums;
 
     private final Interner<Optional<List<ByteString>>> starts = Interners.newStrongInterner();
@@ -75,6 +77,8 @@ public final class Reuse {
                                 || (key.inputInvalid() && key.manifest().equals(own)))
                         ? request.getReusePrepared()
                         : manifests.contains(key.manifest()));
+        this.usableAsItIs = key -> key.layout().equals(layout) && usable.test(key);
+        this.usableWithoutLimit = key -> !key.layout().equals(layout) && usable.test(key);
     }
 
     JobHandle job() {
@@ -139,8 +143,8 @@ public final class Reuse {
         if (map >= maps.size()) {
             return Optional.empty();
         }
-        return kept.find(usable.and(key -> key.layout().equals(layout)), maps.get(map), fits)
-                .or(() -> kept.find(usable, maps.get(map), fits).filter(MapOutputCache.Output::ignoresLimit));
+        return kept.find(usableAsItIs, maps.get(map), fits)
+                .or(() -> kept.find(usableWithoutLimit, maps.get(map), fits).filter(MapOutputCache.Output::ignoresLimit));
     }
 
     /**
@@ -179,13 +183,12 @@ public final class Reuse {
         }
         Optional<MapOutputCache.Output> found = find(map, scan.stripes());
         found.ifPresent(output -> {
-            List<KeptAttempt> attempts = scan.stripes().stream()
-                    .map(stripe -> output.attempts()
-                            .get(output.stripes().indexOf(stripe))
-                            .reusedAs(job.id(), map))
-                    .toList();
-
-            scan.put(map, new RoundState.Output(attempts, output.place(), unknownSums, 0, Optional.empty()));
+            List<KeptAttempt> attempts = output.stripes().equals(scan.stripes())
+                    ? output.attempts()
+                    : scan.stripes().stream()
+                            .map(stripe -> output.attempts().get(output.stripes().indexOf(stripe)))
+                            .toList();
+            scan.put(map, new RoundState.Output(attempts, output.place(), unknownSums, 0, Optional.empty(), true));
         });
         return found.isPresent();
     }
@@ -220,7 +223,7 @@ public final class Reuse {
                 new RoundState.Place(Assignment.outputOf(owner, run.id, task), task, run.machine),
                 computed.fingerprints(),
                 run.inputFingerprint,
-                starts.intern(Optional.of(basis.stripeStarts()).filter(any -> basis.reusable())));
+                starts.intern(Optional.of(basis.stripeStarts()).filter(any -> basis.reusable())), false);
     }
 
     List<Mapped> takeMapped() {
@@ -275,7 +278,7 @@ public final class Reuse {
                     continue;
                 }
                 RoundState.Output output = scan.output(map).orElseThrow();
-                if (output.attempts().get(0).withoutCounters().getReused()) {
+                if (output.isReused()) {
                     find(map, scan.stripes())
                             .ifPresent(same -> with.apply(job.specification().getStripeStartsList())
                                     .add(maps.get(map), same));

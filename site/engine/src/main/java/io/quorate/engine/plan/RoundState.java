@@ -43,19 +43,17 @@ final class RoundState {
      * @param attempts one for each stripe
      * @param inputFingerprint of the segments that it was computed from
      * @param reusableWith the starts of the stripes, if a later job could use this map's output
+     * @param isReused whether it was kept from before this job. Its attempts then name another job and task
      */
     record Output(
             List<KeptAttempt> attempts,
             Place place,
             SegmentSums fingerprints,
             long inputFingerprint,
-            Optional<List<ByteString>> reusableWith) {
+            Optional<List<ByteString>> reusableWith,
+            boolean isReused) {
         boolean canBeReported() {
             return attempts.stream().allMatch(KeptAttempt::isWhole);
-        }
-
-        List<Attempt> toReport() {
-            return attempts.stream().map(KeptAttempt::unpack).toList();
         }
 
         long run() {
@@ -73,9 +71,9 @@ final class RoundState {
     private final int round;
     private final List<Integer> stripes;
     private final int size;
-    private final NavigableMap<Integer, TaskRequest> waiting = new TreeMap<>();
-    private final Map<Integer, QueuedBatch> assigned = new HashMap<>();
-    private final SortedMap<Integer, Output> outputs = new TreeMap<>();
+    private final TaskMap<TaskRequest> waiting;
+    private final TaskMap<QueuedBatch> assigned;
+    private final TaskMap<Output> outputs;
 
     private final SetMultimap<MachineInfo, Integer> tasksByHolder = LinkedHashMultimap.create();
 
@@ -106,6 +104,10 @@ final class RoundState {
         this.round = round;
         this.stripes = stripes;
         this.size = job.stripes().layout().size(round);
+        int first = round == 0 ? 0 : job.layout().first(round) + stripes.get(0) * size;
+        this.waiting = new TaskMap<>(first);
+        this.assigned = new TaskMap<>(first);
+        this.outputs = new TaskMap<>(first);
         this.fingerprints = new SegmentSums(job.layout(), round);
     }
 
@@ -186,8 +188,12 @@ final class RoundState {
 
     /** Takes the ready tasks that were asked for in one of these ways. */
     Map<Integer, TaskRequest> takeWaiting(Set<TaskRequest> requests, IntPredicate isReady) {
-        NavigableMap<Integer, TaskRequest> taken = new TreeMap<>(waiting);
-        taken.entrySet().removeIf(task -> !requests.contains(task.getValue()) || !isReady.test(task.getKey()));
+        Map<Integer, TaskRequest> taken = new LinkedHashMap<>();
+        waiting.forEach((task, request) -> {
+            if (requests.contains(request) && isReady.test(task)) {
+                taken.put(task, request);
+            }
+        });
         taken.keySet().forEach(waiting::remove);
         return taken;
     }
@@ -372,9 +378,7 @@ final class RoundState {
             tasksByHolder
                     .asMap()
                     .forEach((holder, tasks) -> shares.put(
-                            holder,
-                            new Share(Maps.uniqueIndex(
-                                    tasks, task -> outputs.get(task).place().id()))));
+                            holder, Share.of(tasks, task -> outputs.get(task).place().id())));
             snapshot = Optional.of(new OutputSnapshot(ids.getAsLong(), shares));
         }
         return snapshot.orElseThrow();

@@ -29,6 +29,11 @@ record SetAsideRecords(MachineInfo holder, List<SetAsideRange> ranges) {
     }
 
     boolean covers(List<Integer> stripes) {
-        return of(stripes).size() == stripes.size();
+        // No stream: a takeover asks for each map while its machines wait.
+        int found = 0;
+        for (SetAsideRange range : ranges) {
+            found += stripes.contains(range.stripe()) ? 1 : 0;
+        }
+        return found == stripes.size();
     }
 }

@@ -71,10 +71,18 @@ final class SetAsideTable {
         boolean scans = setsAside(scan) && !request.again() && !run.isolated && sources.size() < run.tasks.size();
         List<Integer> others = IntStream.range(0, scans ? stripes.count() : 0)
                 .filter(stripe -> !scan.stripes().contains(stripe))
-                .filter(stripe -> run.tasks.stream().anyMatch(map -> !attempted.get(stripes.jobTask(stripe, map))))
+                .filter(stripe -> run.tasks.stream().anyMatch(map -> lacksRecords(map, stripe)))
                 .boxed()
                 .toList();
         return new SetAsideOrders(others, sources);
+    }
+
+    /** Whether a takeover of this stripe could use records of the map, and would find none. */
+    private boolean lacksRecords(int map, int stripe) {
+        return !attempted.get(stripes.jobTask(stripe, map))
+                && reuse.recordsOf(map, List.of(stripe))
+                        .filter(records -> placement.accepts(TaskRequest.PLAIN, records.holder(), true))
+                        .isEmpty();
     }
 
     /** An earlier engine may have made the same attempt from inherited records, so this one must not count as computing it again. */

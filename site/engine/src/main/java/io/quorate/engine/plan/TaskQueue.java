@@ -118,7 +118,7 @@ final class TaskQueue {
             return;
         }
         ListMultimap<TaskRequest, Integer> untied = LinkedListMultimap.create();
-        Map<TaskRequest, SortedMap<Integer, MachineInfo>> tied = new LinkedHashMap<>();
+        Map<TaskRequest, Map<Integer, MachineInfo>> tied = new LinkedHashMap<>();
         round.takeWaiting(placeable, task -> round.round() > 0 || !batching.awaitsHosts(task))
                 .forEach((task, request) -> {
                     if (!round.isSpare(task) && answersAtOnce(round, task, request)) {
@@ -127,7 +127,7 @@ final class TaskQueue {
                     }
                     Optional<SetAsideRecords> records = setAside.find(round, task, request);
                     if (records.isPresent()) {
-                        tied.computeIfAbsent(request, key -> new TreeMap<>())
+                        tied.computeIfAbsent(request, key -> new LinkedHashMap<>())
                                 .put(task, records.get().holder());
                     } else if (round.round() == 0 && batching.locateIfPostponed(task)) {
                         round.keepWaiting(task, request);
@@ -149,10 +149,7 @@ final class TaskQueue {
                         .forEach(maps -> add(round, request, maps, batching.hostsOf(maps), Optional.empty()));
             }
         });
-        tied.forEach((request, holders) -> batching.cutAtHolders(
-                        List.copyOf(holders.keySet()),
-                        executors.mostCores(),
-                        map -> holders.get(map).executor())
+        tied.forEach((request, holders) -> batching.cutAtHolders(holders, executors.mostCores())
                 .forEach(maps -> add(round, request, maps, List.of(), Optional.of(holders.get(maps.get(0))))));
     }
 
@@ -164,7 +161,7 @@ final class TaskQueue {
         if (good.isEmpty() && (round.round() > 0 || !reuse.takeKept(round, task, request.again()))) {
             return false;
         }
-        reporter.report(round, round.output(task).orElseThrow().toReport(), lineageOfInput(round), good.isPresent());
+        reporter.reportAtOnce(round, task, lineageOfInput(round), good.isPresent());
         return true;
     }
 

@@ -28,6 +28,9 @@ class LateHolderTest {
                     .setStripes(6)
                     .addPartitions(667));
 
+    /** From a run's end to the start of the machine's next. */
+    private int driverMillis;
+
     private static List<String> hostsOf(int map) {
         int block = map / MAPS_IN_A_BLOCK;
         int second = block + 1 + block / MACHINES % (MACHINES - 1);
@@ -51,7 +54,7 @@ class LateHolderTest {
             for (int millis = 0; millis < DriverStatus.HEARTBEAT_MILLIS; millis++, site.nowMillis++) {
                 for (PaperSite.Run run : List.copyOf(site.running)) {
                     int needed = run.readsSetAside() ? millisFromRecords.applyAsInt(run) : 150;
-                    if (site.nowMillis >= run.taskBeganMillis + needed) {
+                    if (site.nowMillis >= run.taskBeganMillis + needed + (run.ended == 0 ? driverMillis : 0)) {
                         site.running.remove(run);
                         site.running.addFirst(run);
                         site.finishNext();
@@ -60,6 +63,7 @@ class LateHolderTest {
             }
             site.tick();
         }
+        System.out.println("TK "+site.nowMillis+" "+site.splitsRead.size()+" "+site.runs.size());
         return site.nowMillis;
     }
 
@@ -86,6 +90,31 @@ class LateHolderTest {
                     .isIn(hostsOf(map))
                     .isNotEqualTo("m0");
         });
+        assertThat(site.runs)
+                .as("the holder still has the other stripes' records")
+                .allMatch(run -> run.taskBatch().setAside().stripes().isEmpty());
+    }
+
+    /** Alone it would need 16.2 s, and 0.9 for the driver. */
+    @Test
+    void aLateHolderWithTheOnlyCopyOfItsInputIsNoSlowerForIt() {
+        driverMillis = 100;
+        site.job.batching().located(Maps.toMap(site.mapsOf(0), map -> List.of(site.reported.get(map))));
+
+        assertThat(takeOver(run -> isAtTheFirst(run) ? 18 : 6)).isLessThanOrEqualTo(19_000);
+
+        assertThat(site.splitsRead).isEmpty();
+    }
+
+    /** The machines take 5 to 14 ms for a map. The slowest would need 12.6 s alone, and 2.7 for the driver. */
+    @Test
+    void underASlowDriverHelpGoesToTheLatestAndNeverDelaysTheEnd() {
+        driverMillis = 300;
+
+        assertThat(takeOver(run -> 5 + site.machines.indexOf(run.assignment.machine()) / 2))
+                .isLessThanOrEqualTo(16_000);
+
+        assertThat(site.splitsRead).hasSizeBetween(1, 200);
     }
 
     @Test
