@@ -20,8 +20,8 @@ import java.util.function.Supplier;
  * asked for than there are cores, and an executor keeps its last slot while it holds an output that is needed.
  */
 final class SlotSupply {
-    /** Three seconds, which bridge the gaps while a coordinator waits for votes. */
-    static final int LINGER_TICKS = 6;
+    /** Six seconds, which bridge the gaps while a coordinator waits for votes, or finds that a site is silent. */
+    static final int LINGER_TICKS = 12;
 
     /** Enough for half a second of short batches. */
     private static final int MOST_WAVES_BESIDE_HASHING = 16;
