@@ -63,7 +63,6 @@ class LateHolderTest {
             }
             site.tick();
         }
-        System.out.println("TK "+site.nowMillis+" "+site.splitsRead.size()+" "+site.runs.size());
         return site.nowMillis;
     }
 
