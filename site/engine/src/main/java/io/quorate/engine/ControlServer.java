@@ -17,12 +17,12 @@ import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
-import java.util.List;
 import org.slf4j.LoggerFactory;
 
 /** The loopback socket that the coordinator connects to. It sends the token and a line feed, then commands. */
@@ -170,8 +170,8 @@ final class ControlServer {
                 OutputStream out = new BufferedOutputStream(socket.getOutputStream());
                 while (true) {
                     for (EngineEvent event : outbox.take()) {
- event.writeDelimitedTo(out);
-}
+                        event.writeDelimitedTo(out);
+                    }
                     if (outbox.isEmpty()) {
                         out.flush();
                     }

@@ -7,14 +7,12 @@ import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.io.Serializable;
 import java.nio.ByteBuffer;
-import java.util.Map;
-import java.util.Optional;
-import java.util.SortedMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntFunction;
-import java.util.TreeMap;
 
 /** Those of a round's outputs that lie with one holder. Immutable, and serialised as three arrays. */
 public final class Share implements Serializable {

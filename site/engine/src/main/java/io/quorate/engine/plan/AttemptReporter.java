@@ -35,14 +35,15 @@ record AttemptReporter(JobHandle job, PlannerEffects effects) {
         List<Integer> stripes = round.stripes();
         for (int each = 0; each < stripes.size(); each++) {
             int index = each;
-            effects.events().addUnbuilt(() -> EngineEvent.newBuilder()
-                    .setAttempt(output.attempts().get(index).unpack().toBuilder()
-                            .setJobId(job.id())
-                            .setTask(job.jobTask(task, stripes.get(index)))
-                            .setConsumed(consumed)
-                            .setReused(output.isReused())
-                            .setRepeated(repeated))
-                    .build());
+            effects.events()
+                    .addUnbuilt(() -> EngineEvent.newBuilder()
+                            .setAttempt(output.attempts().get(index).unpack().toBuilder()
+                                    .setJobId(job.id())
+                                    .setTask(job.jobTask(task, stripes.get(index)))
+                                    .setConsumed(consumed)
+                                    .setReused(output.isReused())
+                                    .setRepeated(repeated))
+                            .build());
         }
     }
 

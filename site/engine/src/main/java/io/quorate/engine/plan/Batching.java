@@ -8,6 +8,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.primitives.Ints;
+import io.quorate.engine.model.MachineInfo;
 import io.quorate.protocol.wire.Specification;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -18,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.IntFunction;
-import io.quorate.engine.model.MachineInfo;
 import java.util.stream.Collectors;
 
 /**
@@ -233,7 +233,8 @@ public final class Batching {
     }
 
     /** The maps of a batch have the same home. */
-    private List<List<Integer>> cut(List<Integer> maps, int cores, int limit, IntFunction<String> homeOf, int firstToLast) {
+    private List<List<Integer>> cut(
+            List<Integer> maps, int cores, int limit, IntFunction<String> homeOf, int firstToLast) {
         int most = Math.min(limit, divide(maps.size(), LEAST_BATCHES_FOR_EACH_CORE * cores, CEILING));
         int least = divide(most, firstToLast, CEILING);
         List<List<Integer>> batches = new ArrayList<>();

@@ -8,10 +8,10 @@ import io.quorate.protocol.wire.Counter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Collections;
 import java.util.Optional;
 
 /** Numbers the names of one job's counters, so that a task's counter is kept in a few bytes. */

@@ -175,7 +175,8 @@ public final class Feeds {
                 * round.outputs().stream()
                         .limit(SAMPLED_OUTPUTS)
                         .mapToLong(output -> output.attempts().stream()
-                                .mapToLong(attempt -> attempt.withoutCounters().getResult().getOutputBytes())
+                                .mapToLong(attempt ->
+                                        attempt.withoutCounters().getResult().getOutputBytes())
                                 .sum())
                         .average()
                         .orElse(0);

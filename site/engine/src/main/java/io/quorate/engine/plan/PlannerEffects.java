@@ -1,6 +1,5 @@
 package io.quorate.engine.plan;
 
-import io.quorate.protocol.wire.EngineEvent;
 import java.util.ArrayList;
 import java.util.List;
 

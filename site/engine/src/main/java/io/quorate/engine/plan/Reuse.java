@@ -144,7 +144,8 @@ public final class Reuse {
             return Optional.empty();
         }
         return kept.find(usableAsItIs, maps.get(map), fits)
-                .or(() -> kept.find(usableWithoutLimit, maps.get(map), fits).filter(MapOutputCache.Output::ignoresLimit));
+                .or(() ->
+                        kept.find(usableWithoutLimit, maps.get(map), fits).filter(MapOutputCache.Output::ignoresLimit));
     }
 
     /**
@@ -186,7 +187,8 @@ public final class Reuse {
             List<KeptAttempt> attempts = output.stripes().equals(scan.stripes())
                     ? output.attempts()
                     : scan.stripes().stream()
-                            .map(stripe -> output.attempts().get(output.stripes().indexOf(stripe)))
+                            .map(stripe ->
+                                    output.attempts().get(output.stripes().indexOf(stripe)))
                             .toList();
             scan.put(map, new RoundState.Output(attempts, output.place(), unknownSums, 0, Optional.empty(), true));
         });
@@ -223,7 +225,8 @@ public final class Reuse {
                 new RoundState.Place(Assignment.outputOf(owner, run.id, task), task, run.machine),
                 computed.fingerprints(),
                 run.inputFingerprint,
-                starts.intern(Optional.of(basis.stripeStarts()).filter(any -> basis.reusable())), false);
+                starts.intern(Optional.of(basis.stripeStarts()).filter(any -> basis.reusable())),
+                false);
     }
 
     List<Mapped> takeMapped() {

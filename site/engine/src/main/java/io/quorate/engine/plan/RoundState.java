@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.LinkedHashMultimap;
-import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
@@ -16,7 +15,6 @@ import io.quorate.engine.model.OutputSnapshot;
 import io.quorate.exchange.OutputId;
 import io.quorate.exchange.Share;
 import io.quorate.protocol.model.Digests;
-import io.quorate.protocol.wire.Attempt;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -25,11 +23,8 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 
@@ -378,7 +373,8 @@ final class RoundState {
             tasksByHolder
                     .asMap()
                     .forEach((holder, tasks) -> shares.put(
-                            holder, Share.of(tasks, task -> outputs.get(task).place().id())));
+                            holder,
+                            Share.of(tasks, task -> outputs.get(task).place().id())));
             snapshot = Optional.of(new OutputSnapshot(ids.getAsLong(), shares));
         }
         return snapshot.orElseThrow();

@@ -16,8 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
@@ -233,8 +231,10 @@ final class TaskQueue {
                         .thenComparingInt(queue -> -queue.round.round())
                         .thenComparingInt(queue -> queue.round.stripes().get(0)))
                 .toList();
-        return takeFirst(candidates, queue -> queue.take(machine, locality)
-                        .map(batch -> queue.withNextOpen(batch, lateHolders.mapsForARun(machine))))
+        return takeFirst(
+                        candidates,
+                        queue -> queue.take(machine, locality)
+                                .map(batch -> queue.withNextOpen(batch, lateHolders.mapsForARun(machine))))
                 .or(() -> takeFirst(candidates, queue -> queue.takeOpen(machine, lateHolders.late())))
                 .or(() -> takeFirst(
                         Lists.reverse(candidates),

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
+import io.quorate.engine.model.MachineInfo;
 import io.quorate.protocol.wire.Specification;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
-import io.quorate.engine.model.MachineInfo;
 import org.junit.jupiter.api.Test;
 
 class BatchingTest {
@@ -48,7 +48,8 @@ class BatchingTest {
         List<Integer> maps = IntStream.range(0, 400).boxed().toList();
         assertThat(batching.cut(maps, 8)).hasSameSizeAs(maps);
 
-        List<List<Integer>> batches = batching.cutAtHolders(Maps.toMap(maps, map -> new MachineInfo("executor " + map % 2, "m", "m", 4)), 8);
+        List<List<Integer>> batches =
+                batching.cutAtHolders(Maps.toMap(maps, map -> new MachineInfo("executor " + map % 2, "m", "m", 4)), 8);
         assertThat(batches.get(0)).containsExactly(0, 2, 4, 6);
         assertThat(batches.get(batches.size() - 1)).containsExactly(399);
         assertThat(batches.stream().flatMap(List::stream).sorted()).isEqualTo(maps);

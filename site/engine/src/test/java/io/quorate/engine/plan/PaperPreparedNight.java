@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
 import io.quorate.engine.model.Assignment;
-import io.quorate.store.ChunksRead;
 import io.quorate.engine.model.JobHandle;
 import io.quorate.engine.model.MachineInfo;
 import io.quorate.engine.model.MapBasis;
@@ -23,6 +22,7 @@ import io.quorate.protocol.wire.PrepareFiles;
 import io.quorate.protocol.wire.RunTasks;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.TaskResult;
+import io.quorate.store.ChunksRead;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -161,7 +161,8 @@ final class PaperPreparedNight {
                                 .setJobId(job.id())
                                 .setTask(task)
                                 .setMachine(run.machine().name())
-                                .addCounters(Counter.newBuilder().setName("lines").setValue(task))
+                                .addCounters(
+                                        Counter.newBuilder().setName("lines").setValue(task))
                                 .setResult(TaskResult.newBuilder()
                                         .setOutputBytes(300_000)
                                         .setDigest(ByteString.copyFrom(new byte[Digests.BYTES])))
