@@ -35,12 +35,14 @@ import io.quorate.protocol.wire.SiteMoment;
 import io.quorate.protocol.wire.SiteView;
 import io.quorate.transport.wire.BlobDigests;
 import io.quorate.transport.wire.BoundFile;
+import io.quorate.transport.wire.BoundPlan;
 import io.quorate.transport.wire.ClientServiceGrpc;
 import io.quorate.transport.wire.DatesReply;
 import io.quorate.transport.wire.DatesRequest;
 import io.quorate.transport.wire.DescribeJobRequest;
 import io.quorate.transport.wire.DownloadPiece;
 import io.quorate.transport.wire.DownloadRequest;
+import io.quorate.transport.wire.EpochServiceGrpc;
 import io.quorate.transport.wire.FileSample;
 import io.quorate.transport.wire.FileServiceGrpc;
 import io.quorate.transport.wire.FolderOfJob;
@@ -139,6 +141,7 @@ final class FakeSite {
     /** What its clock shows. It dates every decision at {@link #DECIDED_AT}. */
     volatile Instant now = DECIDED_AT;
 
+    volatile BoundPlan plan = BoundPlan.getDefaultInstance();
     volatile String doubt = "";
     volatile boolean unsaved;
     volatile boolean savedByQuorum = true;
@@ -182,6 +185,12 @@ final class FakeSite {
     }
 
     ServerBuilder<?> serveOn(ServerBuilder<?> server) {
+        server.addService(new EpochServiceGrpc.EpochServiceImplBase() {
+            @Override
+            public void showPlan(Nothing request, StreamObserver<BoundPlan> reply) {
+                stream(List.of(plan), reply);
+            }
+        });
         return server.addService(new Questions()).addService(new Transfers()).intercept(new ServerInterceptor() {
             @Override
             public <Q, R> ServerCall.Listener<Q> interceptCall(
@@ -330,6 +339,10 @@ final class FakeSite {
         @Override
         public void missingFiles(MissingFilesRequest request, StreamObserver<MissingFilesReply> out) {
             ByteString blob = blobs.get(request.getManifestDigest());
+            if (!request.getAdoptedIn().isEmpty()) {
+                stream(List.of(MissingFilesReply.getDefaultInstance()), out);
+                return;
+            }
             if (blob == null) {
                 out.onError(Status.NOT_FOUND.withDescription("no manifest").asException());
                 return;

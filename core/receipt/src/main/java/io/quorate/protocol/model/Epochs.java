@@ -2,6 +2,7 @@ package io.quorate.protocol.model;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.wire.EpochPlan;
 import io.quorate.protocol.wire.JoiningSite;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -96,6 +98,12 @@ public final class Epochs {
                         .addAll(present.past())
                         .add(ended)
                         .build());
+    }
+
+    /** Whether these holders of a file are 2f+1 in the next epoch too. */
+    public static boolean areEnoughAfter(EpochPlan plan, Federation present, Set<String> holders) {
+        return Sets.difference(holders, Set.of(plan.getLeaving())).size()
+                > 2L * Math.max(plan.getFaults(), present.faults());
     }
 
     /** What a site signs for in a handover, in place of the list. */

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.stub.StreamObserver;
 import io.quorate.protocol.custody.CustodyLimits;
+import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.store.StorePaths;
 import io.quorate.store.Upload;
@@ -130,6 +131,9 @@ final class UploadCall implements StreamObserver<UploadPiece> {
         ManifestFile file = piece.hasBoundFile()
                 ? new BoundDatasets(worker, host).locate(piece.getBoundFile())
                 : fileOf(piece.getDatasetFile());
+        if (piece.hasBoundFile() && !RequestRules.isUploadRoot(file.getRoot())) {
+            return new Incoming(worker.store().inputs().restore(file), Optional.empty());
+        }
         ByteString manifestDigest = piece.hasBoundFile()
                 ? StorePaths.manifestOfUpload(file.getRoot())
                 : piece.getDatasetFile().getManifestDigest();

@@ -12,6 +12,7 @@ import io.quorate.protocol.core.JournalKeys;
 import io.quorate.protocol.core.Outbox;
 import io.quorate.protocol.evidence.EpochEnd;
 import io.quorate.protocol.model.Corrections;
+import io.quorate.protocol.register.PlanStanding;
 import io.quorate.protocol.site.Event;
 import io.quorate.protocol.site.SiteCore;
 import io.quorate.protocol.wire.Decision;
@@ -326,6 +327,11 @@ class CoreLoopTest {
         @Override
         public Optional<EpochEnd> epochEnd() {
             return Optional.empty();
+        }
+
+        @Override
+        public PlanStanding planStanding() {
+            throw new UnsupportedOperationException();
         }
 
         @Override
