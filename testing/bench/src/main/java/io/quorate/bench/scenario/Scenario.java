@@ -36,7 +36,17 @@ public enum Scenario {
     /** The latency of very small jobs. */
     TINY(TinyJobs::run),
     /** Word count and sort, against the peers. */
-    JOBS(Contests::jobs);
+    JOBS(Contests::jobs),
+    /** A site that withholds, trickles or is slow, against a dark one. */
+    LATE(BadNights::lateSites),
+    /** A prepared night with a dark site, and a coordinator or an engine that restarts. */
+    RESTARTS(BadNights::restarts),
+    /** Slow, killed and corrupting machines beside a dark site. */
+    MACHINES(BadMachines::run),
+    /** A bank that fills one reduce, and one that delivers 100,000 files. */
+    BANKS(AwkwardBanks::run),
+    /** Small jobs from 64 clients, and a night beside them. */
+    CROWD(Crowd::run);
 
     private interface Body {
         void run(Workbench bench) throws Exception;

@@ -70,7 +70,7 @@ final class TinyJobs {
         }
     }
 
-    private static double percentile(List<Double> values, int percent) {
+    static double percentile(List<Double> values, int percent) {
         return values.stream().sorted().toList().get((int) Math.ceil(values.size() * percent / 100.0) - 1);
     }
 }
