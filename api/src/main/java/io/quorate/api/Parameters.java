@@ -4,11 +4,15 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** The {@code -D name=value} pairs that the job was submitted with. */
 public final class Parameters {
+    /** The name under which the client hands on the {@link #seed}. */
+    public static final String SEED = "quorate.seed";
+
     private final SortedMap<String, String> values;
 
     public Parameters(Map<String, String> values) {
@@ -33,10 +37,17 @@ public final class Parameters {
         }
     }
 
+    /**
+     * For a {@link Partitioner.Seeded}: a number that nobody knew while the input was written. A job of few partitions has none.
+     */
+    public OptionalLong seed() {
+        return find(SEED).stream().mapToLong(hex -> Long.parseUnsignedLong(hex, 16)).findAny();
+    }
+
     /** Refuses the job if it has any other parameter, which may be a misspelt one. */
     public void allowOnly(String... known) {
         for (String name : values.keySet()) {
-            if (!List.of(known).contains(name)) {
+            if (!List.of(known).contains(name) && !name.equals(SEED)) {
                 throw new IllegalArgumentException("the job has no parameter '" + name + "'; it takes "
                         + (known.length == 0 ? "none" : "only " + String.join(", ", known)));
             }

@@ -14,4 +14,11 @@ public interface Partitioner {
      */
     @FunctionalInterface
     interface Spreading extends Partitioner {}
+
+    /**
+     * A spreading one that mixes {@link Parameters#seed} in, so that whoever writes the input cannot aim it at one partition.
+     * It gets a seed only in the first round of a {@link Plan#regroupable} job, whose result the seed cannot change.
+     */
+    @FunctionalInterface
+    interface Seeded extends Spreading {}
 }

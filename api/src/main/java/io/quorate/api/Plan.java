@@ -176,6 +176,11 @@ public record Plan(
         return rounds.stream().anyMatch(round -> round.rejectLimit().isPresent());
     }
 
+    /** Whether a large job is given a {@link Parameters#seed}. */
+    public boolean takesSeed() {
+        return isRegroupable && !rounds.isEmpty() && rounds.get(0).partitioner() instanceof Partitioner.Seeded;
+    }
+
     /** The number of partitions in each round that runs, given the number that the submitter asked for. */
     public List<Integer> partitions(int requested) {
         int first =

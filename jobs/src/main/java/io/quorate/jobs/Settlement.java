@@ -13,7 +13,6 @@ import io.quorate.api.LineTally;
 import io.quorate.api.PairForm;
 import io.quorate.api.PairWidth;
 import io.quorate.api.Parameters;
-import io.quorate.api.Partitioner;
 import io.quorate.api.Plan;
 import io.quorate.api.Reducer;
 import io.quorate.api.RejectLimit;
@@ -74,7 +73,7 @@ public final class Settlement implements Job {
                         .judgingFiles()
                         .packedAs(paymentForm())
                         .stripedBy(new StripeKey.Within(SET_OFFSET, SET_OFFSET + stripeWords * Long.BYTES))
-                        .partitionedBy((Partitioner.Spreading) Settlement::partition)
+                        .partitionedBy(new PaymentSpreader(parameters.seed()))
                         .combinedBy(() -> Settlement::mergeReports))
                 .writtenAs(Format.KEY_LINES);
     }
@@ -82,11 +81,6 @@ public final class Settlement implements Job {
     private static Bytes setOfLine(Bytes line, BytesBuilder set) {
         ReportParser parser = new ReportParser();
         return parser.parse(line) ? set.appendLong(parser.setHigh()).appendLong(parser.setLow()) : set;
-    }
-
-    /** A key's first word already depends on all the others, so one more product spreads it as well as a hash. */
-    private static int partition(Bytes key, int partitions) {
-        return (int) ((((key.longAt(0) * ODD_MULTIPLIER) >>> 32) * partitions) >>> 32);
     }
 
     /** However often a line was sent again, a map hands on one record for it. A split's tally has its key to itself, and never comes here. */

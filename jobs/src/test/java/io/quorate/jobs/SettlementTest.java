@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.quorate.api.Bytes;
 import io.quorate.api.BytesBuilder;
+import io.quorate.api.Job;
 import io.quorate.api.Parameters;
 import io.quorate.api.Plan;
 import io.quorate.generator.Night;
@@ -28,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SettlementTest {
     private static final int NIGHT_BYTES = 16 << 20;
@@ -266,7 +266,6 @@ class SettlementTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the partitioner is fixed, and a bank can invert it", withExceptions = AssertionError.class)
     void noBankCanSendAllItsLinesToOneReduce() throws Exception {
         String rest = ",AAAAAAAA,AAAAAAAA,BBBBBBBB,EUR,125,2027-01-05,NEW,,,";
         ReportParser set = new ReportParser();
@@ -278,8 +277,17 @@ class SettlementTest {
             lines.append(Bytes.of(rest + "\n"));
         }
 
-        LocalRun run = new LocalRun(new Settlement(), List.of(lines.toArray()), 8, 1 << 20);
+        LocalRun foreseen = new LocalRun(new Settlement(), List.of(lines.toArray()), 8, 1 << 20);
+        assertThat(foreseen.inputBytes(1, 0)).isGreaterThan(foreseen.outputBytes(0) * 9 / 10);
 
-        assertThat(run.inputBytes(1, 0)).isLessThan(run.outputBytes(0) / 4);
+        for (String seed : List.of("0000000000000000", "f00dfeedc0ffee01")) {
+            Job seeded = none -> new Settlement().plan(new Parameters(Map.of(Parameters.SEED, seed)));
+            LocalRun run = new LocalRun(seeded, List.of(lines.toArray()), 8, 1 << 20);
+
+            for (int partition = 0; partition < 8; partition++) {
+                assertThat(run.inputBytes(1, partition)).isLessThan(run.outputBytes(0) / 4);
+            }
+            assertThat(run.result()).isEqualTo(foreseen.result());
+        }
     }
 }

@@ -85,6 +85,9 @@ final class JobProgram {
 
     /** Loads the jar, and refuses options that do not suit the job. */
     void check() {
+        if (request.parameters.containsKey(Layouts.SEED)) {
+            throw QuorateException.refused("the parameter " + Layouts.SEED + " is Quorate's own; leave it out");
+        }
         int stripes = request.stripes.orElse(1);
         if (plan.get().stripeKey().isEmpty() && stripes > 1) {
             throw QuorateException.refused(
@@ -134,7 +137,14 @@ final class JobProgram {
 
     /** The layout for a dataset. */
     Specification layoutFor(long totalBytes, Manifest manifest) {
-        return withRoomForFolders(packedLayout(totalBytes, manifest), manifest);
+        Specification layout = withRoomForFolders(packedLayout(totalBytes, manifest), manifest);
+        return Seeds.areWantedBy(plan.get(), layout) ? Seeds.fromInput(layout, manifest) : layout;
+    }
+
+    /** The layout for a folder that is still being filled. */
+    Specification layoutToPrepare(long expectedBytes) {
+        Specification layout = layoutFor(expectedBytes);
+        return Seeds.areWantedBy(plan.get(), layout) ? Seeds.drawn(layout) : layout;
     }
 
     private Specification withRoomForFolders(Specification layout, Manifest manifest) {
@@ -200,7 +210,8 @@ final class JobProgram {
 
     /** This program in a layout from {@link Layouts#brief}, which has no {@link #differencesFrom differences} from it. */
     Specification with(Specification brief) {
-        return brief.toBuilder().clearParameters().clearFiles().mergeFrom(code).build();
+        return Layouts.withSeed(
+                brief.toBuilder().clearParameters().clearFiles().mergeFrom(code).build(), Layouts.seedOf(brief));
     }
 
     /** Whether the layout has far too few partitions for so much input. */
@@ -217,6 +228,7 @@ final class JobProgram {
     boolean canRunIn(Specification layout) {
         List<Integer> partitions = layout.getPartitionsList();
         return (layout.getStripes() < 2 || mayHaveStripes())
+                && (Layouts.seedOf(layout).isEmpty() || plan.get().takesSeed())
                 && ((layout.getSplitsPerMap() < 2 && layout.getMapBytes() == 0) || mayJoinSplits())
                 && partitions.stream()
                         .anyMatch(count -> plan.get().partitions(count).equals(partitions));
@@ -224,7 +236,7 @@ final class JobProgram {
 
     /** The options, in words, that rule out a layout from {@link Layouts#brief}. One that is left open rules out none. */
     List<String> differencesFrom(Specification brief) {
-        return differencesBetween(Layouts.brief(forMaps(code)), brief);
+        return differencesBetween(Layouts.brief(forMaps(code)), Layouts.withSeed(brief, Optional.empty()));
     }
 
     private List<String> differencesBetween(Specification ours, Specification brief) {
@@ -246,8 +258,8 @@ final class JobProgram {
     /** The options, in words, in which this program is no repeat of a bound job. */
     List<String> differencesFromBound(Specification bound) {
         // An earlier release may not have had an incidental parameter at all.
-        Specification.Builder comparable = bound.toBuilder();
-        if (Iterables.elementsEqual(essentialParametersOf(bound), essentialParametersOf(code))) {
+        Specification.Builder comparable = Layouts.withSeed(bound, Optional.empty()).toBuilder();
+        if (Iterables.elementsEqual(essentialParametersOf(comparable.build()), essentialParametersOf(code))) {
             comparable.clearParameters().addAllParameters(code.getParametersList());
         }
         return differencesBetween(Layouts.brief(code), Layouts.brief(comparable.build()));

@@ -1,5 +1,6 @@
 package io.quorate.client;
 
+import io.quorate.api.Partitioner;
 import io.quorate.api.Plan;
 import io.quorate.api.Round;
 import io.quorate.api.StripeKey;
@@ -22,6 +23,7 @@ final class PlanOutline {
             out.writeInt(round.fixedPartitions().orElse(0));
             out.writeInt(round.fanIn());
             out.writeBoolean(round.rejectLimit().isPresent());
+            out.writeBoolean(round.partitioner() instanceof Partitioner.Seeded);
         }
     }
 
@@ -37,7 +39,8 @@ final class PlanOutline {
             int partitions = in.readInt();
             int fanIn = in.readInt();
             round = fanIn > 0 ? round.gathering(fanIn) : partitions > 0 ? round.inPartitions(partitions) : round;
-            rounds.add(in.readBoolean() ? round.judgingFiles() : round);
+            round = in.readBoolean() ? round.judgingFiles() : round;
+            rounds.add(in.readBoolean() ? round.partitionedBy((Partitioner.Seeded) (key, count) -> noCode()) : round);
         }
         return plan.withRounds(rounds);
     }

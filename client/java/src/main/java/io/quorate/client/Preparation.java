@@ -187,7 +187,7 @@ final class Preparation {
     private Optional<Specification> fixLayout(SortedMap<String, FileSample> samples) {
         long arrivedBytes =
                 Claims.reachedBy(samples.values().stream().map(FileSample::getTotalBytes), federation.witnesses());
-        Specification layout = program.layoutFor(request.expectedBytes.orElse(
+        Specification layout = program.layoutToPrepare(request.expectedBytes.orElse(
                 Math.max(LEAST_ASSUMED_BYTES, LongMath.saturatedMultiply(ASSUMED_GROWTH, arrivedBytes))));
         if (layout.getStripes() < 2) {
             return Optional.of(layout);

@@ -2,7 +2,9 @@ package io.quorate.client;
 
 import io.quorate.api.Job;
 import io.quorate.api.Parameters;
+import io.quorate.api.Partitioner;
 import io.quorate.api.Plan;
+import java.util.List;
 import io.quorate.api.Round;
 import io.quorate.api.StripeKey;
 
@@ -24,6 +26,10 @@ public final class ExampleJob implements Job {
         }
         if (parameters.find("folders").isPresent()) {
             plan = plan.inFolders();
+        }
+        if (parameters.find("seeded").isPresent()) {
+            Round first = plan.rounds().get(0).partitionedBy((Partitioner.Seeded) (key, partitions) -> 0);
+            plan = plan.withRounds(List.of(first, plan.rounds().get(0))).regroupable();
         }
         return parameters.find("striped").isPresent() ? plan.stripedBy(StripeKey.ITSELF) : plan;
     }

@@ -3,7 +3,9 @@ package io.quorate.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.quorate.api.Parameters;
 import io.quorate.protocol.model.Layouts;
+import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.wire.Kept;
 import io.quorate.protocol.wire.KeptOutputs;
@@ -222,6 +224,47 @@ class KeptLayoutsTest extends WithFakeSites {
         return sample.build();
     }
 
+    @Test
+    void aLargeSeededJobTakesItsSeedFromItsInputAndASmallOneHasNone() {
+        Specification large = submit(seeded("large").partitions(100)).getSpecification();
+
+        assertThat(large.getParametersList()).anyMatch(each -> each.getName().equals(Parameters.SEED));
+        assertThat(submit(seeded("again").partitions(100)).getSpecification()).isEqualTo(large);
+        assertThat(Layouts.seedOf(submit(seeded("small").partitions(99)).getSpecification())).isEmpty();
+        assertThat(Layouts.seedOf(submit(striped("plain").partitions(100)).getSpecification())).isEmpty();
+        assertThat(Layouts.seedOf(program(seeded("other").partitions(100)).layoutFor(1, Manifest.getDefaultInstance())))
+                .isPresent()
+                .isNotEqualTo(Layouts.seedOf(large));
+        assertFails(
+                QuorateException.Kind.REFUSED,
+                Parameters.SEED,
+                () -> submit(seeded("own").parameter(Parameters.SEED, "1")));
+    }
+
+    @Test
+    void aPreparedSeedGoesIntoTheJobItsRepeatAndItsAudit() {
+        JobProgram program = program(seeded("prepared").stripes(2).partitions(100));
+        Specification layout = program.layoutToPrepare(1);
+        assertThat(Layouts.seedOf(layout)).isPresent().isNotEqualTo(Layouts.seedOf(program.layoutToPrepare(1)));
+        keep(layout.toBuilder().addStripeStarts(ByteString.copyFromUtf8("m")), 5, "a", "b", "c", "d");
+
+        SubmitJob night = submit(seeded("settled"));
+        federation.sites.values().forEach(site -> site.kept = Kept.getDefaultInstance());
+
+        assertThat(night.getSpecification().getParametersList()).isEqualTo(layout.getParametersList());
+        assertThat(night.getAssignment()).isEqualTo(ASSIGNMENT);
+        assertThat(submit(seeded("settled"))).isEqualTo(night);
+        assertThat(submit(seeded("audit").noReuse()).getSpecification()).isEqualTo(night.getSpecification());
+    }
+
+    private JobRequest seeded(String id) {
+        return striped(id).parameter("seeded", "");
+    }
+
+    private JobProgram program(JobRequest request) {
+        return new JobProgram(request, federation.verifier.federation());
+    }
+
     private JobRequest striped(String id) {
         return JobRequest.of(id, "night", code).parameter("striped", "");
     }
@@ -234,6 +277,10 @@ class KeptLayoutsTest extends WithFakeSites {
         Specification.Builder layout =
                 submit(striped("model").stripes(2).partitions(6).noReuse()).getSpecification().toBuilder()
                         .addStripeStarts(ByteString.copyFromUtf8(secondStripe));
+        keep(layout, outputs, sites);
+    }
+
+    private void keep(Specification.Builder layout, long outputs, String... sites) {
         Kept kept = Kept.newBuilder()
                 .addLayouts(KeptOutputs.newBuilder()
                         .setSpecification(layout)

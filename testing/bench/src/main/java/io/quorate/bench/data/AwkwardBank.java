@@ -20,7 +20,6 @@ public enum AwkwardBank {
     SMALL_FILES(100_000);
 
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
-    private static final long INVERSE = 0xF1DE83E19937733DL;
 
     private static final byte[] AFTER_IDENTIFIER =
             (",ZZ01DEFF,ZZ01DEFF,ZZ02DEFF,EUR,1250075,2027-01-05,NEW,DE89370400440532013000,GB29NWBK60161331926819,INV-88213\n")
@@ -59,7 +58,7 @@ public enum AwkwardBank {
         try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(path), 1 << 16)) {
             for (long line = 0; line < lines; line++) {
                 long low = random.nextLong();
-                long high = this == ONE_REDUCE ? aimed(random.nextLong(), low) : random.nextLong();
+                long high = this == ONE_REDUCE ? aimed(low) : random.nextLong();
                 out.write(identifier(high, low).getBytes(US_ASCII));
                 out.write(AFTER_IDENTIFIER);
             }
@@ -81,10 +80,9 @@ public enum AwkwardBank {
         return digits;
     }
 
-    /** Undoes the job's scrambling of a hash whose first 14 bits are zero. */
-    private static long aimed(long random, long low) {
-        long folded = (random >>> 14) * INVERSE * INVERSE;
-        return folded ^ folded >>> 32 ^ (stir(low) + stir(stir(SET_HIGH) + SET_LOW));
+    /** Undoes the job's scrambling of zero, so that all keys also begin alike. */
+    private static long aimed(long low) {
+        return stir(low) + stir(stir(SET_HIGH) + SET_LOW);
     }
 
     private static long stir(long word) {
