@@ -24,8 +24,9 @@ import java.util.UUID;
  * but can leave a link to them in the store at any moment. The site would then serve the keys as a part, hash them as
  * input, or delete them.
  *
- * <p>So a path's links are resolved and checked, and then its folder is reached from the store's top, name by name. A
- * link that is swapped in after the check makes that fail. Making, moving and deleting do not follow a path's last name.
+ * <p>So a path's folder is reached from the store's top, name by name, following no link. If that meets one, the path's links
+ * are resolved and checked first. A link that is swapped in after the check makes the way fail. Making, moving and deleting
+ * do not follow a path's last name.
  */
 record Fence(Path base) {
     /** Each further attempt takes another writer that makes the same folder at the same moment. */
@@ -41,6 +42,10 @@ record Fence(Path base) {
         T apply(OpenFolder folder, Path name) throws IOException;
     }
 
+    private interface ActionOnFound<T> {
+        T apply(OpenFolder folder, Path name, BasicFileAttributes found) throws IOException;
+    }
+
     Opened open(Path file) throws IOException {
         return open(file, Set.of(READ));
     }
@@ -52,23 +57,21 @@ record Fence(Path base) {
 
     @VisibleForTesting
     Opened open(Path file, Set<OpenOption> options) throws IOException {
-        Path real = check(file);
         return Opener.USUAL.open(
                 file,
-                () -> inFolderOf(real, false, (folder, name) -> {
-                    BasicFileAttributes found = folder.attributes(name);
+                () -> atEndOf(file, (folder, name, found) -> {
                     if (!found.isRegularFile()) {
                         throw new FileNotFoundException(file + " is not a file");
                     }
                     return new Opened(folder.file(name, options), found.fileKey());
                 }),
-                () -> refusePipe(real));
+                () -> refusePipe(file));
     }
 
     private void refusePipe(Path file) throws IOException {
         boolean isPipe;
         try {
-            isPipe = inFolderOf(file, false, OpenFolder::releaseReadersIfPipe);
+            isPipe = atEndOf(file, (folder, name, found) -> folder.releaseReadersIfPipe(name));
         } catch (IOException movedOrSlow) {
             // The open itself may still succeed.
             return;
@@ -79,7 +82,40 @@ record Fence(Path base) {
     }
 
     BasicFileAttributes attributes(Path file) throws IOException {
-        return inFolderOf(check(file), false, OpenFolder::attributes);
+        return atEndOf(file, (folder, name, found) -> found);
+    }
+
+    /** Follows the last name too. */
+    private <T> T atEndOf(Path file, ActionOnFound<T> action) throws IOException {
+        try (OpenFolder folder = folderWithoutLinksOf(file)) {
+            if (folder != null) {
+                BasicFileAttributes found = folder.attributes(file.getFileName());
+                if (!found.isSymbolicLink()) {
+                    return action.apply(folder, file.getFileName(), found);
+                }
+            }
+        } catch (FileSystemException e) {
+            throw withWholePath(e, file);
+        }
+        return inFolderOf(check(file), false, (folder, name) -> action.apply(folder, name, folder.attributes(name)));
+    }
+
+    /** Null if anything but folders lies on the way. Resolving a path takes several times the calls that this does. */
+    private OpenFolder folderWithoutLinksOf(Path file) throws IOException {
+        if (!file.startsWith(base) || file.equals(base) || !file.equals(file.normalize())) {
+            return null;
+        }
+        OpenFolder folder = OpenFolder.at(base);
+        for (int depth = base.getNameCount(); depth < file.getNameCount() - 1; depth++) {
+            try (OpenFolder outer = folder) {
+                folder = outer.folder(file.getName(depth));
+            } catch (NoSuchFileException missing) {
+                throw missing;
+            } catch (FileSystemException linkOrWorse) {
+                return null;
+            }
+        }
+        return folder;
     }
 
     OpenFolder openFolder(Path folder) throws IOException {
@@ -126,6 +162,13 @@ record Fence(Path base) {
     }
 
     private <T> T inFolderOf(Path file, boolean makesFolders, Action<T> action) throws IOException {
+        try (OpenFolder plain = makesFolders ? null : folderWithoutLinksOf(file)) {
+            if (plain != null) {
+                return action.apply(plain, file.getFileName());
+            }
+        } catch (FileSystemException e) {
+            throw withWholePath(e, file);
+        }
         Path real = check(file.getParent());
         Path top = withoutLinks(base);
         if (makesFolders && !Files.isDirectory(top)) {

@@ -31,12 +31,16 @@ final class LocalListing {
     /** Linux takes no longer path, so nothing deeper could be read. */
     private static final int MOST_PATH_CHARACTERS = 4_095;
 
+    private static final int FILES_WORTH_THREADS = 1_000;
+
     private final Fence fence;
     private final LocalStamps stamps;
     private final Path top;
     private final FileListLimit limit;
     private final BiConsumer<Path, String> skipped;
     private final FolderWalk walk = new FolderWalk();
+
+    /** Without their stamps. */
     private final List<StoredFile> found = new ArrayList<>();
 
     /** A hundred links among a dozen folders make a million million paths, so no folder is entered twice. */
@@ -69,7 +73,15 @@ final class LocalListing {
                 // Then it has no files.
             }
         }
-        return found;
+        return (found.size() < FILES_WORTH_THREADS ? found.stream() : found.parallelStream())
+                .map(this::withStamp)
+                .toList();
+    }
+
+    /** A stamp takes several times as long as the rest of a file's listing. */
+    private StoredFile withStamp(StoredFile file) {
+        String stamp = stamps.of(top.resolve(file.path())).text();
+        return new StoredFile(file.path(), file.lengthBytes(), file.modifiedEpochMillis(), stamp);
     }
 
     private void enter(Path path, OpenFolder folder) throws IOException {
@@ -132,6 +144,6 @@ final class LocalListing {
                 path,
                 attributes.size(),
                 attributes.lastModifiedTime().toMillis(),
-                stamps.of(file).text()));
+                ""));
     }
 }

@@ -15,10 +15,13 @@ import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * The stamps of local files. A delivery may keep the sender's time of modification, as rsync does, but nobody can set the
@@ -44,6 +47,11 @@ final class LocalStamps {
     private static final ThreadLocal<ByteBuffer> DIRECT_BUFFER = ThreadLocal.withInitial(
             () -> ByteBuffer.allocateDirect(2 * DIRECT_READ_BYTES - 1).alignedSlice(DIRECT_READ_BYTES));
 
+    /** Since Linux 5.5, a direct read takes the file's lock before it looks at its length. So it need not cost the disk a read. */
+    private static final boolean LOCKS_PAST_THE_END = isAtLeast(System.getProperty("os.version"), 5, 5);
+
+    private static final long PAST_THE_END_BYTES = 1L << 40;
+
     /** By device, since finding it reads the table of mounts. */
     private static final Map<Object, Integer> BLOCK_BYTES = new ConcurrentHashMap<>();
 
@@ -56,36 +64,39 @@ final class LocalStamps {
             10,
             TimeUnit.SECONDS);
 
+    /** @param changed empty if the file is gone, or has no such time */
+    record Look(Stamp stamp, Optional<Instant> changed) {
+        /** From then on, no write can be given the time of change that the file had. */
+        void awaitNextTick() {
+            if (changed.filter(time -> Duration.between(time, Instant.now()).abs().compareTo(CLOCK_TICK) > 0)
+                    .isEmpty()) {
+                Uninterruptibles.sleepUninterruptibly(CLOCK_TICK);
+            }
+        }
+    }
+
     /** Of the file that has this path now. */
     Stamp of(Path file) {
+        return lookAt(file).stamp();
+    }
+
+    Look lookAt(Path file) {
         try {
             Map<String, Object> found = Files.readAttributes(file, "unix:dev,fileKey,ctime,lastModifiedTime");
             FileTime changed = (FileTime) found.get("ctime");
             boolean trusted = trustedDevices.get().contains((Long) found.get("dev"))
                     && !HashMemory.mayRepeat(changed.toInstant(), Instant.now());
             // The version has no inode's number, since each machine that mounts a store by FUSE may give its own.
-            return new Stamp(
+            Stamp stamp = new Stamp(
                     trusted ? identityOf(found.get("fileKey")) : "", found.get("lastModifiedTime") + " " + changed);
+            return new Look(stamp, Optional.of(changed.toInstant()));
         } catch (IOException | UnsupportedOperationException goneOrNotUnix) {
-            return Stamp.NONE;
+            return new Look(Stamp.NONE, Optional.empty());
         }
     }
 
     static String identityOf(Object fileKey) {
         return BOOT_ID + fileKey;
-    }
-
-    /** From then on, no write can be given the time of change that the file has now. */
-    static void awaitNextTick(Path file) {
-        try {
-            Instant changed = ((FileTime) Files.getAttribute(file, "unix:ctime")).toInstant();
-            if (Duration.between(changed, Instant.now()).abs().compareTo(CLOCK_TICK) > 0) {
-                return;
-            }
-        } catch (IOException | UnsupportedOperationException movedOrNotUnix) {
-            // Waiting is always safe.
-        }
-        Uninterruptibles.sleepUninterruptibly(CLOCK_TICK);
     }
 
     /**
@@ -96,7 +107,11 @@ final class LocalStamps {
         try {
             Fence.Opened again = fence.openDirect(file);
             try (FileChannel direct = again.channel()) {
-                direct.read(DIRECT_BUFFER.get().clear().limit(blockBytes(file)), 0);
+                if (LOCKS_PAST_THE_END) {
+                    direct.read(DIRECT_BUFFER.get().clear(), PAST_THE_END_BYTES);
+                } else {
+                    direct.read(DIRECT_BUFFER.get().clear().limit(blockBytes(file)), 0);
+                }
             }
             return again.fileKey().equals(fileKey);
         } catch (IOException | UnsupportedOperationException movedOrNoDirectReads) {
@@ -128,6 +143,12 @@ final class LocalStamps {
             }
         }
         return devices;
+    }
+
+    static boolean isAtLeast(String linuxVersion, int major, int minor) {
+        Matcher numbers = Pattern.compile("(\\d{1,3})\\.(\\d{1,3})").matcher(linuxVersion);
+        return numbers.lookingAt()
+                && 1000 * Integer.parseInt(numbers.group(1)) + Integer.parseInt(numbers.group(2)) >= 1000 * major + minor;
     }
 
     private static List<String> linesOf(String path) {

@@ -52,13 +52,14 @@ final class LocalVolume implements Volume {
     public Source openToHash(String path) throws IOException {
         LocalSource source = open(path);
         try {
-            if (settled.contains(path, source.stampOfOpenFile())) {
+            LocalStamps.Look look = stamps.lookAt(source.file);
+            if (settled.contains(path, source.ofOpenFile(look.stamp()))) {
                 source.awaitedWrites = true;
                 source.isSynced = true;
                 return source;
             }
-            LocalStamps.awaitNextTick(source.file);
-            source.awaitedWrites = stamps.of(source.file).isTrusted()
+            look.awaitNextTick();
+            source.awaitedWrites = look.stamp().isTrusted()
                     && LocalStamps.awaitWriteInProgress(fence, source.file, source.fileKey);
             // A page that is dirty in a memory map can be written again without a trace, until it is synced.
             source.channel.force(false);
@@ -221,12 +222,11 @@ final class LocalVolume implements Volume {
 
         @Override
         public Stamp stamp() {
-            Stamp found = stampOfOpenFile();
+            Stamp found = ofOpenFile(stamps.of(file));
             return awaitedWrites ? found : new Stamp("", found.version());
         }
 
-        private Stamp stampOfOpenFile() {
-            Stamp named = stamps.of(file);
+        private Stamp ofOpenFile(Stamp named) {
             return new Stamp(named.isTrusted() ? LocalStamps.identityOf(fileKey) : "", named.version());
         }
 

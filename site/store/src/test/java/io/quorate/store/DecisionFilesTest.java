@@ -114,7 +114,7 @@ class DecisionFilesTest {
                 Store.open(original.toString(), Map.of(), Fixtures.KEY).decisions();
         files.saveHead(head(1));
         for (Path file : filesIn(original)) {
-            LocalStamps.awaitNextTick(file);
+            new LocalStamps().lookAt(file).awaitNextTick();
             Files.createLink(scratch.resolve(file.getFileName()), file);
         }
 
