@@ -41,7 +41,9 @@ public final class Parameters {
      * For a {@link Partitioner.Seeded}: a number that nobody knew while the input was written. A job of few partitions has none.
      */
     public OptionalLong seed() {
-        return find(SEED).stream().mapToLong(hex -> Long.parseUnsignedLong(hex, 16)).findAny();
+        return find(SEED).stream()
+                .mapToLong(hex -> Long.parseUnsignedLong(hex, 16))
+                .findAny();
     }
 
     /** Refuses the job if it has any other parameter, which may be a misspelt one. */

@@ -13,6 +13,7 @@ import io.quorate.api.Round;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Layouts;
 import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.model.SmallFiles;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.transport.wire.BlobDigests;
@@ -206,6 +207,19 @@ final class JobProgram {
                         layout.getParametersList(),
                         each -> !each.getName().equals(RejectLimit.PARAMETER) || !judgesFiles()))
                 .build();
+    }
+
+    /** What the sites are asked to prepare. Its {@code map_bytes} allow them to join {@link SmallFiles}. */
+    Specification forPreparation(Specification layout) {
+        return forMaps(layout).toBuilder()
+                .setMapBytes(mayJoinSplits() ? SmallFiles.mapBytes(layout) : 0)
+                .build();
+    }
+
+    /** A kept layout, with the maps that a preparation of these files has made. */
+    Specification with(Specification brief, Manifest files) {
+        boolean isUnjoined = brief.getSplitsPerMap() < 2 && brief.getMapBytes() == 0;
+        return isUnjoined && mayJoinSplits() ? SmallFiles.joinedIn(with(brief), files) : with(brief);
     }
 
     /** This program in a layout from {@link Layouts#brief}, which has no {@link #differencesFrom differences} from it. */

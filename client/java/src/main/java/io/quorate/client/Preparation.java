@@ -116,7 +116,8 @@ final class Preparation {
         // A file without a valid line has no keys, so the files are judged even if their maps cannot be kept yet.
         PrepareFiles files = PrepareFiles.newBuilder()
                 .setRoot(root)
-                .setSpecification(program.forMaps(layout.orElseGet(() -> program.layoutFor(LEAST_ASSUMED_BYTES, 1))))
+                .setSpecification(
+                        program.forPreparation(layout.orElseGet(() -> program.layoutFor(LEAST_ASSUMED_BYTES, 1))))
                 .setMaxRejected(program.rejectLimit())
                 .setPriority(request.options.getPriority())
                 .setChecksums(request.checksums)

@@ -243,7 +243,7 @@ final class Submission {
         if (found.isEmpty()) {
             return Optional.empty();
         }
-        Specification layout = program.with(found.get().brief());
+        Specification layout = program.with(found.get().brief(), input.files());
         if (program.hasOutgrown(layout, input.totalBytes(), input.files())
                 || input.totalBytes() / layout.getSplitBytes() > Limits.MAX_TASKS
                 || MapPacking.countMaps(input.files(), layout) > RequestRules.mostMaps(layout)) {

@@ -4,9 +4,9 @@ import io.quorate.api.Job;
 import io.quorate.api.Parameters;
 import io.quorate.api.Partitioner;
 import io.quorate.api.Plan;
-import java.util.List;
 import io.quorate.api.Round;
 import io.quorate.api.StripeKey;
+import java.util.List;
 
 /** Never run: the client only loads it. */
 public final class ExampleJob implements Job {

@@ -5,10 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.quorate.api.Parameters;
 import io.quorate.protocol.model.Layouts;
-import io.quorate.protocol.wire.Manifest;
+import io.quorate.protocol.model.SmallFiles;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.wire.Kept;
 import io.quorate.protocol.wire.KeptOutputs;
+import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.Request;
@@ -230,8 +231,10 @@ class KeptLayoutsTest extends WithFakeSites {
 
         assertThat(large.getParametersList()).anyMatch(each -> each.getName().equals(Parameters.SEED));
         assertThat(submit(seeded("again").partitions(100)).getSpecification()).isEqualTo(large);
-        assertThat(Layouts.seedOf(submit(seeded("small").partitions(99)).getSpecification())).isEmpty();
-        assertThat(Layouts.seedOf(submit(striped("plain").partitions(100)).getSpecification())).isEmpty();
+        assertThat(Layouts.seedOf(submit(seeded("small").partitions(99)).getSpecification()))
+                .isEmpty();
+        assertThat(Layouts.seedOf(submit(striped("plain").partitions(100)).getSpecification()))
+                .isEmpty();
         assertThat(Layouts.seedOf(program(seeded("other").partitions(100)).layoutFor(1, Manifest.getDefaultInstance())))
                 .isPresent()
                 .isNotEqualTo(Layouts.seedOf(large));
@@ -255,6 +258,25 @@ class KeptLayoutsTest extends WithFakeSites {
         assertThat(night.getAssignment()).isEqualTo(ASSIGNMENT);
         assertThat(submit(seeded("settled"))).isEqualTo(night);
         assertThat(submit(seeded("audit").noReuse()).getSpecification()).isEqualTo(night.getSpecification());
+    }
+
+    @Test
+    void manySmallFilesAreJoinedAsThePreparationWasAllowedTo() {
+        JobProgram joining = program(seeded("joining").splitBytes(8 << 20));
+        Specification layout = joining.layoutToPrepare(1);
+        Manifest.Builder files = Manifest.newBuilder();
+        while (files.getFilesCount() < SmallFiles.LEAST_FILES) {
+            assertThat(joining.with(Layouts.brief(layout), files.build())).isEqualTo(layout);
+            files.addFilesBuilder().setLengthBytes(files.getFilesCount());
+        }
+
+        assertThat(joining.with(Layouts.brief(layout), files.build()).getMapBytes())
+                .isEqualTo(joining.forPreparation(layout).getMapBytes())
+                .isEqualTo(1 << 20);
+        JobProgram apart = program(seeded("apart").separateSplits());
+        assertThat(apart.with(Layouts.brief(layout), files.build()).getMapBytes())
+                .isZero();
+        assertThat(apart.forPreparation(layout).getMapBytes()).isZero();
     }
 
     private JobRequest seeded(String id) {

@@ -98,6 +98,11 @@ final class CollectedOutput implements TaskOutput {
     }
 
     @Override
+    public Map<Integer, LineTally> linesByFile() {
+        return task.linesByFile;
+    }
+
+    @Override
     public List<Integer> setAside() {
         return task.setAside;
     }

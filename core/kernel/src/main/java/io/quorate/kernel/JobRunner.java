@@ -125,6 +125,9 @@ final class JobRunner {
         Blame blame = context.task.blame();
         LineTally tally = new LineTally();
         context.task.lines = tally;
+        if (context.task.linesByFile.size() < TaskOutput.MOST_TALLIED_FILES) {
+            context.task.linesByFile.put(split.file(), tally);
+        }
         LineBatches batches = mapper instanceof BatchMapper batched ? new LineBatches(batched, lines, context) : null;
         while (lines.next()) {
             tally.addLines(1);

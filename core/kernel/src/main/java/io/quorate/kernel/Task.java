@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,6 +30,8 @@ final class Task implements AutoCloseable {
     volatile Optional<List<byte[]>> reusableWith = Optional.empty();
     /** In a map of lines, the tally of the split that is being read, or was read last. Otherwise null. */
     LineTally lines;
+    /** See {@link TaskOutput#linesByFile}. */
+    final Map<Integer, LineTally> linesByFile = new HashMap<>();
     /** See {@link TaskOutput#setAside}. */
     List<Integer> setAside = List.of();
 

@@ -4,10 +4,14 @@ import io.quorate.api.LineTally;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** The segments of a map or of a middle reduce, made as they are asked for. Always close it. */
 public interface TaskOutput extends Closeable {
+    /** More than any prepared map has. */
+    int MOST_TALLIED_FILES = 2_048;
+
     /**
      * The next piece, in the order of partitions, or null after the last.
      *
@@ -31,6 +35,9 @@ public interface TaskOutput extends Closeable {
 
     /** If this is a map that has read lines, the tally of its last split. */
     Optional<LineTally> lines();
+
+    /** The same for each file that a map has read itself, by the file's number, up to {@link #MOST_TALLIED_FILES}. */
+    Map<Integer, LineTally> linesByFile();
 
     /** The stripes that this scan has {@linkplain SetAside set aside} whole. It may be asked at once. */
     List<Integer> setAside();

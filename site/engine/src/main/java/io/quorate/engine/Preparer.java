@@ -10,12 +10,15 @@ import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.quorate.engine.model.HashingResult;
+import io.quorate.engine.plan.HashingPlan;
 import io.quorate.engine.plan.Planner;
 import io.quorate.engine.plan.PreparationJob;
 import io.quorate.engine.plan.PreparedFiles;
 import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.model.MapPacking;
 import io.quorate.protocol.model.Priority;
+import io.quorate.protocol.model.SmallFiles;
 import io.quorate.protocol.wire.ChecksumFiles;
 import io.quorate.protocol.wire.Checksummed;
 import io.quorate.protocol.wire.CutStripes;
@@ -30,7 +33,6 @@ import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.StripesCut;
 import io.quorate.protocol.wire.SurveyFiles;
 import io.quorate.protocol.wire.Surveyed;
-import io.quorate.store.ChunksRead;
 import io.quorate.store.HashMemory;
 import io.quorate.store.Inputs;
 import io.quorate.store.Stamp;
@@ -51,6 +53,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -183,7 +186,14 @@ final class Preparer {
                     file -> known.getOrDefault(file.path(), unhashed(file.path(), file.lengthBytes()))));
             Digested digested = new Digested(request.getRoot(), listed, known);
             try {
-                PreparationJob ended = run(id, request, files, 1, Optional.of(digested));
+                Specification cut =
+                        program.toBuilder().setSplitsPerMap(1).clearMapBytes().build();
+                if (program.getMapBytes() > 0) {
+                    requireWanted(request);
+                    cut = SmallFiles.joinedIn(cut, files);
+                    files = digested.withJoinedFilesHashed(files, cut);
+                }
+                PreparationJob ended = run(id, request, files, cut, Optional.of(digested));
                 finishing.accept(CompletableFuture.supplyAsync(() -> close(ended, PreparationJob::finish), threads));
             } finally {
                 // Otherwise the survey remembers them. It fails if one of the other files has been renamed meanwhile.
@@ -214,12 +224,35 @@ final class Preparer {
         }
 
         /** Unless it is the listed file, the survey reads it again. The maps are kept under the digest of what they read. */
-        void add(ManifestFile file, List<ChunksRead> reads) {
+        void add(ManifestFile file, Stream<Stamp> read) {
             Stamp stamp = Stamp.parse(byPath.get(file.getPath()).stamp());
-            if (!stamp.isTrusted()
-                    || reads.stream().flatMap(read -> read.stamps().stream()).allMatch(stamp::isConfirmedBy)) {
+            if (!stamp.isTrusted() || read.allMatch(stamp::isConfirmedBy)) {
                 known.put(file.getPath(), file);
             }
+        }
+
+        /** Hashing a small file is mostly waiting, so the machines do that for many at once, and not in the maps. */
+        Manifest withJoinedFilesHashed(Manifest files, Specification cut) {
+            if (cut.getMapBytes() == 0) {
+                return files;
+            }
+            List<StoredFile> unknown = MapPacking.splitsByMap(files, cut).stream()
+                    .filter(map -> map.size() > 1)
+                    .flatMap(List::stream)
+                    .filter(split -> split.offsetBytes() == 0)
+                    .map(split -> byPath.get(files.getFiles(split.file()).getPath()))
+                    .filter(file -> !known.containsKey(file.path()))
+                    .toList();
+            Map<String, ManifestFile> hashed = new HashMap<>();
+            for (HashingResult result : engine.perform(root, HashingPlan.stepsFor(root, unknown, root))) {
+                if (result instanceof HashingResult.Hashed some) {
+                    some.files().forEach(file -> hashed.put(file.getPath(), file));
+                    some.files()
+                            .forEach(file -> add(file, Stream.of(some.stamps().get(file.getPath()))));
+                }
+            }
+            return Manifests.of(
+                    Lists.transform(files.getFilesList(), file -> hashed.getOrDefault(file.getPath(), file)));
         }
 
         /** A store that is too busy for this must not cost the maps too. */
@@ -267,8 +300,11 @@ final class Preparer {
                         .addStripes(0)
                         .build();
                 if (request.getSpecification().getStripes() > 1) {
-                    answer = close(
-                            run(id, sample, Manifests.of(files), files.size(), Optional.empty()), PreparationJob::cut);
+                    Specification oneMap = sample.getSpecification().toBuilder()
+                            .setSplitsPerMap(files.size())
+                            .clearMapBytes()
+                            .build();
+                    answer = close(run(id, sample, Manifests.of(files), oneMap, Optional.empty()), PreparationJob::cut);
                 }
             } catch (IOException | RuntimeException e) {
                 answer.setError(describe(e));
@@ -309,19 +345,17 @@ final class Preparer {
 
     /** Returns when nothing runs any more. The caller must {@link #close} it. */
     private PreparationJob run(
-            String id, PrepareFiles request, Manifest files, int splitsPerMap, Optional<Digested> digested)
+            String id, PrepareFiles request, Manifest files, Specification cut, Optional<Digested> digested)
             throws IOException {
         requireWanted(request);
-        Specification.Builder job = request.getSpecification().toBuilder();
+        Specification.Builder job = cut.toBuilder();
         checkArgument(job.getSplitBytes() > 0 && job.getPartitionsCount() > 0, "the layout is malformed");
-        long maps = Manifests.countSplits(files, job.getSplitBytes()) / splitsPerMap;
+        long maps = MapPacking.countMaps(files, cut);
         long mostMaps = RequestRules.mostMaps(request.getSpecification());
         checkArgument(maps <= mostMaps, "this job has at most %s maps; use larger splits", mostMaps);
         job.setDataset(request.getRoot())
                 .setManifestDigest(locator.store().blobs().put(files.toByteString()))
                 .setMaps((int) maps)
-                .setSplitsPerMap(splitsPerMap)
-                .clearMapBytes()
                 .clearMoreInputs();
         engine.fetchBlobs(job.build());
         Inputs inputs = locator.store().inputs();
@@ -338,7 +372,8 @@ final class Preparer {
                 inputs, threads, steps -> engine.perform(request.getRoot(), steps), (read, file) -> {
                     engine.act(() -> file.ifPresentOrElse(
                             whole -> preparation.indexed(read.file(), whole), () -> preparation.notWhole(read.path())));
-                    file.ifPresent(whole -> digested.ifPresent(all -> all.add(whole, read.reads())));
+                    file.ifPresent(whole -> digested.ifPresent(
+                            all -> all.add(whole, read.reads().stream().flatMap(each -> each.stamps().stream()))));
                 });
         Stopwatch sinceSaved = Stopwatch.createStarted();
         Stopwatch sinceKept = Stopwatch.createStarted();

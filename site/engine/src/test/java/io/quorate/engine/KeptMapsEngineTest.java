@@ -4,9 +4,13 @@ import static io.quorate.engine.Night.lines;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.quorate.engine.scripted.JudgingJob;
 import io.quorate.engine.scripted.Neighbours;
+import io.quorate.protocol.model.PathMarks;
+import io.quorate.protocol.model.SmallFiles;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.EngineEvent;
+import io.quorate.protocol.wire.FileVerdicts;
 import io.quorate.protocol.wire.KeptOutputs;
 import io.quorate.protocol.wire.Machines;
 import io.quorate.protocol.wire.ManifestFile;
@@ -50,6 +54,48 @@ class KeptMapsEngineTest {
         Night night = night(name);
         assertThat(night.prepare().getNewMaps()).isEqualTo(4);
         return night;
+    }
+
+    /** They follow the short last split of b. */
+    private static Night withSmallFiles(String name) throws IOException {
+        Night night = new Night(rig, name).deliver("b", lines("b", 6_450)).deliver("d", lines("d", 4_000));
+        for (int file = 0; file < SmallFiles.LEAST_FILES; file++) {
+            night.deliver("c" + file, lines("c" + file, 2));
+        }
+        night.program.setMapBytes(SmallFiles.mapBytes(night.program.build()));
+        return night;
+    }
+
+    @Test
+    void manySmallFilesArePreparedInJoinedMapsWhichTheJobReuses() throws Exception {
+        Night night = withSmallFiles("crumbs");
+        Prepared prepared = night.prepare();
+        assertThat(prepared.getMissingMaps()).isZero();
+        assertThat(prepared.getNewMaps()).isBetween(5L, SmallFiles.LEAST_FILES / 3L);
+        assertThat(prepared.getSurveyed().getManifestDigest())
+                .isEqualTo(rig.survey(night.root).getManifestDigest());
+
+        assertThat(night.run().end(false).reused()).hasSize((int) prepared.getNewMaps());
+        assertThat(night.deliver("c77", lines("corrected", 2)).run().reused()).hasSize((int) prepared.getNewMaps() - 1);
+    }
+
+    @Test
+    void eachFileOfAJoinedMapIsJudgedByItself() throws Exception {
+        Night night = withSmallFiles("judged");
+        List<String> invalid = List.of("c1000", "c1001", "c1002", "c1003", "c1004");
+        for (String file : invalid) {
+            night.deliver(file, "!\n");
+        }
+        night.deliver("c1005", "!\nvalid\n");
+        night.program
+                .setCodeDigest(rig.blob(TestJob.jar(JudgingJob.class.getName())))
+                .setClassName(JudgingJob.class.getName());
+
+        FileVerdicts verdicts = night.prepare().getVerdicts();
+
+        assertThat(verdicts.getInvalidFiles()).isEqualTo(invalid.size());
+        assertThat(verdicts.getPathMarks())
+                .isEqualTo(PathMarks.pack(invalid.stream().mapToLong(PathMarks::of)));
     }
 
     @Test

@@ -141,9 +141,6 @@ final class LocalListing {
         String path = top.relativize(file).toString();
         limit.addFile(path.length());
         found.add(new StoredFile(
-                path,
-                attributes.size(),
-                attributes.lastModifiedTime().toMillis(),
-                ""));
+                path, attributes.size(), attributes.lastModifiedTime().toMillis(), ""));
     }
 }

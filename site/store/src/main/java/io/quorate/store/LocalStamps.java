@@ -68,7 +68,8 @@ final class LocalStamps {
     record Look(Stamp stamp, Optional<Instant> changed) {
         /** From then on, no write can be given the time of change that the file had. */
         void awaitNextTick() {
-            if (changed.filter(time -> Duration.between(time, Instant.now()).abs().compareTo(CLOCK_TICK) > 0)
+            if (changed.filter(
+                            time -> Duration.between(time, Instant.now()).abs().compareTo(CLOCK_TICK) > 0)
                     .isEmpty()) {
                 Uninterruptibles.sleepUninterruptibly(CLOCK_TICK);
             }
@@ -148,7 +149,8 @@ final class LocalStamps {
     static boolean isAtLeast(String linuxVersion, int major, int minor) {
         Matcher numbers = Pattern.compile("(\\d{1,3})\\.(\\d{1,3})").matcher(linuxVersion);
         return numbers.lookingAt()
-                && 1000 * Integer.parseInt(numbers.group(1)) + Integer.parseInt(numbers.group(2)) >= 1000 * major + minor;
+                && 1000 * Integer.parseInt(numbers.group(1)) + Integer.parseInt(numbers.group(2))
+                        >= 1000 * major + minor;
     }
 
     private static List<String> linesOf(String path) {

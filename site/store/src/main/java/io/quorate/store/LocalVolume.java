@@ -59,8 +59,8 @@ final class LocalVolume implements Volume {
                 return source;
             }
             look.awaitNextTick();
-            source.awaitedWrites = look.stamp().isTrusted()
-                    && LocalStamps.awaitWriteInProgress(fence, source.file, source.fileKey);
+            source.awaitedWrites =
+                    look.stamp().isTrusted() && LocalStamps.awaitWriteInProgress(fence, source.file, source.fileKey);
             // A page that is dirty in a memory map can be written again without a trace, until it is synced.
             source.channel.force(false);
             return source;

@@ -27,12 +27,14 @@ public final class Layouts {
     /** The layout with this seed or none, in place of any that it has. */
     public static Specification withSeed(Specification layout, Optional<String> seed) {
         Stream<Parameter> added = seed.stream()
-                .map(value -> Parameter.newBuilder().setName(SEED).setValue(value).build());
+                .map(value ->
+                        Parameter.newBuilder().setName(SEED).setValue(value).build());
         return layout.toBuilder()
                 .clearParameters()
-                .addAllParameters(Stream.concat(layout.getParametersList().stream().filter(each -> !isSeed(each)), added)
-                        .sorted(Comparator.comparing(Parameter::getName))
-                        .toList())
+                .addAllParameters(
+                        Stream.concat(layout.getParametersList().stream().filter(each -> !isSeed(each)), added)
+                                .sorted(Comparator.comparing(Parameter::getName))
+                                .toList())
                 .build();
     }
 

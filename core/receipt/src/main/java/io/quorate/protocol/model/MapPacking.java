@@ -24,7 +24,7 @@ public final class MapPacking {
     public static final long BYTES_PER_SPLIT = 4 << 10;
 
     /** A section's last map is half empty on average, and a changed file can shift the others after it. */
-    private static final int MOST_MAPS_IN_A_SECTION = 8;
+    static final int MOST_MAPS_IN_A_SECTION = 8;
 
     private MapPacking() {}
 

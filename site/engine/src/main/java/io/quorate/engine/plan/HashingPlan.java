@@ -135,10 +135,16 @@ public final class HashingPlan {
     }
 
     private void planHashing(List<StoredFile> listing) {
+        mayHaveSpooled = listing.stream().anyMatch(file -> file.lengthBytes() > STEP_BYTES);
+        steps.addAll(stepsFor(root, listing, spool));
+    }
+
+    /** @param spool is used only for files that are longer than a step */
+    public static List<HashingStep> stepsFor(String root, List<StoredFile> listing, String spool) {
+        List<HashingStep> steps = new ArrayList<>();
         List<Range> step = new ArrayList<>();
         long cost = 0;
         for (StoredFile file : listing) {
-            mayHaveSpooled |= file.lengthBytes() > STEP_BYTES;
             long offset = 0;
             do {
                 long length = Math.min(STEP_BYTES, file.lengthBytes() - offset);
@@ -156,6 +162,7 @@ public final class HashingPlan {
         if (!step.isEmpty()) {
             steps.add(new HashingStep.Hash(root, step, spool));
         }
+        return steps;
     }
 
     private void hashed(HashingResult.Hashed some) {

@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.quorate.api.LineTally;
 import io.quorate.engine.model.JobHandle;
+import io.quorate.engine.model.MapTallies;
 import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.model.Stripes;
@@ -23,6 +24,7 @@ import io.quorate.store.UnhashedFile;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +39,7 @@ import java.util.stream.IntStream;
 
 /**
  * Runs the maps of a root that have no kept output, as a job of the engine's own. The maps of a new file also hash it.
+ * A map that joins small files hashes none but its first, so it runs only if the others have digests.
  * Their outputs are kept under the digest that their own chunks add up to, and not at all if they add up to none.
  */
 public final class PreparationJob {
@@ -131,7 +134,7 @@ public final class PreparationJob {
             Stripes numbers = job().stripes();
             boolean hasEarlier = kept.hasAny(key::equals);
             for (int map = 0; map < splits.size(); map++) {
-                if (!hasEarlier || findKept(map).isEmpty()) {
+                if (areFurtherFilesHashed(map) && (!hasEarlier || findKept(map).isEmpty())) {
                     tasks.addTasks(numbers.jobTask(stripes.get(0), map));
                     unreadSplits[fileOf(map)]++;
                 }
@@ -144,7 +147,15 @@ public final class PreparationJob {
         return splits.get(map).get(0).file();
     }
 
-    /** Its file must have a digest. */
+    private boolean areFurtherFilesHashed(int map) {
+        return splits.get(map).stream().skip(1).allMatch(split -> isHashed(split.file()));
+    }
+
+    private boolean hasDigest(int map) {
+        return isHashed(fileOf(map)) && areFurtherFilesHashed(map);
+    }
+
+    /** Its files must have digests. */
     private ByteString digestOf(int map) {
         if (digests[map] == null) {
             digests[map] = MapOutputCache.digestOfMap(splits.get(map), manifest);
@@ -153,7 +164,7 @@ public final class PreparationJob {
     }
 
     private Optional<MapOutputCache.Output> findKept(int map) {
-        return isHashed(fileOf(map)) ? kept.find(key::equals, digestOf(map), stripes) : Optional.empty();
+        return hasDigest(map) ? kept.find(key::equals, digestOf(map), stripes) : Optional.empty();
     }
 
     private boolean mayGoOn() {
@@ -227,13 +238,23 @@ public final class PreparationJob {
     private void explain(Attempt attempt) {
         String thrown = attempt.getDetail().lines().findFirst().orElse("");
         if (attempt.getResult().getFailure() == FailureKind.FAILURE_KIND_EXCEPTION) {
-            failedFiles.putIfAbsent(fileOf(job().ownTask(attempt.getTask())), thrown);
+            failedFiles.putIfAbsent(fileNamedIn(thrown, job().ownTask(attempt.getTask())), thrown);
         }
         if (whyMissing.isEmpty() && attempt.hasTrouble()) {
             whyMissing = attempt.getTrouble().getDescription();
         } else if (whyMissing.isEmpty() && attempt.getResult().getFailureValue() != 0) {
             whyMissing = "the job fails on " + attempt.getInput() + ": " + thrown;
         }
+    }
+
+    /** Of the map's files, the one with the longest path that the text names, or else the first. */
+    private int fileNamedIn(String text, int map) {
+        return splits.get(map).stream()
+                .map(Manifests.Split::file)
+                .filter(file -> text.contains(manifest.getFiles(file).getPath()))
+                .max(Comparator.comparingInt(
+                        file -> manifest.getFiles(file).getPath().length()))
+                .orElse(fileOf(map));
     }
 
     private Optional<Hashed> addChunks(int index, ChunksRead chunks) {
@@ -268,7 +289,8 @@ public final class PreparationJob {
     /** The file must have a digest. */
     private void gather(int file) {
         gathered.set(file);
-        List<Optional<MapOutputCache.Output>> outputs = new ArrayList<>();
+        LineTally lines = new LineTally();
+        int talliedMaps = 0;
         for (int map = firstMaps[file]; map < firstMaps[file + 1]; map++) {
             Optional<RoundState.Output> output = firstOutputOf(map);
             if (output.filter(any -> !any.canBeReported()).isPresent()) {
@@ -281,9 +303,20 @@ public final class PreparationJob {
                 fresh.set(map);
                 unkept.set(map);
             }
-            outputs.add(own.isPresent() ? own : findKept(map));
+            List<Manifests.Split> ofMap = splits.get(map);
+            Optional<MapTallies> counted = (own.isPresent() ? own : findKept(map))
+                    .flatMap(found -> PreparedFiles.talliesOf(request, found, ofMap.size()));
+            if (counted.isPresent()) {
+                lines.append(counted.get().first());
+                counted.get()
+                        .faultyBySplit()
+                        .forEach((split, whole) -> tallies.put(ofMap.get(split).file(), whole));
+                talliedMaps++;
+            }
         }
-        PreparedFiles.tallyOf(request, outputs).ifPresent(whole -> tallies.put(file, whole));
+        if (talliedMaps > 0 && talliedMaps == firstMaps[file + 1] - firstMaps[file]) {
+            tallies.put(file, lines);
+        }
     }
 
     private RoundState scan() {
@@ -340,7 +373,7 @@ public final class PreparationJob {
             return answer;
         }
         Supplier<Set<ByteString>> current = Suppliers.memoize(() -> IntStream.range(0, splits.size())
-                .filter(map -> isHashed(fileOf(map)))
+                .filter(this::hasDigest)
                 .mapToObj(this::digestOf)
                 .collect(Collectors.toSet()));
         keep(map -> stripes.isEmpty() || current.get().contains(map));

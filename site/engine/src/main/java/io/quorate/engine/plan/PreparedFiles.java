@@ -1,17 +1,14 @@
 package io.quorate.engine.plan;
 
 import com.google.common.collect.Iterables;
-import com.google.protobuf.ByteString;
-import io.quorate.api.Bytes;
-import io.quorate.api.BytesReader;
 import io.quorate.api.LineTally;
 import io.quorate.api.RejectLimit;
 import io.quorate.api.RejectReport;
+import io.quorate.engine.model.MapTallies;
 import io.quorate.protocol.model.PathMarks;
 import io.quorate.protocol.wire.FileVerdicts;
 import io.quorate.protocol.wire.ManifestOrBuilder;
 import io.quorate.protocol.wire.PrepareFiles;
-import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -19,9 +16,6 @@ import java.util.TreeSet;
 
 /** Judges prepared files as the job's reducers will, from the tallies that their maps have left. It stops no job. */
 public final class PreparedFiles {
-    /** More than a tally without reasons takes. */
-    private static final int MAX_TALLY_BYTES = 1_024;
-
     private PreparedFiles() {}
 
     /** Throws {@link IllegalArgumentException} if the limit is malformed. */
@@ -65,39 +59,13 @@ public final class PreparedFiles {
         return Math.max(1, request.getSpecification().getStripes()) - 1;
     }
 
-    /**
-     * Empty unless the file can be judged.
-     *
-     * @param outputs of all its maps, in order
-     */
-    static Optional<LineTally> tallyOf(PrepareFiles request, List<Optional<MapOutputCache.Output>> outputs) {
+    /** Empty unless the map's files can be judged. */
+    static Optional<MapTallies> talliesOf(PrepareFiles request, MapOutputCache.Output output, int splits) {
         int lastStripe = lastStripeOf(request);
-        if (outputs.isEmpty() || !request.getStripesList().contains(lastStripe)) {
+        if (!request.getStripesList().contains(lastStripe)) {
             return Optional.empty();
         }
-        LineTally whole = new LineTally();
-        for (Optional<MapOutputCache.Output> output : outputs) {
-            Optional<LineTally> tally = output.flatMap(found -> tallyIn(found, lastStripe));
-            if (tally.isEmpty()) {
-                return Optional.empty();
-            }
-            whole.append(tally.get());
-        }
-        return Optional.of(whole);
-    }
-
-    private static Optional<LineTally> tallyIn(MapOutputCache.Output output, int stripe) {
-        ByteString written = output.attempts()
-                .get(output.stripes().indexOf(stripe))
-                .withoutCounters()
-                .getLineTally();
-        try {
-            return Optional.of(written)
-                    .filter(any -> !written.isEmpty() && written.size() <= MAX_TALLY_BYTES)
-                    .map(any -> LineTally.read(new BytesReader().of(Bytes.of(written.toByteArray())))
-                            .withoutReasons());
-        } catch (RuntimeException madeUpByTheJobOrItsMachine) {
-            return Optional.empty();
-        }
+        KeptAttempt attempt = output.attempts().get(output.stripes().indexOf(lastStripe));
+        return MapTallies.read(attempt.withoutCounters().getLineTally(), splits);
     }
 }

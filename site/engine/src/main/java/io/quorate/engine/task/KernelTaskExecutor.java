@@ -1,12 +1,12 @@
 package io.quorate.engine.task;
 
 import com.google.protobuf.ByteString;
-import io.quorate.api.BytesBuilder;
 import io.quorate.api.LineTally;
 import io.quorate.engine.TaskHook;
 import io.quorate.engine.TaskHook.Session;
 import io.quorate.engine.model.AttemptOutcome;
 import io.quorate.engine.model.MapBasis;
+import io.quorate.engine.model.MapTallies;
 import io.quorate.engine.model.SegmentTable;
 import io.quorate.engine.task.LocalJobs.LocalJob;
 import io.quorate.kernel.DamagedSegmentException;
@@ -21,6 +21,7 @@ import io.quorate.kernel.LoadedJob;
 import io.quorate.kernel.Resources;
 import io.quorate.kernel.SampleExchange;
 import io.quorate.kernel.SetAside;
+import io.quorate.kernel.Split;
 import io.quorate.kernel.TaskOutcome;
 import io.quorate.kernel.TaskOutput;
 import io.quorate.kernel.input.DatasetFile;
@@ -269,10 +270,7 @@ final class KernelTaskExecutor implements TaskExecutor {
                 attempts.forEach(attempt -> attempt.setIgnoresLimit(true));
                 int last = spec.stripes().indexOf(spec.job().stripes().count() - 1);
                 if (spec.job().preparing() && last >= 0) {
-                    LineTally lines = pieces.lines().orElseGet(LineTally::new).withoutReasons();
-                    attempts.get(last)
-                            .setLineTally(ByteString.copyFrom(
-                                    lines.writeTo(new BytesBuilder()).toArray()));
+                    attempts.get(last).setLineTally(talliesOf(pieces));
                 }
             }
             return success(
@@ -281,6 +279,19 @@ final class KernelTaskExecutor implements TaskExecutor {
                     pieces.reusableWith()
                             .map(starts -> basisOf(starts, chunksRead))
                             .orElse(MapBasis.NONE));
+        }
+
+        /** Set-aside records have only their last split's. */
+        private ByteString talliesOf(TaskOutput map) throws IOException {
+            List<Split> splits = local.input().splitsOf(spec.task());
+            if (splits.size() == 1) {
+                return MapTallies.write(List.of(map.lines().orElseGet(LineTally::new)));
+            }
+            return spec.readsSetAside()
+                    ? ByteString.EMPTY
+                    : MapTallies.write(splits.stream()
+                            .map(split -> map.linesByFile().getOrDefault(split.file(), new LineTally()))
+                            .toList());
         }
 
         private AttemptOutcome reduceLast(LoadedJob job, Resources resources, FrameSource input)

@@ -30,7 +30,8 @@ public enum AwkwardBank {
     private static final long SET_HIGH = ((long) (2027 << 9 | 1 << 5 | 5) << 15 | 5 << 10 | 21 << 5 | 18) << 26
             | Long.parseLong("ZZ01DEFF", 36) >>> 16;
 
-    private static final long SET_LOW = (Long.parseLong("ZZ01DEFF", 36) & 0xFFFF) << 42 | Long.parseLong("ZZ02DEFF", 36);
+    private static final long SET_LOW =
+            (Long.parseLong("ZZ01DEFF", 36) & 0xFFFF) << 42 | Long.parseLong("ZZ02DEFF", 36);
 
     private final int files;
 
@@ -45,7 +46,9 @@ public enum AwkwardBank {
             Files.createLink(folder.resolve(file.getFileName()), file);
         }
         long lines = Math.max(1, night.sizeBytes() / 4 / LINE_BYTES / SMALL_FILES.files) * SMALL_FILES.files;
-        IntStream.range(0, files).parallel().forEach(file -> write(folder.resolve("ZZ01DEFF-" + file + ".csv"), file, lines / files));
+        IntStream.range(0, files)
+                .parallel()
+                .forEach(file -> write(folder.resolve("ZZ01DEFF-" + file + ".csv"), file, lines / files));
         new ProcessBuilder("sync", "--file-system", folder.toString()).start().waitFor();
         Lines known = night.answer();
         Lines more = Lines.of(("2027-01-05,EUR,ZZ01DEFF,ZZ02DEFF,0,0,0,0," + lines + ",0\n").getBytes(US_ASCII));

@@ -26,13 +26,15 @@ final class AwkwardBanks {
             for (String way : List.of("unprepared", "prepared")) {
                 double plainSeconds = Double.NaN;
                 for (AwkwardBank bank : AwkwardBank.values()) {
-                    String series = "banks/" + way + "/" + Ascii.toLowerCase(bank.name()).replace('_', '-');
+                    String series = "banks/" + way + "/"
+                            + Ascii.toLowerCase(bank.name()).replace('_', '-');
                     if (bench.setting().skips(series)) {
                         continue;
                     }
                     Workload input = bank.joining(night, night.folder().resolveSibling("awkward-" + ++inputs));
                     double seconds = 0;
-                    for (Map.Entry<String, Double> step : time(sites, input, way.equals("prepared")).entrySet()) {
+                    for (Map.Entry<String, Double> step :
+                            time(sites, input, way.equals("prepared")).entrySet()) {
                         bench.note(series, step.getKey(), step.getValue());
                         seconds += step.getValue();
                     }

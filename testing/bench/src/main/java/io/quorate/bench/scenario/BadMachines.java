@@ -57,7 +57,10 @@ final class BadMachines {
             bench.note("machines/dark", dark);
             for (List<Fault> faults : List.of(
                     List.of(Fault.SLOW), List.of(Fault.CORRUPT), List.of(Fault.KILLED), List.of(Fault.values()))) {
-                String series = "machines/" + (faults.size() > 1 ? "all" : Ascii.toLowerCase(faults.get(0).name()));
+                String series = "machines/"
+                        + (faults.size() > 1
+                                ? "all"
+                                : Ascii.toLowerCase(faults.get(0).name()));
                 if (!bench.setting().skips(series)) {
                     BadNights.compare(bench, series, machines.nightWith(faults), dark);
                     bench.note(series, "floor", floorOf(faults));
@@ -68,7 +71,8 @@ final class BadMachines {
     }
 
     private static String labOptions() {
-        StringBuilder options = new StringBuilder("--no-pin --heap 768M --set engine.rehearsal_scenes=0 --site d:workers=1");
+        StringBuilder options =
+                new StringBuilder("--no-pin --heap 768M --set engine.rehearsal_scenes=0 --site d:workers=1");
         SURVIVORS.forEach(site -> options.append(" --site %s:workers=%d,cores=%d".formatted(site, MACHINES, MACHINES)));
         return options.toString();
     }

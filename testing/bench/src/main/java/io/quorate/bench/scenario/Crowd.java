@@ -78,7 +78,8 @@ final class Crowd {
     private void submitUntilOver() {
         while (!isOver) {
             long beganNanos = System.nanoTime();
-            String id = sites.client().submit(sites.request(small), PATIENCE).job().getId();
+            String id =
+                    sites.client().submit(sites.request(small), PATIENCE).job().getId();
             Outcome outcome = sites.client().await(id, PATIENCE).orElseThrow();
             waitsSeconds.add((System.nanoTime() - beganNanos) / 1e9);
             jobByResultDigest.put(outcome.resultDigest().orElseThrow(), id);
