@@ -93,7 +93,9 @@ class KeptMapsEngineTest {
 
         FileVerdicts verdicts = night.prepare().getVerdicts();
 
-        assertThat(verdicts.getInvalidFiles()).isEqualTo(invalid.size());
+        assertThat(verdicts.getInvalidFiles())
+                .as("%s", verdicts.getObjectionsList())
+                .isEqualTo(invalid.size());
         assertThat(verdicts.getPathMarks())
                 .isEqualTo(PathMarks.pack(invalid.stream().mapToLong(PathMarks::of)));
     }

@@ -3,6 +3,7 @@ package io.quorate.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.quorate.engine.scripted.JudgingJob;
 import io.quorate.engine.scripted.Neighbours;
 import io.quorate.engine.scripted.ScriptedJob;
 import io.quorate.protocol.model.Digests;
@@ -29,6 +30,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.objectweb.asm.ClassReader;
@@ -89,7 +91,10 @@ final class TestJob {
     }
 
     static ByteString jar(String className) throws IOException {
-        Class<?> host = className.equals(ScriptedJob.class.getName()) ? ScriptedJob.class : Neighbours.class;
+        Class<?> host = Stream.<Class<?>>of(ScriptedJob.class, JudgingJob.class)
+                .filter(job -> job.getName().equals(className))
+                .findAny()
+                .orElse(Neighbours.class);
         ByteString.Output bytes = ByteString.newOutput();
         try (ZipOutputStream zip = new ZipOutputStream(bytes)) {
             for (Class<?> member : host.getNestMembers()) {

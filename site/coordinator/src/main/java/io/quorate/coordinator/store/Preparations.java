@@ -4,9 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
-import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.grpc.Context;
 import io.grpc.Status;
@@ -27,7 +25,6 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -65,7 +62,6 @@ final class Preparations {
         this.syncing = syncing;
     }
 
-    /** A hash of their paths chooses the files, so sites that differ in a few files still choose nearly the same. */
     FileSample sample(String path) throws IOException {
         String root = DatasetHashing.checkRoot(path);
         return surveys.withRoomFor(root, maxBytes -> {
@@ -74,12 +70,7 @@ final class Preparations {
             FileSample.Builder sample = FileSample.newBuilder()
                     .setTotalBytes(
                             files.stream().mapToLong(StoredFile::lengthBytes).sum());
-            files.stream()
-                    .collect(Comparators.least(
-                            Limits.MAX_SAMPLED_FILES,
-                            Comparator.comparingInt((StoredFile file) -> Hashing.murmur3_32_fixed()
-                                    .hashUnencodedChars(file.path())
-                                    .asInt())))
+            SampledFiles.among(files)
                     .forEach(file ->
                             sample.addFilesBuilder().setPath(file.path()).setLengthBytes(file.lengthBytes()));
             return sample.build();

@@ -134,7 +134,8 @@ public final class PreparationJob {
             Stripes numbers = job().stripes();
             boolean hasEarlier = kept.hasAny(key::equals);
             for (int map = 0; map < splits.size(); map++) {
-                if (areFurtherFilesHashed(map) && (!hasEarlier || findKept(map).isEmpty())) {
+                boolean canRun = job().onlyCutsStripes() || areFurtherFilesHashed(map);
+                if (canRun && (!hasEarlier || findKept(map).isEmpty())) {
                     tasks.addTasks(numbers.jobTask(stripes.get(0), map));
                     unreadSplits[fileOf(map)]++;
                 }
