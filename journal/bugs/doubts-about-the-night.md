@@ -19,6 +19,8 @@ A signer could answer that it lacks them, but the others would then say `ready`,
 
 ## A bank that sends all its lines to one reduce
 
+[Mended since](../one-full-reduce.md), by a seed. The last sentence below was wrong about it.
+
 It can: `SettlementTest.noBankCanSendAllItsLinesToOneReduce` chooses 4,000 payments that all go to the first of eight, and is expected to fail. The result is right, and only later.
 A better hash would not help, since a bank finds an identifier for one of 700 partitions in 700 tries. It takes a secret that all sites share, that prepared maps and corrections keep, and that no bank learns from a receipt.
 

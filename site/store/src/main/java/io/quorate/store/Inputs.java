@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -133,7 +134,9 @@ public final class Inputs {
     }
 
     private static List<StoredFile> inOrder(List<StoredFile> files) {
-        return files.stream().sorted(Comparator.comparing(StoredFile::path)).toList();
+        StoredFile[] sorted = files.toArray(StoredFile[]::new);
+        Arrays.parallelSort(sorted, Comparator.comparing(StoredFile::path));
+        return List.of(sorted);
     }
 
     /** A missing file opens too, and fails when it is read. */
