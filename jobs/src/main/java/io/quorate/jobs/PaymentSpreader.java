@@ -31,7 +31,7 @@ final class PaymentSpreader implements Partitioner.Seeded {
         long word = seed + index * ODD_MULTIPLIER;
         word = (word ^ word >>> 30) * 0xBF58476D1CE4E5B9L;
         word = (word ^ word >>> 27) * 0x94D049BB133111EBL;
-        return word ^ word >>> 31 | 1;
+        return (word ^ word >>> 31) | 1;
     }
 
     @Override

@@ -33,6 +33,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Supplier;
@@ -91,6 +92,7 @@ final class Preparation {
                 QuorumCall<FileSample> samples = sites.quorumCall(site -> site.files()
                         .sampleFiles(SurveyRequest.newBuilder().setRoot(root).build()));
                 QuorumCall<Deliveries> told = notices.ask()) {
+            var unusedEnd = CompletableFuture.runAsync(() -> warnOfLargeCompressedFiles(samples), sites.threads());
             PreparedInput prepared = run(awaitEnough(views), samples);
             notices.reportPrepared(
                     request.code.className(),
@@ -139,6 +141,16 @@ final class Preparation {
                 ? InvalidFiles.agreedIn(new TreeMap<>(verdicts), federation.witnesses(), warnings::add)
                 : InvalidFiles.NONE;
         return new PreparedInput(layout, hashing, invalid, warnings);
+    }
+
+    private void warnOfLargeCompressedFiles(QuorumCall<FileSample> samples) {
+        Replies<FileSample> replies = samples.await(
+                so -> so.allHeard() || so.answers().size() >= sites.allButFaulty(),
+                Patience.after(sites.patience().answer()).minimum(deadline));
+        if (replies.answers().size() >= federation.witnesses()) {
+            LargeCompressedFiles.warningAbout(replies.answers().values(), federation.witnesses())
+                    .ifPresent(sites.waitListener());
+        }
     }
 
     private static void requireNo(Optional<String> objection) {

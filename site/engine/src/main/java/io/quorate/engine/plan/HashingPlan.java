@@ -139,7 +139,7 @@ public final class HashingPlan {
         steps.addAll(stepsFor(root, listing, spool));
     }
 
-    /** @param spool is used only for files that are longer than a step */
+    /** The spool is used only for files that are longer than a step. */
     public static List<HashingStep> stepsFor(String root, List<StoredFile> listing, String spool) {
         List<HashingStep> steps = new ArrayList<>();
         List<Range> step = new ArrayList<>();
