@@ -23,7 +23,10 @@ import java.util.stream.Collectors;
  */
 final class BadMachines {
     private static final List<String> SURVIVORS = List.of("a", "b", "c");
-    private static final int MACHINES = Integer.getInteger("quorate.machines", 12);
+    /** Unless the setting has enough to spare three. */
+    private static final int USUAL_MACHINES = 12;
+
+    private static final int FEWEST_MACHINES = 6;
     private static final int WAVES_OF_MAPS = 24;
     private static final int WAVES_OF_REDUCES = 4;
     private static final int STRIPES = 6;
@@ -31,7 +34,7 @@ final class BadMachines {
     private static final double SLOW_SPEED = 1 / 3.0;
 
     /** Standbys are quicker to act on a job of over 2 GB. */
-    private static final long NIGHT_BYTES = 2_000L << 20;
+    private static final long MOST_NIGHT_BYTES = 2_000L << 20;
 
     private enum Fault {
         SLOW,
@@ -41,16 +44,22 @@ final class BadMachines {
 
     private final Sites sites;
     private final Workload night;
+    private final int machines;
 
-    private BadMachines(Sites sites, Workload night) {
+    private BadMachines(Sites sites, Workload night, int machines) {
+        this.machines = machines;
         this.sites = sites;
         this.night = night;
     }
 
     static void run(Workbench bench) throws Exception {
         bench.discardLabs();
-        Workload night = bench.workload("ordinary", NIGHT_BYTES);
-        BadMachines machines = new BadMachines(bench.sites(labOptions()), night);
+        Workload night = bench.workload(
+                "ordinary", Math.min(MOST_NIGHT_BYTES, bench.setting().sizeBytes()));
+        int count = bench.setting().workers() < FEWEST_MACHINES
+                ? USUAL_MACHINES
+                : bench.setting().workers();
+        BadMachines machines = new BadMachines(bench.sites(labOptions(count)), night, count);
         bench.note("machines/warm-up", machines.nightWith(List.of()));
         for (int run = 0; run < bench.setting().runs(); run++) {
             Sample dark = machines.nightWith(List.of());
@@ -63,26 +72,26 @@ final class BadMachines {
                                 : Ascii.toLowerCase(faults.get(0).name()));
                 if (!bench.setting().skips(series)) {
                     BadNights.compare(bench, series, machines.nightWith(faults), dark);
-                    bench.note(series, "floor", floorOf(faults));
+                    bench.note(series, "floor", machines.floorOf(faults));
                 }
             }
         }
         bench.discardLabs();
     }
 
-    private static String labOptions() {
+    private static String labOptions(int machines) {
         StringBuilder options =
-                new StringBuilder("--no-pin --heap 768M --set engine.rehearsal_scenes=0 --site d:workers=1");
-        SURVIVORS.forEach(site -> options.append(" --site %s:workers=%d,cores=%d".formatted(site, MACHINES, MACHINES)));
+                new StringBuilder("--no-pin --heap 768M --set engine.rehearsal_scenes=0 --site d:workers=1,cores=1");
+        SURVIVORS.forEach(site -> options.append(" --site %s:workers=%d,cores=%d".formatted(site, machines, machines)));
         return options.toString();
     }
 
     /** All that a corrupting or a killed machine has computed is lost. */
-    private static double floorOf(List<Fault> faults) {
+    private double floorOf(List<Fault> faults) {
         double lost = faults.stream()
                 .mapToDouble(fault -> fault == Fault.SLOW ? 1 - SLOW_SPEED : 1)
                 .sum();
-        return MACHINES / (MACHINES - lost);
+        return machines / (machines - lost);
     }
 
     private Sample nightWith(List<Fault> faults) throws Exception {
@@ -95,7 +104,7 @@ final class BadMachines {
             atSurvivors("corrupt %s2 --at reduce --rate 1");
         }
         Set<String> earlier = jobs();
-        Sample sample = sites.run(night, BadMachines::shape, () -> {
+        Sample sample = sites.run(night, this::shape, () -> {
             sites.awaitBinding();
             sites.lab("cut d");
             if (faults.contains(Fault.KILLED)) {
@@ -110,12 +119,12 @@ final class BadMachines {
     }
 
     /** A site owns half of the stripes. */
-    private static JobRequest shape(JobRequest request) {
+    private JobRequest shape(JobRequest request) {
         return BadNights.urgent(request)
                 .separateSplits()
-                .splitBytes(NIGHT_BYTES / MACHINES / WAVES_OF_MAPS)
+                .splitBytes(night.sizeBytes() / machines / WAVES_OF_MAPS)
                 .stripes(STRIPES)
-                .partitions(2 * MACHINES * WAVES_OF_REDUCES);
+                .partitions(2 * machines * WAVES_OF_REDUCES);
     }
 
     private Set<String> jobs() {
