@@ -33,6 +33,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Supplier;
@@ -91,6 +92,7 @@ final class Preparation {
                 QuorumCall<FileSample> samples = sites.quorumCall(site -> site.files()
                         .sampleFiles(SurveyRequest.newBuilder().setRoot(root).build()));
                 QuorumCall<Deliveries> told = notices.ask()) {
+            var unusedEnd = CompletableFuture.runAsync(() -> warnOfLargeCompressedFiles(samples), sites.threads());
             PreparedInput prepared = run(awaitEnough(views), samples);
             notices.reportPrepared(
                     request.code.className(),
@@ -116,7 +118,8 @@ final class Preparation {
         // A file without a valid line has no keys, so the files are judged even if their maps cannot be kept yet.
         PrepareFiles files = PrepareFiles.newBuilder()
                 .setRoot(root)
-                .setSpecification(program.forMaps(layout.orElseGet(() -> program.layoutFor(LEAST_ASSUMED_BYTES, 1))))
+                .setSpecification(
+                        program.forPreparation(layout.orElseGet(() -> program.layoutFor(LEAST_ASSUMED_BYTES, 1))))
                 .setMaxRejected(program.rejectLimit())
                 .setPriority(request.options.getPriority())
                 .setChecksums(request.checksums)
@@ -147,6 +150,16 @@ final class Preparation {
                 sites.quorumCall(late, site -> site.files().prepare(notice))) {
             told.await(
                     Replies::allHeard, Patience.after(sites.patience().report()).minimum(deadline));
+        }
+    }
+
+    private void warnOfLargeCompressedFiles(QuorumCall<FileSample> samples) {
+        Replies<FileSample> replies = samples.await(
+                so -> so.allHeard() || so.answers().size() >= sites.allButFaulty(),
+                Patience.after(sites.patience().answer()).minimum(deadline));
+        if (replies.answers().size() >= federation.witnesses()) {
+            LargeCompressedFiles.warningAbout(replies.answers().values(), federation.witnesses())
+                    .ifPresent(sites.waitListener());
         }
     }
 
@@ -197,7 +210,7 @@ final class Preparation {
     private Optional<Specification> fixLayout(SortedMap<String, FileSample> samples) {
         long arrivedBytes =
                 Claims.reachedBy(samples.values().stream().map(FileSample::getTotalBytes), federation.witnesses());
-        Specification layout = program.layoutFor(request.expectedBytes.orElse(
+        Specification layout = program.layoutToPrepare(request.expectedBytes.orElse(
                 Math.max(LEAST_ASSUMED_BYTES, LongMath.saturatedMultiply(ASSUMED_GROWTH, arrivedBytes))));
         if (layout.getStripes() < 2) {
             return Optional.of(layout);

@@ -161,7 +161,8 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
             if (planner.kept().takeVoid()) {
                 keptList.remove();
             }
-            effects.events().forEach(this::send);
+            effects.events().built().forEach(Engine::log);
+            coordinator.ifPresent(connection -> connection.send(effects.events()));
             effects.slots().forEach(request -> spark.submit(request));
             effects.endedRuns()
                     .forEach(run -> Optional.ofNullable(markedRuns.remove(run)).ifPresent(markers::clear));
@@ -183,6 +184,11 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
     }
 
     void send(EngineEvent event) {
+        log(event);
+        coordinator.ifPresent(connection -> connection.send(List.of(event)));
+    }
+
+    private static void log(EngineEvent event) {
         if (event.hasMachines()) {
             LOG.info("Machines alive: {}", event.getMachines().getNamesList());
         } else if (event.hasMended()) {
@@ -197,7 +203,6 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
                     "Machines that cannot run a task: {}",
                     event.getMachineProblems().getByNameMap());
         }
-        coordinator.ifPresent(connection -> connection.send(event));
     }
 
     void run(RunTasks request) {

@@ -6,6 +6,7 @@ import io.quorate.protocol.model.BankSeal;
 import io.quorate.protocol.model.Epochs;
 import io.quorate.protocol.wire.EpochPlan;
 import io.quorate.store.Store;
+import io.quorate.store.StoredFile;
 import io.quorate.transport.FederationFile;
 import io.quorate.transport.Identity;
 import io.quorate.transport.SealCount;
@@ -35,16 +36,13 @@ public record NightCounts(
 
     /** In order of path. */
     List<SealCount.Listed> ownOf(String night) throws IOException {
-        List<SealCount.Listed> own = new ArrayList<>();
+        List<StoredFile> listing = new ArrayList<>();
         for (String bank : store.seals().banks(night)) {
-            for (String path : store.seals().heldPaths(night, bank)) {
-                Optional<BankSeal> seal = store.seals().held(night, path);
-                if (seal.isPresent()) {
-                    own.add(new SealCount.Listed(seal.get(), store.sealedParts().isWhole(seal.get())));
-                }
-            }
+            listing.addAll(store.heldFiles().list(night, bank));
         }
-        return own;
+        return store.heldFiles().examine(night, listing).stream()
+                .flatMap(held -> held.seal().map(seal -> new SealCount.Listed(seal, held.isWhole())).stream())
+                .toList();
     }
 
     /** The nights that may have an acknowledged file at the peers. Empty if too few answer. */

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.LinkedHashMultimap;
-import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
@@ -16,7 +15,6 @@ import io.quorate.engine.model.OutputSnapshot;
 import io.quorate.exchange.OutputId;
 import io.quorate.exchange.Share;
 import io.quorate.protocol.model.Digests;
-import io.quorate.protocol.wire.Attempt;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -25,11 +23,8 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 
@@ -43,19 +38,17 @@ final class RoundState {
      * @param attempts one for each stripe
      * @param inputFingerprint of the segments that it was computed from
      * @param reusableWith the starts of the stripes, if a later job could use this map's output
+     * @param isReused whether it was kept from before this job. Its attempts then name another job and task
      */
     record Output(
             List<KeptAttempt> attempts,
             Place place,
             SegmentSums fingerprints,
             long inputFingerprint,
-            Optional<List<ByteString>> reusableWith) {
+            Optional<List<ByteString>> reusableWith,
+            boolean isReused) {
         boolean canBeReported() {
             return attempts.stream().allMatch(KeptAttempt::isWhole);
-        }
-
-        List<Attempt> toReport() {
-            return attempts.stream().map(KeptAttempt::unpack).toList();
         }
 
         long run() {
@@ -73,9 +66,9 @@ final class RoundState {
     private final int round;
     private final List<Integer> stripes;
     private final int size;
-    private final NavigableMap<Integer, TaskRequest> waiting = new TreeMap<>();
-    private final Map<Integer, QueuedBatch> assigned = new HashMap<>();
-    private final SortedMap<Integer, Output> outputs = new TreeMap<>();
+    private final TaskMap<TaskRequest> waiting;
+    private final TaskMap<QueuedBatch> assigned;
+    private final TaskMap<Output> outputs;
 
     private final SetMultimap<MachineInfo, Integer> tasksByHolder = LinkedHashMultimap.create();
 
@@ -106,6 +99,10 @@ final class RoundState {
         this.round = round;
         this.stripes = stripes;
         this.size = job.stripes().layout().size(round);
+        int first = round == 0 ? 0 : job.layout().first(round) + stripes.get(0) * size;
+        this.waiting = new TaskMap<>(first);
+        this.assigned = new TaskMap<>(first);
+        this.outputs = new TaskMap<>(first);
         this.fingerprints = new SegmentSums(job.layout(), round);
     }
 
@@ -186,8 +183,12 @@ final class RoundState {
 
     /** Takes the ready tasks that were asked for in one of these ways. */
     Map<Integer, TaskRequest> takeWaiting(Set<TaskRequest> requests, IntPredicate isReady) {
-        NavigableMap<Integer, TaskRequest> taken = new TreeMap<>(waiting);
-        taken.entrySet().removeIf(task -> !requests.contains(task.getValue()) || !isReady.test(task.getKey()));
+        Map<Integer, TaskRequest> taken = new LinkedHashMap<>();
+        waiting.forEach((task, request) -> {
+            if (requests.contains(request) && isReady.test(task)) {
+                taken.put(task, request);
+            }
+        });
         taken.keySet().forEach(waiting::remove);
         return taken;
     }
@@ -373,8 +374,7 @@ final class RoundState {
                     .asMap()
                     .forEach((holder, tasks) -> shares.put(
                             holder,
-                            new Share(Maps.uniqueIndex(
-                                    tasks, task -> outputs.get(task).place().id()))));
+                            Share.of(tasks, task -> outputs.get(task).place().id())));
             snapshot = Optional.of(new OutputSnapshot(ids.getAsLong(), shares));
         }
         return snapshot.orElseThrow();
