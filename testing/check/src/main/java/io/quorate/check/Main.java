@@ -1,6 +1,5 @@
 package io.quorate.check;
 
-import java.util.Optional;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.gson.Gson;
@@ -13,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
@@ -80,7 +80,8 @@ public final class Main implements Callable<Integer> {
                     "Also tries set-aside records, ranges, priorities, folders, queries and a rebuild of the register.")
     private boolean drills;
 
-    // Gains three verdicts. Off because it replaces the rest of the run, and takes a quarter of an hour. Turn it on before
+    // Gains three verdicts. Off because it replaces the rest of the run, and takes a quarter of an hour. Turn it on
+    // before
     // a release, and after a change to epochs or levels. See journal/calling-a-change-off.md.
     @Option(
             names = "--changes",
@@ -169,7 +170,18 @@ public final class Main implements Callable<Integer> {
         Run run = new Run(
                 Path.of(System.getProperty("quorate.root"), "quorate"),
                 Files.createDirectories(folder),
-                new Run.Options(seed, duration, clients, workers, store, largeJobs, manyLies, drills, changesSites(), formerRelease.map(Path::toAbsolutePath), standingFault),
+                new Run.Options(
+                        seed,
+                        duration,
+                        clients,
+                        workers,
+                        store,
+                        largeJobs,
+                        manyLies,
+                        drills,
+                        changesSites(),
+                        formerRelease.map(Path::toAbsolutePath),
+                        standingFault),
                 text -> {
                     if (!json) {
                         System.err.printf("%4d s  %s%n", (System.currentTimeMillis() - startMillis) / 1000, text);

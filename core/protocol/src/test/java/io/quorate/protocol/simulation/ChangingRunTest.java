@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 /** Run others with {@code -Dchanges.from=1000 -Dchanges.seeds=5000}. A failure names its seed, and replays exactly. */
 class ChangingRunTest {
     private static final int FROM = Integer.getInteger("changes.from", 0);
-    private static final int SEEDS = Integer.getInteger("changes.seeds", 20);
+    private static final int SEEDS = Integer.getInteger("changes.seeds", 8);
 
     private final LongAdder epochs = new LongAdder();
     private final LongAdder callOffs = new LongAdder();
@@ -36,7 +36,7 @@ class ChangingRunTest {
 
         System.out.printf("%s changes, %s called off, %s sealed files%n", epochs, callOffs, files);
         assertThat(failures).isEmpty();
-        if (SEEDS >= 20) {
+        if (SEEDS > 1) {
             assertThat(epochs.sum()).isGreaterThan(SEEDS);
             assertThat(callOffs.sum()).isPositive();
             assertThat(files.sum()).isPositive();

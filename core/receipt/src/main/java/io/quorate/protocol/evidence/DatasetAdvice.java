@@ -23,7 +23,7 @@ public final class DatasetAdvice {
         if (dataset.getRoot().equals(RequestRules.uploadRoot(dataset.getManifestDigest()))) {
             return "run `quorate dataset put %s DIR` again, with the same files in DIR, to refill it".formatted(name);
         }
-        return "to keep dataset %s, deliver its files as they were, and run %s; to use corrected files, deliver them to every site, %s"
+        return "`quorate dataset refill SITE` carries missing files; or, to keep dataset %s, deliver its files as they were, and run %s; to use corrected files, deliver them to every site, %s"
                 .formatted(name, adopt(name, dataset.getRoot()), toAdoptCorrected(name, dataset.getRoot()));
     }
 

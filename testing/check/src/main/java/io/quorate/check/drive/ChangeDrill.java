@@ -57,7 +57,8 @@ final class ChangeDrill {
         this.random = random;
         this.progress = progress;
         house = session.client("house");
-        adopted = Dataset.valid(session.ledger().name("adopted"), session.commandLine().scratch(), 1_000_000, random);
+        adopted = Dataset.valid(
+                session.ledger().name("adopted"), session.commandLine().scratch(), 1_000_000, random);
     }
 
     void play(Optional<Path> formerRelease) {
@@ -231,7 +232,8 @@ final class ChangeDrill {
     }
 
     private List<Integer> levels() {
-        return sitesAt(session, site -> site.getAsJsonObject("level").get("inForce").getAsInt());
+        return sitesAt(
+                session, site -> site.getAsJsonObject("level").get("inForce").getAsInt());
     }
 
     private <T> List<T> sitesAt(Session client, Function<JsonObject, T> field) {

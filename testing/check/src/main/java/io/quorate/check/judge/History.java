@@ -1,11 +1,11 @@
 package io.quorate.check.judge;
 
-import io.quorate.check.record.Event.Change;
 import com.google.protobuf.ByteString;
 import io.quorate.check.record.Event;
 import io.quorate.check.record.Event.Aim;
 import io.quorate.check.record.Event.Amended;
 import io.quorate.check.record.Event.Call;
+import io.quorate.check.record.Event.Change;
 import io.quorate.check.record.Event.Drill;
 import io.quorate.check.record.Event.FolderAnswer;
 import io.quorate.check.record.Event.Setup;
@@ -51,7 +51,8 @@ final class History {
         all(Amended.class)
                 .forEach(amended -> federations.put(amended.millis(), Federation.parse(amended.federation())));
         // The new epoch may begin at any time in the step, and its file proves all that the one before does.
-        all(Change.class).forEach(change -> federations.put(change.startMillis(), Federation.parse(change.federation())));
+        all(Change.class)
+                .forEach(change -> federations.put(change.startMillis(), Federation.parse(change.federation())));
         stretches = all(Stretch.class);
         calls = all(Call.class).stream()
                 .sorted(Comparator.comparingLong(Call::startMillis))

@@ -3,7 +3,6 @@ package io.quorate.check.judge;
 import com.google.common.base.Splitter;
 import io.quorate.check.record.Event;
 import io.quorate.check.record.Event.Call;
-import io.quorate.check.record.Event.Drill;
 import io.quorate.check.record.Event.End;
 import io.quorate.check.record.Event.Ending;
 import io.quorate.check.record.Event.Metered;

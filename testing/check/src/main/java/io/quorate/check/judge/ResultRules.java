@@ -1,17 +1,17 @@
 package io.quorate.check.judge;
 
-import java.util.stream.IntStream;
-import io.quorate.check.record.Federation;
 import io.quorate.check.record.Event.Call;
 import io.quorate.check.record.Event.Census;
 import io.quorate.check.record.Event.Download;
 import io.quorate.check.record.Event.Ending;
 import io.quorate.check.record.Event.Specification;
 import io.quorate.check.record.Event.Verb;
+import io.quorate.check.record.Federation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** A result is voted, right and saved. */
 final class ResultRules {
@@ -132,7 +132,8 @@ final class ResultRules {
         return history.receiptOf(id)
                 .map(Receipt::parts)
                 .filter(parts -> IntStream.range(0, parts.size())
-                        .mapToObj(part -> holders.getOrDefault(part + "-" + parts.get(part).sha256(), List.of()))
+                        .mapToObj(part -> holders.getOrDefault(
+                                part + "-" + parts.get(part).sha256(), List.of()))
                         .allMatch(sites -> countAmong(sites, federation) > federation.faults()))
                 .isPresent();
     }
