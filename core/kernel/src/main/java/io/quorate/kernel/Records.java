@@ -26,10 +26,6 @@ final class Records {
     /** The longest record whose lengths take a byte each. */
     static final int MAX_SIMPLE_BYTES = 2 + 2 * Byte.MAX_VALUE;
 
-    // Starting a loop of unknown length costs more than copying a few words.
-    static final int LEAST_UNROLLED_WORDS = 3;
-    static final int MOST_UNROLLED_WORDS = 5;
-
     private static final int MAX_SHORT_BYTES = 32;
     private static final int MAX_VARINT_BYTES = 5;
 
@@ -52,44 +48,9 @@ final class Records {
         return 2 + Long.BYTES * width.words();
     }
 
-    /** Writes the pair of so many words that starts at {@code words[first]}. Returns the position after the record. */
-    static int write(int header, long[] words, int first, int count, byte[] target, int start) {
-        CHARS.set(target, start, (char) header);
-        int offset = start + 2;
-        if (count < LEAST_UNROLLED_WORDS || count > MOST_UNROLLED_WORDS) {
-            for (int word = 0; word < count; word++) {
-                LONGS.set(target, offset + Long.BYTES * word, words[first + word]);
-            }
-            return offset + Long.BYTES * count;
-        }
-        // The ends first, since the indexes between them then need no check.
-        LONGS.set(target, offset, words[first]);
-        LONGS.set(target, offset + Long.BYTES * (count - 1), words[first + count - 1]);
-        LONGS.set(target, offset + 8, words[first + 1]);
-        if (count > 3) {
-            LONGS.set(target, offset + 16, words[first + 2]);
-        }
-        if (count > 4) {
-            LONGS.set(target, offset + 24, words[first + 3]);
-        }
-        return offset + Long.BYTES * count;
-    }
-
     static void readWords(byte[] array, int offset, long[] words, int first, int count) {
-        if (count < LEAST_UNROLLED_WORDS || count > MOST_UNROLLED_WORDS) {
-            for (int word = 0; word < count; word++) {
-                words[first + word] = wordAt(array, offset + Long.BYTES * word);
-            }
-            return;
-        }
-        words[first] = wordAt(array, offset);
-        words[first + count - 1] = wordAt(array, offset + Long.BYTES * (count - 1));
-        words[first + 1] = wordAt(array, offset + 8);
-        if (count > 3) {
-            words[first + 2] = wordAt(array, offset + 16);
-        }
-        if (count > 4) {
-            words[first + 3] = wordAt(array, offset + 24);
+        for (int word = 0; word < count; word++) {
+            words[first + word] = wordAt(array, offset + Long.BYTES * word);
         }
     }
 
@@ -168,6 +129,10 @@ final class Records {
     /** Eight bytes, big-endian. */
     static long wordAt(byte[] array, int offset) {
         return (long) LONGS.get(array, offset);
+    }
+
+    static void writeWord(byte[] array, int offset, long word) {
+        LONGS.set(array, offset, word);
     }
 
     /** A record's first two bytes. They are its lengths, if it is {@linkplain #isSimple simple}. */

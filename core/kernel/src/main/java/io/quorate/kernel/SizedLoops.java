@@ -34,14 +34,24 @@ final class SizedLoops extends PairLoops {
     @Override
     void encode(int header, long[] words, int first, int count, byte[] records, int start) {
         for (int pair = 0; pair < count; pair++) {
-            Records.write(header, words, first + pair * WORDS, WORDS, records, start + pair * RECORD_BYTES);
+            write(header, words, first + pair * WORDS, records, start + pair * RECORD_BYTES);
         }
     }
 
     @Override
     void encodeListed(int header, long[] words, int[] firsts, int from, int count, byte[] records, int start) {
         for (int pair = 0; pair < count; pair++) {
-            Records.write(header, words, firsts[from + pair], WORDS, records, start + pair * RECORD_BYTES);
+            write(header, words, firsts[from + pair], records, start + pair * RECORD_BYTES);
+        }
+    }
+
+    /** The ends come first, here and below, since the indexes between them then need no check. */
+    private static void write(int header, long[] words, int first, byte[] records, int start) {
+        Records.writeHeader(records, start, header);
+        Records.writeWord(records, start + 2, words[first]);
+        Records.writeWord(records, start + RECORD_BYTES - Long.BYTES, words[first + WORDS - 1]);
+        for (int word = 1; word < WORDS - 1; word++) {
+            Records.writeWord(records, start + 2 + Long.BYTES * word, words[first + word]);
         }
     }
 
@@ -73,7 +83,13 @@ final class SizedLoops extends PairLoops {
             }
             places[bucket] = place + WORDS;
             long[] page = pages[address >>> OFFSET_BITS];
-            Records.readWords(records, start + 2 + index * RECORD_BYTES, page, address & OFFSET_MASK, WORDS);
+            int key = start + 2 + index * RECORD_BYTES;
+            int first = address & OFFSET_MASK;
+            page[first] = Records.wordAt(records, key);
+            page[first + WORDS - 1] = Records.wordAt(records, key + Long.BYTES * (WORDS - 1));
+            for (int word = 1; word < WORDS - 1; word++) {
+                page[first + word] = Records.wordAt(records, key + Long.BYTES * word);
+            }
         }
         return count;
     }
@@ -90,29 +106,14 @@ final class SizedLoops extends PairLoops {
     void gather(long[][] pages, long[] entries, int firstEntry, int count, long[] window, int start) {
         for (int pair = 0; pair < count; pair++) {
             int address = (int) entries[firstEntry + pair];
-            copy(pages[address >>> OFFSET_BITS], address & OFFSET_MASK, window, start + pair * WORDS);
-        }
-    }
-
-    /** Starting a loop, or calling the JDK, costs more than a few words do. */
-    private static void copy(long[] source, int from, long[] target, int to) {
-        if (WORDS > 6) {
-            System.arraycopy(source, from, target, to, WORDS);
-            return;
-        }
-        target[to] = source[from];
-        target[to + WORDS - 1] = source[from + WORDS - 1];
-        if (WORDS > 2) {
-            target[to + 1] = source[from + 1];
-        }
-        if (WORDS > 3) {
-            target[to + 2] = source[from + 2];
-        }
-        if (WORDS > 4) {
-            target[to + 3] = source[from + 3];
-        }
-        if (WORDS > 5) {
-            target[to + 4] = source[from + 4];
+            long[] page = pages[address >>> OFFSET_BITS];
+            int first = address & OFFSET_MASK;
+            int at = start + pair * WORDS;
+            window[at] = page[first];
+            window[at + WORDS - 1] = page[first + WORDS - 1];
+            for (int word = 1; word < WORDS - 1; word++) {
+                window[at + word] = page[first + word];
+            }
         }
     }
 

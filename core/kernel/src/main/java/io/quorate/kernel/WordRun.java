@@ -130,7 +130,7 @@ final class WordRun extends Cursor implements SortedRecords {
     /** Returns where it starts. */
     private int encodeUpcoming() {
         int place = turn * recordBytes;
-        Records.write(Records.headerOf(width), window, position, words, encoded, place);
+        buffer.loops().encode(Records.headerOf(width), window, position, 1, encoded, place);
         upcoming.moveTo(encoded, place);
         return place;
     }
