@@ -73,15 +73,16 @@ public final class PictureTables {
 
     /** Each array fills one vector. */
     final class Lookup {
-        // A byte matches if it lies between the lowest and the highest, or is one of so many letters from the first on.
-        final byte[] lowest = new byte[WINDOW_BYTES];
-        final byte[] highest = new byte[WINDOW_BYTES];
+        // A byte matches if it is in one of two ranges, each of so many from its first on. All four have the sign bit
+        // flipped, so that one signed comparison tests a range.
+        final byte[] firstDigits = new byte[WINDOW_BYTES];
+        final byte[] digitCounts = new byte[WINDOW_BYTES];
         final byte[] firstLetters = new byte[WINDOW_BYTES];
         final byte[] letterCounts = new byte[WINDOW_BYTES];
 
         /** For each number, the places of its eight digits. */
         final byte[] sources = new byte[WINDOW_BYTES];
-        /** All ones, but for the leading digits that a shorter number lacks. */
+        /** The bits of a digit, but none for the leading ones that a shorter number lacks. */
         final byte[] used = new byte[WINDOW_BYTES];
 
         final short[] radixes = new short[4 * NUMBERS];
@@ -91,15 +92,15 @@ public final class PictureTables {
         private final long[] placeBits = new long[NUMBERS];
 
         private Lookup() {
-            Arrays.fill(lowest, Byte.MIN_VALUE);
-            Arrays.fill(highest, Byte.MAX_VALUE);
+            // Beyond the form, each range has half of all bytes.
+            Arrays.fill(firstDigits, Byte.MIN_VALUE);
             for (int place = 0; place < form.length(); place++) {
                 char symbol = form.charAt(place);
                 boolean allowsDigit = "9#xZ".indexOf(symbol) >= 0;
-                lowest[place] = (byte) (allowsDigit ? '0' : symbol);
-                highest[place] = (byte) (allowsDigit ? '9' : symbol);
-                firstLetters[place] = (byte) (symbol == 'x' ? 'a' : 'A');
-                letterCounts[place] = (byte) (symbol == 'x' ? 6 : symbol == 'A' || symbol == 'Z' ? 26 : 0);
+                firstDigits[place] = flipped(allowsDigit ? '0' : symbol);
+                digitCounts[place] = flipped(allowsDigit ? 10 : symbol == 'A' ? 0 : 1);
+                firstLetters[place] = flipped(symbol == 'x' ? 'a' : 'A');
+                letterCounts[place] = flipped(symbol == 'x' ? 6 : symbol == 'A' || symbol == 'Z' ? 26 : 0);
             }
             for (int number = 0; number < numbers.size(); number++) {
                 int radix = numbers.get(number).radix();
@@ -109,11 +110,15 @@ public final class PictureTables {
                 List<Integer> places = numbers.get(number).places();
                 int at = (number + 1) * Long.BYTES - places.size();
                 for (int place : places) {
-                    used[at] = -1;
+                    used[at] = Byte.MAX_VALUE;
                     sources[at++] = (byte) place;
                     placeBits[number] |= 1L << place;
                 }
             }
+        }
+
+        private static byte flipped(int value) {
+            return (byte) (value + Byte.MIN_VALUE);
         }
 
         /** A bit for the place of each digit of so many numbers. */

@@ -75,11 +75,11 @@ final class VectorLoops implements TextLoops {
             PictureTables picture, byte[] text, int[] cursors, int[] ends, int count, byte[] windows, long[] numbers) {
         // A line's window gets the value of each character. So the later loops are the same for every line.
         if (picture.runLength > 0) {
-            copyPadded(picture, text, cursors, ends, count, windows);
+            // The numbers are not needed yet.
+            passRuns(picture.runStart, text, cursors, count, numbers);
+            copyPadded(picture, text, cursors, ends, numbers, count, windows);
         }
-        for (int place = 0; place < picture.form.length(); place += VECTOR_BYTES) {
-            match(picture, place, text, cursors, count, windows);
-        }
+        match(picture, text, cursors, count, windows);
         if (picture.runLength == 0) {
             advance(picture.form.length(), cursors, ends, count);
         }
@@ -102,25 +102,33 @@ final class VectorLoops implements TextLoops {
         }
     }
 
-    /** Fills the run up with zeros on the left, which moves all that follows to its place in the form. */
-    private static void copyPadded(
-            PictureTables picture, byte[] text, int[] cursors, int[] ends, int count, byte[] windows) {
-        int runStart = picture.runStart;
-        int runLength = picture.runLength;
-        int afterRun = picture.form.length() - runStart - runLength;
+    /** Counts the digits from this place on, but none after a leading zero. Apart, since all that waits for a count slows it. */
+    private static void passRuns(int place, byte[] text, int[] cursors, int count, long[] widths) {
         for (int line = 0; line < count; line++) {
-            copyAtLeast(runStart, text, Math.max(0, cursors[line]), windows, WINDOW_BYTES * line);
-            copyAtLeast(runLength, ZEROS, 0, windows, WINDOW_BYTES * line + runStart);
-            int run = Math.max(0, cursors[line]) + runStart;
+            int run = (cursors[line] & ~(cursors[line] >> 31)) + place;
             int width = countDigits(text, run);
             if (HAS_HALVES && width == VECTOR_BYTES) {
                 width += countDigits(text, run + VECTOR_BYTES);
             }
-            width = Math.max(0, Math.min(width, Math.min(runLength, ends[line] - run)));
+            widths[line] = width & ('0' - text[run]) >> 31;
+        }
+    }
+
+    /** Fills the run up with zeros on the left, which moves all that follows to its place in the form. */
+    private static void copyPadded(
+            PictureTables picture, byte[] text, int[] cursors, int[] ends, long[] widths, int count, byte[] windows) {
+        int runStart = picture.runStart;
+        int runLength = picture.runLength;
+        int afterRun = picture.form.length() - runStart - runLength;
+        for (int line = 0; line < count; line++) {
+            int start = Math.max(0, cursors[line]);
+            int run = start + runStart;
+            int width = Math.max(0, Math.min((int) widths[line], Math.min(runLength, ends[line] - run)));
+            copyAtLeast(runStart, text, start, windows, WINDOW_BYTES * line);
+            copyAtLeast(runLength, ZEROS, 0, windows, WINDOW_BYTES * line + runStart);
             copyAtLeast(WINDOW_BYTES, text, run, windows, WINDOW_BYTES * line + runStart + runLength - width);
             int next = run + width + afterRun;
-            cursors[line] =
-                    droppedIfNegative(next, cursors[line] | (ends[line] - next) | (width - 1) | (text[run] - '1'));
+            cursors[line] = droppedIfNegative(next, cursors[line] | (ends[line] - next) | (width - 1));
         }
     }
 
@@ -145,27 +153,39 @@ final class VectorLoops implements TextLoops {
     }
 
     /**
-     * Checks one vector of each line, from this place on, and writes each character's value to its window. A picture with a run finds
+     * Checks each line, and writes each character's value to its window, with the sign bit set. A picture with a run finds
      * the line in that window, and any other at its cursor.
      */
-    private static void match(PictureTables picture, int place, byte[] text, int[] cursors, int count, byte[] windows) {
+    private static void match(PictureTables picture, byte[] text, int[] cursors, int count, byte[] windows) {
         PictureTables.Lookup lookup = picture.lookup();
         boolean isCopied = picture.runLength > 0;
-        ByteVector lowest = ByteVector.fromArray(BYTES, lookup.lowest, place);
-        ByteVector highest = ByteVector.fromArray(BYTES, lookup.highest, place);
-        ByteVector firstLetters = ByteVector.fromArray(BYTES, lookup.firstLetters, place);
-        ByteVector letterCounts =
-                ByteVector.fromArray(BYTES, lookup.letterCounts, place).add(Byte.MIN_VALUE);
-        ByteVector toLowest = firstLetters.add(Byte.MIN_VALUE);
-        ByteVector letterZeros = firstLetters.sub((byte) 10);
-        ByteVector digitZeros = ByteVector.broadcast(BYTES, (byte) '0');
+        byte[] source = isCopied ? windows : text;
+        int second = WINDOW_BYTES - VECTOR_BYTES;
+        ByteVector firstDigits = ByteVector.fromArray(BYTES, lookup.firstDigits, 0);
+        ByteVector digitCounts = ByteVector.fromArray(BYTES, lookup.digitCounts, 0);
+        ByteVector firstLetters = ByteVector.fromArray(BYTES, lookup.firstLetters, 0);
+        ByteVector letterCounts = ByteVector.fromArray(BYTES, lookup.letterCounts, 0);
+        ByteVector laterFirstDigits = ByteVector.fromArray(BYTES, lookup.firstDigits, second);
+        ByteVector laterDigitCounts = ByteVector.fromArray(BYTES, lookup.digitCounts, second);
+        ByteVector laterFirstLetters = ByteVector.fromArray(BYTES, lookup.firstLetters, second);
+        ByteVector laterLetterCounts = ByteVector.fromArray(BYTES, lookup.letterCounts, second);
         for (int line = 0; line < count; line++) {
-            ByteVector bytes = isCopied
-                    ? ByteVector.fromArray(BYTES, windows, WINDOW_BYTES * line + place)
-                    : ByteVector.fromArray(BYTES, text, Math.max(0, cursors[line]) + place);
-            VectorMask<Byte> letters = bytes.sub(toLowest).lt(letterCounts);
-            bytes.sub(digitZeros.blend(letterZeros, letters)).intoArray(windows, WINDOW_BYTES * line + place);
-            if (!bytes.max(lowest).min(highest).eq(bytes).or(letters).allTrue()) {
+            int start = isCopied ? WINDOW_BYTES * line : Math.max(0, cursors[line]);
+            ByteVector bytes = ByteVector.fromArray(BYTES, source, start);
+            ByteVector digits = bytes.sub(firstDigits);
+            ByteVector letters = bytes.sub(firstLetters);
+            VectorMask<Byte> areDigits = digits.lt(digitCounts);
+            VectorMask<Byte> matching = areDigits.or(letters.lt(letterCounts));
+            letters.add((byte) 10).blend(digits, areDigits).intoArray(windows, WINDOW_BYTES * line);
+            if (HAS_HALVES) {
+                bytes = ByteVector.fromArray(BYTES, source, start + second);
+                digits = bytes.sub(laterFirstDigits);
+                letters = bytes.sub(laterFirstLetters);
+                areDigits = digits.lt(laterDigitCounts);
+                matching = matching.and(areDigits.or(letters.lt(laterLetterCounts)));
+                letters.add((byte) 10).blend(digits, areDigits).intoArray(windows, WINDOW_BYTES * line + second);
+            }
+            if (!matching.allTrue()) {
                 cursors[line] = DROPPED;
             }
         }
@@ -235,7 +255,7 @@ final class VectorLoops implements TextLoops {
             long first = mark(wanted, text, start);
             long second = mark(wanted, text, start + WINDOW_BYTES);
             int left = ends[line] - start;
-            long part = (1L << (left & 63)) - 1;
+            long part = ~(-1L << left);
             long needsBoth = -(left >> 6);
             found += Long.bitCount(first & (part | needsBoth)) + Long.bitCount(second & part & needsBoth);
             if (found != times) {
