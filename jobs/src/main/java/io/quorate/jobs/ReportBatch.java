@@ -129,7 +129,7 @@ final class ReportBatch {
             if (fives >>> 25 == NEW) {
                 long highestDigits = (fives >>> 5 & 31) * 10 + (fives & 31);
                 long amount = (highestDigits * EIGHT_DIGITS + tails[from + 1]) * EIGHT_DIGITS + tails[from + 2];
-                report = Reports.of(Words.lesser(debtor, creditor), reporter, debtor, amount);
+                report = Reports.of(reporter, debtor, creditor, amount);
             }
             words[WORDS * line + 4] = ReportParser.isOneOfTwo(reporter, debtor, creditor) ? report : REJECTED;
         }

@@ -108,7 +108,7 @@ final class ReportParser {
         if (amountDigits > 2 * Long.BYTES) {
             amount = appendDigits(amount, thirdOfAmount, amountDigits - 2 * Long.BYTES);
         }
-        return cancelled ? Reports.CANCELLED : Reports.of(textOfA, reporter, debtor, amount);
+        return cancelled ? Reports.CANCELLED : Reports.of(reporter, debtor, debtor ^ textOfA ^ textOfB, amount);
     }
 
     private static boolean hasSeparators(Bytes line) {

@@ -14,18 +14,18 @@ final class Reports {
 
     private static final long FROM_B = 1L << 62;
     private static final long FROM_A = 1L << 61;
-    private static final long A_PAYS = 1L << 60;
+    private static final int AMOUNT_BITS = 60;
+    private static final long A_PAYS = 1L << AMOUNT_BITS;
     private static final long AMOUNT = A_PAYS - 1;
     /** No report has an amount of zero, so this contradicts every further one too. */
     private static final long CONTRADICTORY = 0;
 
     private Reports() {}
 
-    /** Without a branch, since who reports and who pays are coin tosses. */
-    static long of(long bankA, long reporter, long debtor, long amount) {
-        return FROM_A << Words.oneIfNotZero(reporter ^ bankA)
-                | (A_PAYS & (Words.oneIfNotZero(debtor ^ bankA) - 1))
-                | amount;
+    /** Without a branch, since who reports and who pays are coin tosses. The reporter is one of the two, and none is negative. */
+    static long of(long reporter, long debtor, long creditor, long amount) {
+        long aPays = (debtor - creditor) >>> 63;
+        return FROM_B >>> (Words.oneIfNotZero(reporter ^ debtor) ^ aPays) | aPays << AMOUNT_BITS | amount;
     }
 
     /** There is one value at least. */

@@ -15,12 +15,20 @@ public interface TextLoops {
 
     /** The first such line from this one on, or else the count. */
     static int nextDropped(int[] cursors, int from, int count) {
-        for (int line = from; line < count; line++) {
-            if (cursors[line] == DROPPED) {
-                return line;
-            }
+        int line = from == 0 && !hasDropped(cursors, count) ? count : from;
+        while (line < count && cursors[line] != DROPPED) {
+            line++;
         }
-        return count;
+        return Math.min(line, count);
+    }
+
+    /** Unlike a search, this becomes vector instructions. */
+    private static boolean hasDropped(int[] cursors, int count) {
+        int all = 0;
+        for (int line = 0; line < count; line++) {
+            all |= cursors[line];
+        }
+        return all < 0;
     }
 
     /** How many bytes an instruction takes on this processor. */

@@ -75,9 +75,7 @@ final class VectorLoops implements TextLoops {
             PictureTables picture, byte[] text, int[] cursors, int[] ends, int count, byte[] windows, long[] numbers) {
         // A line's window gets the value of each character. So the later loops are the same for every line.
         if (picture.runLength > 0) {
-            // The numbers are not needed yet.
-            passRuns(picture.runStart, text, cursors, count, numbers);
-            copyPadded(picture, text, cursors, ends, numbers, count, windows);
+            copyPadded(picture, text, cursors, ends, count, windows);
         }
         match(picture, text, cursors, count, windows);
         if (picture.runLength == 0) {
@@ -102,33 +100,25 @@ final class VectorLoops implements TextLoops {
         }
     }
 
-    /** Counts the digits from this place on, but none after a leading zero. Apart, since all that waits for a count slows it. */
-    private static void passRuns(int place, byte[] text, int[] cursors, int count, long[] widths) {
-        for (int line = 0; line < count; line++) {
-            int run = (cursors[line] & ~(cursors[line] >> 31)) + place;
-            int width = countDigits(text, run);
-            if (HAS_HALVES && width == VECTOR_BYTES) {
-                width += countDigits(text, run + VECTOR_BYTES);
-            }
-            widths[line] = width & ('0' - text[run]) >> 31;
-        }
-    }
-
     /** Fills the run up with zeros on the left, which moves all that follows to its place in the form. */
     private static void copyPadded(
-            PictureTables picture, byte[] text, int[] cursors, int[] ends, long[] widths, int count, byte[] windows) {
+            PictureTables picture, byte[] text, int[] cursors, int[] ends, int count, byte[] windows) {
         int runStart = picture.runStart;
         int runLength = picture.runLength;
         int afterRun = picture.form.length() - runStart - runLength;
         for (int line = 0; line < count; line++) {
-            int start = Math.max(0, cursors[line]);
-            int run = start + runStart;
-            int width = Math.max(0, Math.min((int) widths[line], Math.min(runLength, ends[line] - run)));
-            copyAtLeast(runStart, text, start, windows, WINDOW_BYTES * line);
+            copyAtLeast(runStart, text, Math.max(0, cursors[line]), windows, WINDOW_BYTES * line);
             copyAtLeast(runLength, ZEROS, 0, windows, WINDOW_BYTES * line + runStart);
+            int run = Math.max(0, cursors[line]) + runStart;
+            int width = countDigits(text, run);
+            if (HAS_HALVES && width == VECTOR_BYTES) {
+                width += countDigits(text, run + VECTOR_BYTES);
+            }
+            width = Math.max(0, Math.min(width, Math.min(runLength, ends[line] - run)));
             copyAtLeast(WINDOW_BYTES, text, run, windows, WINDOW_BYTES * line + runStart + runLength - width);
             int next = run + width + afterRun;
-            cursors[line] = droppedIfNegative(next, cursors[line] | (ends[line] - next) | (width - 1));
+            cursors[line] =
+                    droppedIfNegative(next, cursors[line] | (ends[line] - next) | (width - 1) | (text[run] - '1'));
         }
     }
 
@@ -255,7 +245,7 @@ final class VectorLoops implements TextLoops {
             long first = mark(wanted, text, start);
             long second = mark(wanted, text, start + WINDOW_BYTES);
             int left = ends[line] - start;
-            long part = ~(-1L << left);
+            long part = (1L << (left & 63)) - 1;
             long needsBoth = -(left >> 6);
             found += Long.bitCount(first & (part | needsBoth)) + Long.bitCount(second & part & needsBoth);
             if (found != times) {

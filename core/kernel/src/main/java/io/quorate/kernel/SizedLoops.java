@@ -45,12 +45,21 @@ final class SizedLoops extends PairLoops {
         }
     }
 
-    /** The ends come first, here and below, since the indexes between them then need no check. */
+    /** Here and below, the ends come first and the next words without a loop, since those indexes then need no check. */
     private static void write(int header, long[] words, int first, byte[] records, int start) {
         Records.writeHeader(records, start, header);
         Records.writeWord(records, start + 2, words[first]);
         Records.writeWord(records, start + RECORD_BYTES - Long.BYTES, words[first + WORDS - 1]);
-        for (int word = 1; word < WORDS - 1; word++) {
+        if (WORDS > 2) {
+            Records.writeWord(records, start + 2 + Long.BYTES, words[first + 1]);
+        }
+        if (WORDS > 3) {
+            Records.writeWord(records, start + 2 + 2 * Long.BYTES, words[first + 2]);
+        }
+        if (WORDS > 4) {
+            Records.writeWord(records, start + 2 + 3 * Long.BYTES, words[first + 3]);
+        }
+        for (int word = 4; word < WORDS - 1; word++) {
             Records.writeWord(records, start + 2 + Long.BYTES * word, words[first + word]);
         }
     }
@@ -87,7 +96,16 @@ final class SizedLoops extends PairLoops {
             int first = address & OFFSET_MASK;
             page[first] = Records.wordAt(records, key);
             page[first + WORDS - 1] = Records.wordAt(records, key + Long.BYTES * (WORDS - 1));
-            for (int word = 1; word < WORDS - 1; word++) {
+            if (WORDS > 2) {
+                page[first + 1] = Records.wordAt(records, key + Long.BYTES);
+            }
+            if (WORDS > 3) {
+                page[first + 2] = Records.wordAt(records, key + 2 * Long.BYTES);
+            }
+            if (WORDS > 4) {
+                page[first + 3] = Records.wordAt(records, key + 3 * Long.BYTES);
+            }
+            for (int word = 4; word < WORDS - 1; word++) {
                 page[first + word] = Records.wordAt(records, key + Long.BYTES * word);
             }
         }
@@ -111,7 +129,16 @@ final class SizedLoops extends PairLoops {
             int at = start + pair * WORDS;
             window[at] = page[first];
             window[at + WORDS - 1] = page[first + WORDS - 1];
-            for (int word = 1; word < WORDS - 1; word++) {
+            if (WORDS > 2) {
+                window[at + 1] = page[first + 1];
+            }
+            if (WORDS > 3) {
+                window[at + 2] = page[first + 2];
+            }
+            if (WORDS > 4) {
+                window[at + 3] = page[first + 3];
+            }
+            for (int word = 4; word < WORDS - 1; word++) {
                 window[at + word] = page[first + word];
             }
         }
