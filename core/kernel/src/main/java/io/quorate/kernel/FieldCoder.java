@@ -24,7 +24,7 @@ final class FieldCoder {
     /** In a larger piece few values are new. */
     private static final int FEW_RECORDS = 128;
 
-    private static final int SLOT_BITS = 12;
+    private static final int SLOT_BITS = 11;
 
     /** Values that were made to collide are escaped, instead of making the search slow. */
     private static final int MAX_PROBES = 4;
