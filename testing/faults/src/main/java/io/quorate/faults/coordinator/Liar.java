@@ -8,6 +8,7 @@ import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Effects;
 import io.quorate.protocol.evidence.EpochEnd;
 import io.quorate.protocol.model.Corrections;
+import io.quorate.protocol.register.PlanStanding;
 import io.quorate.protocol.site.Event;
 import io.quorate.protocol.site.SiteCore;
 import io.quorate.protocol.wire.Decision;
@@ -87,8 +88,8 @@ final class Liar implements SiteCore {
             case ECHO -> new Echo(plot);
             case LEAK -> new Leak(plot);
             case STALL -> new Stall(plot);
-            // The engine and the store tell these.
-            case TRICKLE, WRONG_BYTES -> new Deceit() {};
+            // The engine, the store and the banks' desk tell these.
+            case FALSE_SEALS, TRICKLE, WRONG_BYTES -> new Deceit() {};
         };
     }
 
@@ -160,6 +161,11 @@ final class Liar implements SiteCore {
     @Override
     public Optional<EpochEnd> epochEnd() {
         return core.epochEnd();
+    }
+
+    @Override
+    public PlanStanding planStanding() {
+        return core.planStanding();
     }
 
     @Override
