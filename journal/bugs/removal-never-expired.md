@@ -24,9 +24,8 @@ The same change mends a lead that had not been tried. If a pruning client was re
 
 ## What remains
 
-- A request without moments stays valid, since an upgraded site may have one in its journal, half decided. So a liar can still use one that it has kept from before the upgrade, until its client is revoked.
-  The signature covers the moments, so no liar can strip them from a new one.
-- Jobs and datasets name none. One that is bound late deletes nothing, and is what its client asked for under that name, but it may supersede another job. A second binding would delay every job, and was not built.
+Requests without moments stayed valid, and jobs and datasets named none. [Since then](../wrong-results-that-stay.md#the-nine-that-could-be-mended) the former are refused, and a job that supersedes another names moments too.
+Any other job or dataset can still be bound late. It deletes and replaces nothing, and is what its client asked for under that name. A second binding would delay every night, and was not built.
 
 ## Two attempts at what remains
 

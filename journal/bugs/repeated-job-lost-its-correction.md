@@ -26,4 +26,4 @@ In `RebuildScenarioTest`, `aCorrectionComesBackIfItsJobWasRepeatedInWhateverLayo
 
 ## What stays open
 
-A client also takes for a repeat a job that differs in an incidental parameter, such as a Hadoop driver's random folder, or a built-in job from another build. A binding records neither, so there the correction is still set aside (`itAlsoComesBackIfTheRepeatDiffersInAnIncidentalParameter`).
+A client also takes for a repeat a job that differs in an incidental parameter, or a built-in job from another build. A site [now does too](../wrong-results-that-stay.md#the-nine-that-could-be-mended), unless a client of the former release has left the incidental parameters unnamed.

@@ -40,6 +40,6 @@ A site whose store may know more than its journal saves no decision until it has
 
 - The site returns against the guide, with its journal or with `site rebuild`, or takes part in a second rebuild before it has returned. It then takes the former binding for the register's, and its peers fetch the removal from it (`itAlsoStaysOutIfThatSiteReturnsByARebuild`, `itAlsoStaysOutIfThatSiteKeepsItsJournal`).
   A rebuilding site could wait for its peers before it reads its store. That was not built: it changes every rebuild, and in a second one it lets the former binding reach sound sites first.
-- Its store has also lost the former binding's file (`itAlsoStaysOutIfThatSitesStoreHasLostTheFormerDataset`). That looks just like a real removal beside a lost file, which must count.
+- Its store has also lost the former binding's file (`alsoIfTheRemovalNamesNoBinding`). That looks just like a real removal beside a lost file, which must count.
 
-For both, new requests would have to name their binding, and every reader of the register would have to check it.
+Removals [have since come to name their binding](../wrong-results-that-stay.md#the-nine-that-could-be-mended), and every reader of the register checks it.

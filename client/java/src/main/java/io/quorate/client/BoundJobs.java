@@ -215,7 +215,7 @@ final class BoundJobs {
         Request request = Request.newBuilder()
                 .setRemoveOutput(RemoveOutput.newBuilder().setJobId(id))
                 .build();
-        new DestructiveRequest(request, Optional.empty(), "the removal of the output of job " + id)
+        new DestructiveRequest(request, find(id, deadline).value(), "the removal of the output of job " + id)
                 .send(sites, register, signer, deadline);
     }
 

@@ -423,11 +423,11 @@ final class Datasets {
     }
 
     void remove(String name, Deadline deadline) {
-        find(name, deadline);
+        Proposal binding = find(name, deadline);
         Request request = Request.newBuilder()
                 .setRemoveDataset(RemoveDataset.newBuilder().setName(name))
                 .build();
-        new DestructiveRequest(request, Optional.empty(), "the removal of dataset " + name)
+        new DestructiveRequest(request, binding, "the removal of dataset " + name)
                 .send(sites, register, signer, deadline);
     }
 
@@ -440,8 +440,9 @@ final class Datasets {
                         .setNonce(UUID.randomUUID().toString()))
                 .build();
         String subject = "the removal of dataset " + name;
+        Proposal binding = find(name, Patience.after(sites.patience().answer()));
         Proposal verdict = new DestructiveRequest(
-                        Request.newBuilder().setRemoveDataset(removal).build(), Optional.empty(), subject)
+                        Request.newBuilder().setRemoveDataset(removal).build(), binding, subject)
                 .send(sites, register, signer, Patience.after(sites.patience().answer()))
                 .value();
         if (verdict.hasExpired()) {

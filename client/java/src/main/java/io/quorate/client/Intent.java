@@ -2,6 +2,7 @@ package io.quorate.client;
 
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Hasher;
+import io.quorate.protocol.model.Repeats;
 import io.quorate.protocol.wire.Specification;
 import java.util.List;
 
@@ -10,7 +11,7 @@ import java.util.List;
  * another plan of it, so a client knows its own job again by this. What enters it must therefore never change.
  */
 public record Intent(String digest) {
-    static final String PARAMETER = "quorate.intent";
+    static final String PARAMETER = Repeats.INTENT;
 
     public static Intent of(List<String> words) {
         Hasher hasher = new Hasher("quorate intent");

@@ -3,6 +3,7 @@ package io.quorate.client;
 import com.google.common.collect.ImmutableSortedMap;
 import io.quorate.api.InvalidJobException;
 import io.quorate.api.Plan;
+import io.quorate.protocol.model.Repeats;
 import java.io.IOException;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
@@ -30,10 +31,6 @@ public record JobCode(Path jar, String className) {
             "io.quorate.jobs.Sort",
             "wordcount",
             "io.quorate.jobs.WordCount");
-
-    private static final String STREAMING = "io.quorate.hadoop.streaming.StreamingJob";
-    private static final String HADOOP = "io.quorate.hadoop.task.HadoopJob";
-    private static final String QUERY = "io.quorate.sql.job.QueryJob";
 
     /** One of the jobs in the quorate-jobs jar, which must be on the classpath. It is shipped like any other. */
     public static JobCode builtIn(String name) {
@@ -79,8 +76,7 @@ public record JobCode(Path jar, String className) {
     }
 
     private boolean hasNameOfBuiltIn() {
-        return BUILT_IN.containsValue(className)
-                || List.of(STREAMING, HADOOP, QUERY).contains(className);
+        return Repeats.BUILT_IN_CLASSES.contains(className);
     }
 
     /** Whether it has the name of such a job that is here, and another jar. */

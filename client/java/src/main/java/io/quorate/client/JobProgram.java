@@ -13,6 +13,7 @@ import io.quorate.api.Round;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Layouts;
 import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.model.Repeats;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.transport.wire.BlobDigests;
@@ -59,7 +60,7 @@ final class JobProgram {
     private Plan makePlan() {
         Plan made = RECENT_PLANS.getIfPresent(code);
         if (made == null) {
-            made = request.code.plan(request.parameters, request.files, request.isJarTrusted);
+            made = request.code.plan(request.boundParameters(), request.files, request.isJarTrusted);
             RECENT_PLANS.put(code, made);
         }
         return made;
@@ -69,8 +70,9 @@ final class JobProgram {
         Specification.Builder specification = Specification.newBuilder()
                 .setCodeDigest(addBlob(request.code.jar()))
                 .setClassName(request.code.className());
-        request.parameters.forEach((name, value) ->
-                specification.addParametersBuilder().setName(name).setValue(value));
+        request.boundParameters()
+                .forEach((name, value) ->
+                        specification.addParametersBuilder().setName(name).setValue(value));
         request.files.forEach(
                 (name, file) -> specification.addFilesBuilder().setName(name).setDigest(addBlob(file)));
         return specification;
@@ -257,6 +259,7 @@ final class JobProgram {
         return Iterables.filter(
                 specification.getParametersList(),
                 each -> !request.incidental.contains(each.getName())
+                        && !each.getName().equals(Repeats.INCIDENTAL)
                         && !each.getValue().equals(request.layoutDefaults.get(each.getName())));
     }
 

@@ -5,6 +5,7 @@ import io.quorate.protocol.evidence.Limits;
 import io.quorate.protocol.evidence.RequestRules;
 import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Priority;
+import io.quorate.protocol.model.Repeats;
 import io.quorate.protocol.wire.SubmitJob;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -143,6 +144,18 @@ public final class JobRequest {
     public JobRequest incidentalParameter(String name, String value) {
         incidental.add(name);
         return parameter(name, value);
+    }
+
+    /**
+     * The parameters as they are bound. They name the incidental ones, so that a site knows a repeat too. A built-in job needs no
+     * such list: it has an intent, or none that vary.
+     */
+    SortedMap<String, String> boundParameters() {
+        SortedMap<String, String> bound = new TreeMap<>(parameters);
+        if (!incidental.isEmpty() && !Repeats.BUILT_IN_CLASSES.contains(code.className())) {
+            bound.put(Repeats.INCIDENTAL, String.join("\n", incidental));
+        }
+        return bound;
     }
 
     /** For Quorate's own adapters. This client's job with the same intent is the same job, whichever release has planned it. */

@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * The sites' moments for the tries of one {@link DestructiveRequest}. Each question stays open until the last try has ended, so a
+ * The sites' moments for the tries of one {@link TimelySigning}. Each question stays open until the last try has ended, so a
  * site that is too slow for one try has its moment in the next. The first quorum to answer may include a site that will not vote.
  */
 final class Moments implements AutoCloseable {
@@ -51,6 +51,17 @@ final class Moments implements AutoCloseable {
             }
         }));
         return latest;
+    }
+
+    /** Whether f+1 sites have said that this level of the wire is in force, so that it truly is. */
+    boolean showLevel(int level) {
+        return questions.stream()
+                        .flatMap(question -> question.replies().answers().entrySet().stream())
+                        .filter(answer -> answer.getValue().getLevel().getInForce() >= level)
+                        .map(Map.Entry::getKey)
+                        .distinct()
+                        .count()
+                >= sites.federation().witnesses();
     }
 
     @Override

@@ -12,6 +12,7 @@ import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.model.JobInputs;
 import io.quorate.protocol.model.Layouts;
+import io.quorate.protocol.model.Levels;
 import io.quorate.protocol.model.MapPacking;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Nights;
@@ -349,7 +350,28 @@ final class Submission {
                     exact.requireNoObjection("job " + request.id, decided);
                 }
             }
-            return register.offer(proposal, through, "job " + request.id, decided);
+            return register.offer(
+                    job.getSupersedesCount() == 0 ? proposal : inTime(signed, through, decided),
+                    through,
+                    "job " + request.id,
+                    decided);
+        }
+    }
+
+    /** A correction replaces a result, so a liar must not be able to have it bound long after this client has given up. */
+    private Proposal inTime(Signed plain, List<String> through, Deadline decided) {
+        String subject = "job " + request.id;
+        int quorum = sites.federation().quorum();
+        try (Moments moments = new Moments(sites, plain.getSigner(), ClientRole.SUBMIT, subject)) {
+            Replies<SiteView> replies = moments.ask(decided);
+            if (replies.answers().size() < quorum) {
+                throw replies.shortfall(subject, quorum, sites.federation());
+            }
+            Signed signed = moments.showLevel(Levels.OF_DATED_JOBS)
+                    ? new TimelySigning(sites, register, signer, through, subject, () -> decided)
+                            .sign(Requests.read(plain), moments)
+                    : plain;
+            return Requests.effectOf(signed).orElseThrow();
         }
     }
 

@@ -4,15 +4,22 @@ import static io.quorate.client.QuorateException.Kind.NO_ANSWER;
 import static io.quorate.client.QuorateException.Kind.REFUSED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.grpc.Status;
+import io.quorate.protocol.evidence.Authority;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.ClientRole;
+import io.quorate.protocol.model.Expiries;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.model.Repeats;
 import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.Request;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DestructiveRequestTest extends WithFakeSites {
 
@@ -80,6 +87,49 @@ class DestructiveRequestTest extends WithFakeSites {
 
         assertThat(federation.register).containsKey("removal/night");
         assertThat(federation.register.values()).filteredOn(Proposal::hasLate).hasSizeBetween(1, 3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,false", "4,true"})
+    void removalsNameTheirBindingsAndCorrectionsMomentsOnceTheLevelHasRisen(int claims, boolean hasRisen) {
+        federation.sites.values().stream().limit(claims).forEach(site -> site.levelInForce = 10);
+        federation.commit("job", "x", "y");
+
+        federation.client().submit(request("correction").supersedes("job"));
+        federation.client().submit(request("plain"));
+        federation.client().removeOutput("job");
+        federation.client().remove("night");
+
+        Map.of("removal/night", "dataset/night", Names.OUTPUT_REMOVAL + "job", "job/job")
+                .forEach((removal, subject) -> assertThat(requestOf(removal).getBindingDigest())
+                        .isEqualTo(
+                                hasRisen
+                                        ? Requests.digestOfBinding(federation.register.get(subject))
+                                        : ByteString.EMPTY));
+        assertThat(requestOf("job/correction").getMomentsCount() > 0).isEqualTo(hasRisen);
+        assertThat(federation.register.containsKey(Expiries.nameOf(
+                        federation.register.get("job/correction").getJob().getRequest())))
+                .isEqualTo(hasRisen);
+        assertThat(requestOf("job/plain").getMomentsMap()).isEmpty();
+    }
+
+    private Request requestOf(String name) {
+        return Requests.read(Authority.requestIn(federation.register.get(name)).orElseThrow());
+    }
+
+    /** A site goes by this list when it returns after a rebuild with a correction of that job. */
+    @Test
+    void aJobNamesItsIncidentalParametersAndItsRepeatStillMatches() {
+        federation.client().submit(request("some").incidentalParameter("folder", "tmp-1"));
+
+        assertThat(requestOf("job/some").getSubmitJob().getSpecification().getParametersList())
+                .anyMatch(each -> each.getName().equals(Repeats.INCIDENTAL)
+                        && each.getValue().equals("folder"));
+        assertThat(federation
+                        .client()
+                        .submit(request("some").incidentalParameter("folder", "tmp-2"))
+                        .repeated())
+                .isTrue();
     }
 
     /** The liar goes on saying that the client may do anything, and has whatever it is offered bound. */

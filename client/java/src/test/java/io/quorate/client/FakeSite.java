@@ -16,6 +16,7 @@ import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.evidence.Validity;
 import io.quorate.protocol.model.ClientRole;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Levels;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Outlines;
@@ -27,6 +28,7 @@ import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.HoldingStatement;
 import io.quorate.protocol.wire.JobView;
 import io.quorate.protocol.wire.Kept;
+import io.quorate.protocol.wire.LevelView;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.Proposal;
@@ -124,6 +126,8 @@ final class FakeSite {
 
     /** Its moments count from one, and it turns down a request that names an earlier one than this. */
     volatile int firstTimelyMoment;
+
+    volatile int levelInForce = Levels.FIRST;
 
     final AtomicInteger moments = new AtomicInteger();
 
@@ -307,6 +311,7 @@ final class FakeSite {
                             .setCaughtUp(true)
                             .setJavaVersion(javaVersion)
                             .setKept(kept)
+                            .setLevel(LevelView.newBuilder().setInForce(levelInForce))
                             .setCallerRole(role.toString())
                             .setMoment(SiteMoment.newBuilder().setMillis(moments.incrementAndGet()))
                             .build()),

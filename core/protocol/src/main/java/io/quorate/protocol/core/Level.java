@@ -7,6 +7,7 @@ import io.quorate.protocol.model.Levels;
 public final class Level {
     private final Levels spoken;
     private final boolean isNewestOrdered;
+    private final int founding;
     private volatile int inForce;
 
     public Level(Levels spoken) {
@@ -20,6 +21,7 @@ public final class Level {
     public Level(Levels spoken, int founding, boolean isNewestOrdered) {
         this.spoken = spoken;
         this.isNewestOrdered = isNewestOrdered;
+        this.founding = founding;
         inForce = Math.max(founding, spoken.oldest());
     }
 
@@ -38,6 +40,11 @@ public final class Level {
     /** Ask this before setting a field of that level, or following one of its rules. */
     public boolean isAtLeast(int level) {
         return inForce >= level;
+    }
+
+    /** Whether that level is in force, and the federation began before it. */
+    public boolean hasRisenTo(int level) {
+        return founding < level && isAtLeast(level);
     }
 
     /** Whether the message may be sent, signed, stored and believed now. It costs nothing at the newest level. */

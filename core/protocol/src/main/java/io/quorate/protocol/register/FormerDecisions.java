@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
 
 /**
  * Finds the decisions in a site's store that were made for a binding which the register has since replaced, as it can after a
- * rebuild without that site. A removal names only its subject, so the binding that it was made for is the one in the same store.
+ * rebuild without that site. If a removal names only its subject, the binding that it was made for is the one in the same store.
  * A job names its files, so any binding of a dataset to those will do for it, and so will any repeat of a job that it supersedes.
  *
  * <p>It first examines the decisions that only the store has, and the store's files of their premises. One instance serves one
@@ -37,7 +37,8 @@ final class FormerDecisions {
     private final Register register;
     private final Set<String> wanted = new TreeSet<>();
     private final Map<String, Examined> examined = new HashMap<>();
-    private final Set<String> jobsOnOtherFiles = new TreeSet<>();
+    private final Set<String> namingOtherValues = new TreeSet<>();
+    private final Set<String> repeatedJobs = new TreeSet<>();
     private final Set<String> found = new TreeSet<>();
     private final Traverser<String> towardsPremises = Traverser.forGraph(this::premisesOf);
 
@@ -72,9 +73,14 @@ final class FormerDecisions {
         examined.put(
                 name,
                 new Examined(digest, Optional.of(value).filter(Proposal::hasJob).map(Premises::identityOf), premises));
+        if (Premises.namesAnotherValue(value, register::value)) {
+            namingOtherValues.add(name);
+        }
         if (value.hasJob()
-                && Premises.haveChanged(value, register::value, register.site().verifier())) {
-            jobsOnOtherFiles.add(name);
+                && register.value(name)
+                        .filter(present -> Premises.isRepeat(value, present))
+                        .isPresent()) {
+            repeatedJobs.add(name);
         }
         premisesOf(name).stream()
                 .filter(premise -> !examined.containsKey(premise))
@@ -111,7 +117,7 @@ final class FormerDecisions {
 
     private boolean hasLostAPremise(String name) {
         return !register.isDecided(name)
-                && (jobsOnOtherFiles.contains(name)
+                && (namingOtherValues.contains(name)
                         || premisesOf(name).stream().anyMatch(premise -> isReplacedFor(name, premise)));
     }
 
@@ -122,7 +128,8 @@ final class FormerDecisions {
         }
         Examined stored = examined.get(premise);
         return dependent.startsWith(Names.JOB)
-                ? !register.value(premise).map(Premises::identityOf).equals(stored.identity())
+                ? !repeatedJobs.contains(premise)
+                        && !register.value(premise).map(Premises::identityOf).equals(stored.identity())
                 : !Digests.sha256(register.decision(premise).orElseThrow().getProposal())
                         .equals(stored.digest());
     }

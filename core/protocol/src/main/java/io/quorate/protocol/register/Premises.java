@@ -1,14 +1,20 @@
 package io.quorate.protocol.register;
 
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.evidence.Authority;
 import io.quorate.protocol.evidence.Evidence;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.evidence.Validity;
 import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.JobInputs;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.model.Repeats;
 import io.quorate.protocol.model.SignatureVerifier;
+import io.quorate.protocol.model.Unpadded;
+import io.quorate.protocol.wire.FailureStatement;
+import io.quorate.protocol.wire.JobResult;
 import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.SubmitJob;
 import java.util.List;
 import java.util.Optional;
@@ -52,27 +58,64 @@ public final class Premises {
                         && !input.getManifestDigest().equals(manifestDigest));
     }
 
-    /** Equal for a job and its repeat. A repeat may leave the layout open, and is then planned for the sites that are up. */
+    /** Equal for a job and its very repeat. */
     static ByteString identityOf(Proposal job) {
-        return Digests.of(Requests.submitOf(job.getJob()).getSpecification().toBuilder()
-                .clearSplitBytes()
-                .clearSplitsPerMap()
-                .clearMapBytes()
-                .clearMaps()
-                .clearPartitions()
-                .clearStripes()
-                .clearStripeStarts()
-                .clearFolderSalt()
-                .build());
+        return Repeats.identityOf(specificationOf(job));
+    }
+
+    static boolean isRepeat(Proposal first, Proposal repeat) {
+        String client = first.getJob().getRequest().getSigner();
+        return Repeats.isRepeat(
+                specificationOf(first),
+                specificationOf(repeat),
+                client.equals(repeat.getJob().getRequest().getSigner()));
+    }
+
+    /**
+     * Whether the decision names another value than one of its premises has. It checks no signature, so it can be asked of
+     * every decision that is learned. In a register that no rebuild has cut short it is never true.
+     */
+    public static boolean namesAnotherValue(Proposal decided, Function<String, Optional<Proposal>> register) {
+        return switch (decided.getValueCase()) {
+            case JOB ->
+                of(decided).stream()
+                        .filter(name -> name.startsWith(Names.DATASET))
+                        .flatMap(name -> register.apply(name).stream())
+                        .anyMatch(dataset -> readsOtherFiles(decided, dataset));
+            case COMMITTED, FAILED, CANCELLED ->
+                register.apply(Names.JOB + Names.subjectOf(decided.getName()))
+                        .map(job -> Digests.of(specificationOf(job)))
+                        .filter(bound -> specificationDigestsIn(decided).anyMatch(named -> !named.equals(bound)))
+                        .isPresent();
+            case REMOVAL, OUTPUT_REMOVAL, EXPIRED, TIMELY ->
+                Requests.namesAnotherBinding(
+                        Requests.read(Authority.requestIn(decided).orElseThrow()), register);
+            default -> false;
+        };
+    }
+
+    private static Stream<ByteString> specificationDigestsIn(Proposal outcome) {
+        if (outcome.hasCancelled()) {
+            return Stream.of(
+                    Requests.read(outcome.getCancelled()).getCancelJob().getSpecificationDigest());
+        }
+        return Stream.concat(
+                outcome.getCommitted().getResultsList().stream().map(JobResult::getSpecificationDigest),
+                outcome.getFailed().getStatementsList().stream()
+                        .flatMap(signed ->
+                                Unpadded.parse(signed.getPayload(), FailureStatement.getDefaultInstance()).stream())
+                        .map(FailureStatement::getSpecificationDigest));
+    }
+
+    private static Specification specificationOf(Proposal job) {
+        return Requests.submitOf(job.getJob()).getSpecification();
     }
 
     /** Whether the decision shows that it is about another value than one of its premises has now. */
     static boolean haveChanged(
             Proposal decided, Function<String, Optional<Proposal>> register, SignatureVerifier verifier) {
-        if (decided.hasJob()) {
-            return of(decided).stream()
-                    .flatMap(name -> register.apply(name).stream())
-                    .anyMatch(premise -> premise.hasDataset() && readsOtherFiles(decided, premise));
+        if (namesAnotherValue(decided, register)) {
+            return true;
         }
         // A store's decisions are read in any order, so the site may not know this one's level yet.
         return (decided.hasCommitted() || decided.hasFailed())

@@ -405,7 +405,9 @@ public final class Register {
                 break;
             }
             names.add(proposal.get().getName());
-            if (!site.log().contains(proposal.get().getName())) {
+            // A site that a rebuild gave up may still have decisions about what a name meant before.
+            if (!site.log().contains(proposal.get().getName())
+                    && !Premises.namesAnotherValue(proposal.get(), this::value)) {
                 learn(proposal.get(), decision);
             }
         }

@@ -3,6 +3,7 @@ package io.quorate.protocol.site;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.JobInputs;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.register.Premises;
 import io.quorate.protocol.register.Register;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -86,6 +87,13 @@ final class DecisionQueue {
     }
 
     private boolean isReady(String name) {
-        return basesOf(name).stream().allMatch(basis -> register.isDecided(basis) && !waiting.contains(basis));
+        return basesOf(name).stream().allMatch(basis -> register.isDecided(basis) && !waiting.contains(basis))
+                && !removesAnotherValue(name);
+    }
+
+    /** Such a decision is learned only before its subject, when nothing shows it yet. It must never delete a file. */
+    private boolean removesAnotherValue(String name) {
+        return (name.startsWith(Names.REMOVAL) || name.startsWith(Names.OUTPUT_REMOVAL))
+                && Premises.namesAnotherValue(register.value(name).orElseThrow(), register::value);
     }
 }

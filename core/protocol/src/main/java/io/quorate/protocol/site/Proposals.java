@@ -106,7 +106,10 @@ final class Proposals {
                         .flatMap(signed -> context.verifier()
                                 .within(anyLevel -> true)
                                 .openFromClient(signed, Request.getDefaultInstance()))
-                        .filter(request -> !level.permits(request))
+                        .filter(request -> !level.permits(request)
+                                || (request.hasSubmitJob()
+                                        && request.getMomentsCount() > 0
+                                        && !level.isAtLeast(Levels.OF_DATED_JOBS)))
                         .isPresent();
     }
 

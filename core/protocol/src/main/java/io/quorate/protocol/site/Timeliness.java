@@ -1,8 +1,10 @@
 package io.quorate.protocol.site;
 
 import io.quorate.protocol.core.Context;
+import io.quorate.protocol.evidence.Authority;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.evidence.Validity;
+import io.quorate.protocol.model.Levels;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.register.Register;
 import io.quorate.protocol.wire.Proposal;
@@ -15,7 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Keeps a liar from having a removal or a cancellation take effect long after its client has given up.
+ * Keeps a liar from having a removal, a cancellation or a correction take effect long after its client has given up.
  *
  * <p>The client signs a moment of each site's along with the request, and the sites first bind a name of the request's own, to
  * "timely" or to "late". Each judges by its own moment alone, so no clock need agree with another. Every site comes to support
@@ -70,6 +72,12 @@ final class Timeliness {
 
     /** Takes a value that is valid otherwise. */
     Validity support(Proposal value) {
+        if (isOfARetiredRelease(value)) {
+            if (value.hasExpired()) {
+                dueOffers.add(value.toBuilder().setKept(value.getExpired()).build());
+            }
+            return new Validity.Invalid("the request does not say when it was signed; repeat it with a newer client");
+        }
         if (value.hasLate() && isYoungerThan(protectedMillis(value.getLate()), value.getLate())) {
             return new Validity.Waiting("the request was signed a moment ago");
         }
@@ -81,6 +89,21 @@ final class Timeliness {
             supported.put(value.getName(), value);
         }
         return new Validity.Valid();
+    }
+
+    /**
+     * Releases before level 9 signed removals and cancellations without moments. No such client is served any more, so only a
+     * liar still has one, from before the level rose. A pruning that was decided is finished all the same.
+     */
+    private boolean isOfARetiredRelease(Proposal value) {
+        boolean destroys = switch (value.getValueCase()) {
+            case EXPIRED, OUTPUT_REMOVAL, CANCELLED -> true;
+            case REMOVAL -> !Requests.removalOf(value.getRemoval()).hasCondition();
+            default -> false;
+        };
+        return destroys
+                && context.level().hasRisenTo(Levels.OF_DATED_JOBS)
+                && Requests.momentsOf(Authority.requestIn(value).orElseThrow()).isEmpty();
     }
 
     /** Stops proposing the requests that have grown old. */

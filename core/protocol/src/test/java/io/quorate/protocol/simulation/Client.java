@@ -1,8 +1,11 @@
 package io.quorate.protocol.simulation;
 
 import com.google.protobuf.ByteString;
+import io.quorate.protocol.evidence.Authority;
+import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.Close;
 import io.quorate.protocol.model.Expiries;
+import io.quorate.protocol.model.Levels;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Priority;
 import io.quorate.protocol.wire.CancelJob;
@@ -29,6 +32,7 @@ final class Client {
 
     private final World world;
     private final List<Runnable> answered = new ArrayList<>();
+    private final Map<Proposal, Proposal> tries = new HashMap<>();
     private final SortedSet<String> awaited = new TreeSet<>();
 
     Client(World world) {
@@ -65,6 +69,14 @@ final class Client {
         CloseBinding.Builder binding = CloseBinding.newBuilder().setRequest(close.signed());
         sites.forEach(site -> binding.addStatements(world.keys().sign(site, close.statement())));
         insist(named(close.name()).setClose(binding), List.of(), viaOneSite);
+    }
+
+    /** As a client does once level 10 is in force. */
+    void removeNamingItsBinding(String name, Request.Builder request) {
+        request.setAsOperator(true)
+                .setBindingDigest(
+                        Requests.digestOfBinding(world.oracle().valueOf(name).orElseThrow()));
+        insist(Requests.effectOf(sign(request)).orElseThrow().toBuilder(), List.of(), false);
     }
 
     void remove(FakeDataset dataset) {
@@ -149,7 +161,7 @@ final class Client {
         }
         for (Node node :
                 viaOneSite && !reachable.isEmpty() ? List.of(world.dice().pick(reachable)) : reachable) {
-            node.offer(proposal);
+            node.offer(needsMoments(proposal, node) ? timely(proposal, reachable) : proposal);
         }
         world.timeline().after(RETRY_MILLIS, () -> {
             if (world.nodes().stream()
@@ -158,6 +170,34 @@ final class Client {
             } else {
                 answered.add(() -> insist(builder, blobs, viaOneSite));
             }
+        });
+    }
+
+    /** Most runs spare themselves the second binding. A federation whose level has risen to 10 insists on it. */
+    private boolean needsMoments(Proposal proposal, Node site) {
+        return (proposal.hasRemoval()
+                        || proposal.hasExpired()
+                        || proposal.hasOutputRemoval()
+                        || proposal.hasCancelled())
+                && world.foundingLevel < Levels.OF_DATED_JOBS
+                && site.core().view().getLevel().getInForce() >= Levels.OF_DATED_JOBS;
+    }
+
+    /** The same try, until the sites have turned it down. */
+    private Proposal timely(Proposal effect, List<Node> asked) {
+        return tries.compute(effect, (same, last) -> {
+            if (last != null
+                    && world.oracle()
+                            .valueOf(last.getName())
+                            .filter(Proposal::hasLate)
+                            .isEmpty()) {
+                return last;
+            }
+            Request.Builder request = Requests.read(Authority.requestIn(effect).orElseThrow()).toBuilder();
+            asked.forEach(
+                    node -> request.putMoments(node.site(), node.core().view().getMoment()));
+            Signed signed = sign(request);
+            return named(Expiries.nameOf(signed)).setTimely(signed).build();
         });
     }
 

@@ -10,6 +10,7 @@ import io.quorate.protocol.model.Names;
 import io.quorate.protocol.site.Site;
 import io.quorate.protocol.wire.CancelJob;
 import io.quorate.protocol.wire.ExpiryCondition;
+import io.quorate.protocol.wire.JobBinding;
 import io.quorate.protocol.wire.PeerMessage;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.RemoveDataset;
@@ -28,14 +29,15 @@ class OldRequestScenarioTest {
     private static final List<String> SITES = List.of("a", "b", "c", "d");
     private static final long OVER_A_LIFETIME_MILLIS = 125_000;
 
-    private final Scenario scenario = new Scenario(new World.Shape(4, 1, 2, Timing.DEFAULT, 250), 2);
+    private Scenario scenario = new Scenario(new World.Shape(4, 1, 2, Timing.DEFAULT, 250), 2);
     private final String removal = Names.REMOVAL + scenario.dataset.name();
 
     enum Kind {
         DATASET,
         PRUNING,
         OUTPUT,
-        CANCELLATION
+        CANCELLATION,
+        CORRECTION
     }
 
     @ParameterizedTest
@@ -63,7 +65,11 @@ class OldRequestScenarioTest {
 
         offerAt(List.of("a"), timely(request));
 
-        assertThat(awaitValue(effect.getName())).isEqualTo(effect);
+        Proposal.Builder bound = awaitValue(effect.getName()).toBuilder();
+        if (kind == Kind.CORRECTION) {
+            bound.setJob(JobBinding.newBuilder().setRequest(bound.getJob().getRequest()));
+        }
+        assertThat(bound.build()).isEqualTo(effect);
         if (kind == Kind.PRUNING) {
             assertThat(awaitValue(removal).getRemoval()).isEqualTo(request);
         }
@@ -179,7 +185,7 @@ class OldRequestScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only removals and cancellations name moments", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "only a correction names moments", withExceptions = AssertionError.class)
     void aJobThatWasSignedLongAgoIsNotBound() {
         FakeJob job = scenario.job("old");
         scenario.world.define(job);
@@ -195,14 +201,81 @@ class OldRequestScenarioTest {
 
     @Test
     @ExpectedToFail(value = "a request without moments has no end", withExceptions = AssertionError.class)
-    void aRemovalThatAnEarlierReleaseSignedLongAgoTakesNoEffect() {
-        Signed request = sign(requestOf(Kind.DATASET), List.of());
+    void aCorrectionThatAnEarlierReleaseSignedLongAgoIsNotBound() {
+        scenario.run(scenario.job("done"));
+        Proposal binding = correction();
         scenario.pass(OVER_A_LIFETIME_MILLIS);
 
-        offerAt(List.of("d"), Requests.effectOf(request).orElseThrow());
+        offerAt(List.of("d"), binding);
         scenario.pass(20_000);
 
+        assertThat(scenario.world.oracle().valueOf(binding.getName())).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "CORRECTION")
+    void aRemovalThatAnEarlierReleaseSignedLongAgoTakesNoEffect(Kind kind) {
+        scenario = new Scenario(Releases.OLD);
+        Request.Builder request = requestOf(kind);
+        Proposal effect = Requests.effectOf(sign(request, List.of())).orElseThrow();
+        upgrade();
+        scenario.pass(OVER_A_LIFETIME_MILLIS);
+
+        offerAt(SITES, effect);
+        scenario.pass(20_000);
+
+        assertThat(scenario.world.oracle().valueOf(effect.getName()).filter(effect::equals))
+                .isEmpty();
         assertThat(scenario.world.oracle().valueOf(removal)).isEmpty();
+    }
+
+    @Test
+    void aCorrectionMayNameMomentsOnlyOnceAllSitesFollowThatRule() {
+        scenario = new Scenario(Releases.OLD);
+        Request.Builder request = requestOf(Kind.CORRECTION);
+        Node site = scenario.site("a");
+        Releases.install(site, Releases.NEW);
+        scenario.await(site::isCaughtUp);
+        assertThat(site.core()
+                        .offer(timely(sign(request, SITES)), site.nowMillis())
+                        .toString())
+                .contains("needs a higher level");
+
+        upgrade();
+        offerAt(SITES, timely(sign(request, SITES)));
+
+        assertThat(awaitValue(Names.JOB + "correction").hasJob()).isTrue();
+    }
+
+    @Test
+    void aRemovalThatNamesAnotherBindingIsRefused() {
+        Request.Builder request = requestOf(Kind.DATASET).setBindingDigest(Expiries.NO_READERS);
+        Node site = scenario.site("a");
+        assertThat(site.core()
+                        .offer(timely(sign(request, SITES)), site.nowMillis())
+                        .toString())
+                .contains("a former dataset");
+
+        request.setBindingDigest(Requests.digestOfBinding(awaitValue(Names.DATASET + scenario.dataset.name())));
+        offerAt(SITES, timely(sign(request, SITES)));
+
+        assertThat(awaitValue(removal).hasRemoval()).isTrue();
+    }
+
+    private void upgrade() {
+        for (Node site : scenario.world.nodes()) {
+            Releases.install(site, Releases.NEW);
+            scenario.await(site::isCaughtUp);
+        }
+        scenario.await(() -> scenario.world.nodes().stream()
+                .allMatch(site -> site.core().view().getLevel().getInForce() == Releases.NEW.newest()));
+    }
+
+    private Proposal correction() {
+        FakeJob job = scenario.job("correction").superseding("done");
+        scenario.world.define(job);
+        scenario.world.nodes().forEach(node -> node.upload(job.specification().getCodeDigest()));
+        return scenario.world.client().binding(job).build();
     }
 
     private Request.Builder requestOf(Kind kind) {
@@ -216,6 +289,10 @@ class OldRequestScenarioTest {
             case OUTPUT -> {
                 scenario.run(scenario.job("done"));
                 yield request.setRemoveOutput(RemoveOutput.newBuilder().setJobId("done"));
+            }
+            case CORRECTION -> {
+                scenario.run(scenario.job("done"));
+                yield Requests.read(correction().getJob().getRequest()).toBuilder();
             }
             case CANCELLATION -> {
                 FakeJob job = scenario.submit(scenario.job("long").taking(3_600_000));

@@ -6,9 +6,13 @@ import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.JournalKeys;
 import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.model.Names;
+import io.quorate.protocol.model.Repeats;
 import io.quorate.protocol.site.SiteCore;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.RegisterHead;
+import io.quorate.protocol.wire.RemoveDataset;
+import io.quorate.protocol.wire.RemoveOutput;
+import io.quorate.protocol.wire.Request;
 import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.StoredPart;
 import java.util.HashMap;
@@ -608,14 +612,31 @@ class RebuildScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only the client knows which ones are incidental", withExceptions = AssertionError.class)
     void itAlsoComesBackIfTheRepeatDiffersInAnIncidentalParameter() {
-        Specification.Builder extras = Specification.newBuilder();
-        extras.addParametersBuilder().setName("folder.between.jobs").setValue("tmp-4711");
-        returnAfterACorrectedJobIsBoundAnew(() -> new FakeJob(
-                "again", "code", scenario.dataset, List.of(4, 2), scenario.dataset.splitBytes(), extras.build()));
+        Specification.Builder extras = withAnotherFolder();
+        extras.addParametersBuilder().setName(Repeats.INCIDENTAL).setValue("folder.between.jobs");
+        returnAfterARepeatWith(extras);
 
         assertTheCorrectionIsBack();
+    }
+
+    @Test
+    @ExpectedToFail(value = "an earlier client did not say which are incidental", withExceptions = AssertionError.class)
+    void alsoIfAClientOfAnEarlierReleaseHasRepeatedIt() {
+        returnAfterARepeatWith(withAnotherFolder());
+
+        assertTheCorrectionIsBack();
+    }
+
+    private static Specification.Builder withAnotherFolder() {
+        Specification.Builder extras = Specification.newBuilder();
+        extras.addParametersBuilder().setName("folder.between.jobs").setValue("tmp-4711");
+        return extras;
+    }
+
+    private void returnAfterARepeatWith(Specification.Builder extras) {
+        returnAfterACorrectedJobIsBoundAnew(() -> new FakeJob(
+                "again", "code", scenario.dataset, List.of(4, 2), scenario.dataset.splitBytes(), extras.build()));
     }
 
     @ParameterizedTest
@@ -656,6 +677,75 @@ class RebuildScenarioTest {
     }
 
     @Test
+    void itAlsoStaysOutIfThatSitesStoreHasLostTheFormerDataset() {
+        bindADatasetAnew(this::removeNamingItsBinding);
+        scenario.site("d").store().decisions.byName.remove(Names.DATASET + "again");
+        bringThatSiteBack();
+
+        assertLeftOutForGood(Names.REMOVAL + "again");
+    }
+
+    @Test
+    @ExpectedToFail(value = "nothing shows which files the removal was for", withExceptions = AssertionError.class)
+    void alsoIfTheRemovalNamesNoBinding() {
+        bindADatasetAnew(scenario.world.client()::remove);
+        scenario.site("d").store().decisions.byName.remove(Names.DATASET + "again");
+        bringThatSiteBack();
+
+        assertLeftOutForGood(Names.REMOVAL + "again");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theOthersKeepTheNewDatasetIfThatSiteReturnsWithItsJournalOrByARebuild(boolean keepsItsJournal) {
+        returnAgainstTheGuide(
+                keepsItsJournal,
+                () -> removeNamingItsBinding(adopt("again", "first files")),
+                () -> adopt("again", "other files"));
+
+        assertLeftOutAtTheOthers(Names.REMOVAL + "again");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoTheyTakeTheFormerJobsResultOrTheRemovalOfItsOutput(boolean keepsItsJournal) {
+        returnAgainstTheGuide(
+                keepsItsJournal,
+                () -> {
+                    scenario.run(scenario.job("again"));
+                    scenario.world
+                            .client()
+                            .removeNamingItsBinding(
+                                    Names.JOB + "again",
+                                    Request.newBuilder()
+                                            .setRemoveOutput(
+                                                    RemoveOutput.newBuilder().setJobId("again")));
+                },
+                () -> {
+                    scenario.submit(
+                            new FakeJob("again", "other code", scenario.dataset, List.of(4, 2)).taking(600_000));
+                    scenario.pass(10_000);
+                });
+
+        assertLeftOutAtTheOthers(Names.OUTCOME + "again", Names.OUTPUT_REMOVAL + "again");
+    }
+
+    /** It learns the removal first, when nothing speaks against it. */
+    @Test
+    void aSiteThatHasTheFormerRemovalAndThenLearnsTheNewDatasetPurgesNothing() {
+        bindADatasetAnew(this::removeNamingItsBinding);
+        Node site = scenario.site("d");
+        site.store().decisions.byName.remove(Names.DATASET + "again");
+        site.store().deliver(FakeDataset.of("again", "other files", Scenario.MAPS));
+        int purges = site.store().purges;
+        rebuild("d");
+        scenario.pass(10 * MINUTE);
+
+        assertThat(site.core().decidedNames("")).contains(Names.DATASET + "again", Names.REMOVAL + "again");
+        assertThat(site.store().purges).isEqualTo(purges);
+    }
+
+    @Test
     @ExpectedToFail(value = "it takes the former dataset for the register's", withExceptions = AssertionError.class)
     void itAlsoStaysOutIfThatSiteReturnsByARebuild() {
         bindADatasetAnew(scenario.world.client()::remove);
@@ -680,14 +770,41 @@ class RebuildScenarioTest {
         assertLeftOutForGood(Names.REMOVAL + "again");
     }
 
-    @Test
-    @ExpectedToFail(value = "nothing shows which files the removal was for", withExceptions = AssertionError.class)
-    void itAlsoStaysOutIfThatSitesStoreHasLostTheFormerDataset() {
-        bindADatasetAnew(scenario.world.client()::remove);
-        scenario.site("d").store().decisions.byName.remove(Names.DATASET + "again");
-        bringThatSiteBack();
+    /** That site then shows the former bindings, so it counts among the f. */
+    private void returnAgainstTheGuide(boolean keepsItsJournal, Runnable former, Runnable anew) {
+        Node site = scenario.site("d");
+        backUp();
+        former.run();
+        scenario.pass(MINUTE);
+        journalBackups.put(site, site.copyOfJournal());
+        giveUpTheOnlyCurrentStore();
+        anew.run();
+        var unused = site.turnByzantine();
+        if (keepsItsJournal) {
+            site.replaceJournal(journalBackups.get(site));
+            bringThatSiteBack();
+        } else {
+            rebuild("d");
+            scenario.pass(MINUTE);
+        }
+    }
 
-        assertLeftOutForGood(Names.REMOVAL + "again");
+    private void removeNamingItsBinding(FakeDataset dataset) {
+        Request.Builder request =
+                Request.newBuilder().setRemoveDataset(RemoveDataset.newBuilder().setName(dataset.name()));
+        scenario.world.client().removeNamingItsBinding(Names.DATASET + dataset.name(), request);
+    }
+
+    /** Also after a rebuild that needs the store of the site that has them. */
+    private void assertLeftOutAtTheOthers(String... names) {
+        assertThat(scenario.site("d").core().decidedNames("")).contains(names);
+        assertThat(sites("abc"))
+                .allSatisfy(node -> assertThat(node.core().decidedNames("")).doesNotContain(names));
+        scenario.site("a").crash();
+        loseJournals("bcd");
+        rebuild("bcd");
+        assertThat(sites("bc"))
+                .allSatisfy(node -> assertThat(node.core().decidedNames("")).doesNotContain(names));
     }
 
     /** Also after a rebuild that needs the store of the site that has returned. */

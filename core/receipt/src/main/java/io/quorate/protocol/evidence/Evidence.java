@@ -91,6 +91,9 @@ public final class Evidence {
     /** A client's role counts for the first decision on its request. What follows from that is carried out in any case. */
     private Validity checkMandate(Proposal proposal, Function<String, Optional<Proposal>> decided) throws Flaw {
         Optional<Signed> request = Authority.requestIn(proposal);
+        require(
+                request.isEmpty() || !Requests.namesAnotherBinding(Requests.read(request.get()), decided),
+                "the request is about a former dataset or job of that name");
         if (proposal.hasTimely() || proposal.hasLate()) {
             return Authority.check(verifier.federation(), effectOf(request.orElseThrow()), decided);
         }
@@ -115,11 +118,15 @@ public final class Evidence {
         Signed signed = Authority.requestIn(proposal).orElseThrow();
         require(openRequest(verifier, signed).getMomentsCount() > 0, "the request names no moment");
         requireName(proposal, Names.EXPIRY, Names.subjectOf(Expiries.nameOf(signed)));
-        return checkValue(effectOf(signed), decided);
+        Proposal.Builder effect = effectOf(signed).toBuilder();
+        if (effect.hasJob()) {
+            effect.getJobBuilder().addAllOrder(verifier.federation().sites());
+        }
+        return checkValue(effect.build(), decided);
     }
 
     private static Proposal effectOf(Signed request) throws Flaw {
-        return opened(Requests.effectOf(request), "only a removal or a cancellation may name moments");
+        return opened(Requests.effectOf(request), "only a job, a removal or a cancellation may name moments");
     }
 
     private Validity checkDataset(Proposal proposal) throws Flaw {

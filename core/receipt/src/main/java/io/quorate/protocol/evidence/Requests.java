@@ -1,8 +1,10 @@
 package io.quorate.protocol.evidence;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.quorate.protocol.model.Expiries;
 import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.Hasher;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.StripeOrders;
 import io.quorate.protocol.model.Stripes;
@@ -20,6 +22,7 @@ import io.quorate.protocol.wire.SubmitJob;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Reads the client's request out of a value that was already checked, or decided. */
@@ -38,7 +41,29 @@ public final class Requests {
         return read(request).getRemoveDataset();
     }
 
-    /** The value that carries out a removal or a cancellation. Empty for any other request. */
+    /** What a removal names of a dataset's or a job's binding. */
+    public static ByteString digestOfBinding(Proposal binding) {
+        Signed request = Authority.requestIn(binding).orElseThrow();
+        return new Hasher("quorate binding")
+                .add(request.getSigner())
+                .add(request.getPayload())
+                .finish();
+    }
+
+    /** Whether the request names a binding, and its dataset or job is known to have another. */
+    public static boolean namesAnotherBinding(Request request, Function<String, Optional<Proposal>> decided) {
+        if (request.getBindingDigest().isEmpty()) {
+            return false;
+        }
+        String subject = request.hasRemoveOutput()
+                ? Names.JOB + request.getRemoveOutput().getJobId()
+                : Names.DATASET + request.getRemoveDataset().getName();
+        return decided.apply(subject)
+                .filter(binding -> !digestOfBinding(binding).equals(request.getBindingDigest()))
+                .isPresent();
+    }
+
+    /** The value that carries out a request which may name moments. A job's still lacks its order of sites. */
     public static Optional<Proposal> effectOf(Signed signed) {
         Request request = read(signed);
         RemoveDataset removal = request.getRemoveDataset();
@@ -67,7 +92,11 @@ public final class Requests {
                 Optional.of(value.setName(Names.OUTCOME + request.getCancelJob().getId())
                         .setCancelled(signed)
                         .build());
-            case BIND_DATASET, CLOSE_NIGHT, SUBMIT_JOB, KIND_NOT_SET -> Optional.empty();
+            case SUBMIT_JOB ->
+                Optional.of(value.setName(Names.JOB + request.getSubmitJob().getId())
+                        .setJob(JobBinding.newBuilder().setRequest(signed))
+                        .build());
+            case BIND_DATASET, CLOSE_NIGHT, KIND_NOT_SET -> Optional.empty();
         };
     }
 

@@ -23,6 +23,9 @@ public record Levels(int oldest, int newest, int oldestCompute, int newestComput
     /** The first level that a release can roll from. A message that names no level or compute version means this one. */
     public static final int FIRST = 9;
 
+    /** From this level a removal names its binding, and a job may name moments. */
+    public static final int OF_DATED_JOBS = 10;
+
     /** Give it a new level with any change after which two correct sites could misread or outvote each other. */
     public static final Levels CURRENT = of(9, 10, 9, 9);
 
