@@ -11,6 +11,6 @@ The first fix lacked that last case, and put every `5` before every `5.0` under 
 If a numeric part runs past its number, Hadoop also orders equal fractions by their trailing zeros and by digits in later fields. Where that part is the last, as a lone `-k1nr` is, Quorate now does too, and breaks Hadoop's ties so as to have an order.
 Before another part the ties matter, and no order fits: under `-k1n -k3,3`, Hadoop puts `2.5 DE1 z` before `2.5 DE2 x`, that before `2.5 FR1 y`, and that before the first.
 Any fixed order is wrong for one of those pairs. Hadoop's own comparison would make the result depend on how a sort proceeds, and a refusal would stop the many jobs for which either order is sound.
-So equal fractions tie there: `KeyFieldsTest.exceptWhereHadoopReadsPastThem` is expected to fail.
+So equal fractions tie there. A reducer [now fails](../wrong-results-that-stay.md#the-proofs-read-again) if its own keys come out in another order than Hadoop's.
 
 **Tests.** `KeyFieldsTest.soAreFieldsWithLeadingZerosOrLettersAndThoseThatEndEarly`, `equalDecimalsLeaveItToTheNextPart`, `aLastPartOrdersEqualFractionsByWhatFollowsThem` and `whichIsNoOrderThatASortCouldFollow`.

@@ -80,6 +80,29 @@ final class KeyFields implements KeyOrder {
 
     @Override
     public int compare(byte[] left, int leftStart, int leftLength, byte[] right, int rightStart, int rightLength) {
+        return compare(left, leftStart, leftLength, right, rightStart, rightLength, false);
+    }
+
+    /** Whether a part is numeric. Hadoop's comparison of equal numbers is no order. */
+    boolean mayDifferFromHadoop() {
+        return parts.stream().anyMatch(part -> part.flags().indexOf('n') >= 0);
+    }
+
+    /** For two keys that are in this order. */
+    boolean wouldHadoopSwap(Bytes early, Bytes late) {
+        return compare(early.array(), early.offset(), early.length(), late.array(), late.offset(), late.length(), true)
+                > 0;
+    }
+
+    /** @param readsOn as Hadoop does: past equal fractions in every part, and with all its ties. No sort can use that */
+    private int compare(
+            byte[] left,
+            int leftStart,
+            int leftLength,
+            byte[] right,
+            int rightStart,
+            int rightLength,
+            boolean readsOn) {
         for (int index = 0; index < parts.size(); index++) {
             Part part = parts.get(index);
             Bytes one = cut(part, left, leftStart, leftLength);
@@ -91,8 +114,12 @@ final class KeyFields implements KeyOrder {
             if (leftHasIt != rightHasIt) {
                 order = leftHasIt ? 1 : -1;
             } else if (leftHasIt && part.flags().indexOf('n') >= 0 && (order != 0 || one.length() == 0)) {
-                order = Amount.of(one, separator).compareTo(Amount.of(other, separator));
-                if (order == 0 && part.lastField() != part.firstField() && index == parts.size() - 1) {
+                Amount mine = Amount.of(one, separator);
+                Amount others = Amount.of(other, separator);
+                order = mine.compareTo(others);
+                if (readsOn && mine.value().compareTo(others.value()) == 0) {
+                    order = mine.tiesWithAll() || others.tiesWithAll() ? compareDigitsPastThePoint(one, other) : order;
+                } else if (order == 0 && part.lastField() != part.firstField() && index == parts.size() - 1) {
                     order = compareFromThePoint(one, other);
                 }
             } else if (leftHasIt && order == 0 && one.length() == 0) {
@@ -125,6 +152,39 @@ final class KeyFields implements KeyOrder {
         }
         order = order != 0 ? order : (one.length() - left) - (other.length() - right);
         return isNegative ? -order : order;
+    }
+
+    /** The same with Hadoop's ties. */
+    private static int compareDigitsPastThePoint(Bytes one, Bytes other) {
+        if (isNegative(one) != isNegative(other)) {
+            return 0;
+        }
+        int left = pointOf(one);
+        int right = pointOf(other);
+        while (left < one.length() && right < other.length() && one.byteAt(left) == other.byteAt(right)) {
+            left++;
+            right++;
+        }
+        int order;
+        if (left < one.length() && right < other.length()) {
+            order = digitWeightOf(one.byteAt(left)) - digitWeightOf(other.byteAt(right));
+        } else {
+            order = Boolean.compare(goesOnWithDigits(one, left), goesOnWithDigits(other, right));
+        }
+        return isNegative(one) ? -order : order;
+    }
+
+    private static int digitWeightOf(byte value) {
+        return isDigit(value) ? value : 0;
+    }
+
+    /** Zeros alone do not count. */
+    private static boolean goesOnWithDigits(Bytes text, int from) {
+        int index = from;
+        while (index < text.length() && text.byteAt(index) == '0') {
+            index++;
+        }
+        return index < text.length() && isDigit(text.byteAt(index));
     }
 
     private static boolean isNegative(Bytes number) {
@@ -176,7 +236,7 @@ final class KeyFields implements KeyOrder {
      * The number that a text starts with, or zero. Hadoop orders equal whole numbers by one byte: that after the digits, or else the
      * first. So {@code 05} comes before {@code 5}, and {@code a} before {@code b}.
      */
-    private record Amount(BigDecimal value, int rank) implements Comparable<Amount> {
+    private record Amount(BigDecimal value, int rank, boolean tiesWithAll) implements Comparable<Amount> {
         /** @param text must start inside its key, even if it is empty */
         static Amount of(Bytes text, Bytes separator) {
             byte first = text.array()[text.offset()];
@@ -207,7 +267,7 @@ final class KeyFields implements KeyOrder {
             if (tiesWithAll || endsWord) {
                 rank = value.toPlainString().charAt(0);
             }
-            return new Amount(value, value.signum() < 0 ? -rank : rank);
+            return new Amount(value, value.signum() < 0 ? -rank : rank, tiesWithAll);
         }
 
         @Override

@@ -46,7 +46,7 @@ final class ScriptReducer implements PartitionReducer {
             }
         } else if (settings.sortFields.isPresent()) {
             try (Sorter sorter = new Sorter(context, settings.sortFields.get())) {
-                reduce(sorter.sort(pairs), context);
+                reduce(CheckedOrder.of(sorter.sort(pairs), settings.sortFields.get()), context);
             }
         } else {
             reduce(pairs, context);

@@ -1,8 +1,10 @@
 package io.quorate.hadoop.streaming;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.quorate.api.Bytes;
+import io.quorate.hadoop.pairs.Pairs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -15,7 +17,6 @@ import org.apache.hadoop.mapreduce.lib.partition.KeyFieldBasedComparator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KeyFieldsTest {
     private static final List<String> NUMBERS = List.of("1", "7", "10", "70", "-3", "-30", "2.5", "-2.25");
@@ -70,9 +71,75 @@ class KeyFieldsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "equal numbers tie here", withExceptions = AssertionError.class)
-    void exceptWhereHadoopReadsPastThem() {
-        assertSameOrder("-k1n -k3,3", List.of("2.5\t1\tb", "2.5\t2\ta"));
+    void whereHadoopReadsPastThemTheTaskFails() {
+        assertThatThrownBy(() -> readInOrder("-k1n -k3,3", "2.5\t2\ta", "2.5\t1\tb"))
+                .hasMessageContainingAll("2.5\t2\ta", "-k1,1n");
+        assertThat(readInOrder("-k1n -k3,3", "2.5\t1\ta", "2.5\t2\tb", "3\t1\ta"))
+                .isEqualTo(3);
+        assertThat(readInOrder("-k1,1n -k3,3", "2.5\t2\ta", "2.5\t1\tb")).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "-k1n -k3,3",
+                "-k1nr -k3,3",
+                "-k1,2n -k3,3r",
+                "-k1n -k2n -k3,3",
+                "-k3,3 -k1,2nr -k2,2",
+                "-k1,1n -k3,3",
+                "-k1,1nr -k2,2n -k3,3",
+                "-k1n"
+            })
+    void itFailsForJustThoseNeighboursThatHadoopWouldSwap(String options) {
+        List<Text> keys = new ArrayList<>();
+        for (String amount : List.of(
+                "2.5", "2.50", "02.5", "-2.5", "-2.50", "5", "5.", "5.0", "5.00", "0.0", "-0.0", "10", "05", "5x", "-5",
+                "-05", "-5.0", "0", "-0", "a", "b", "2.5x")) {
+            for (String next : List.of("1", "2", "10", "100", "101", "DE1", "DE2", "FR1", "x")) {
+                keys.add(new Text(amount + "\t" + next + "\ta"));
+                keys.add(new Text(amount + "\t" + next + "\tb"));
+            }
+        }
+        KeyFields ours = KeyFields.parse(options, Bytes.of("\t"));
+        KeyFieldBasedComparator<Text, Text> hadoops = hadoops(options);
+        for (Text early : keys) {
+            for (Text late : keys) {
+                if (ours.compare(early.getBytes(), 0, early.getLength(), late.getBytes(), 0, late.getLength()) <= 0) {
+                    assertThat(ours.wouldHadoopSwap(Bytes.of(early.toString()), Bytes.of(late.toString())))
+                            .as("'%s' and '%s'", early, late)
+                            .isEqualTo(order(hadoops, early, late) > 0);
+                }
+            }
+        }
+    }
+
+    private static int readInOrder(String options, String... keys) {
+        Pairs pairs = CheckedOrder.of(
+                new Pairs() {
+                    private int read;
+
+                    @Override
+                    public boolean next() {
+                        return read++ < keys.length;
+                    }
+
+                    @Override
+                    public Bytes key() {
+                        return Bytes.of(keys[read - 1]);
+                    }
+
+                    @Override
+                    public Bytes value() {
+                        return new Bytes();
+                    }
+                },
+                KeyFields.parse(options, Bytes.of("\t")));
+        int count = 0;
+        while (pairs.next()) {
+            count++;
+        }
+        return count;
     }
 
     @Test
