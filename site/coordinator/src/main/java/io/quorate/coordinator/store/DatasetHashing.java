@@ -2,6 +2,8 @@ package io.quorate.coordinator.store;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.quorate.protocol.evidence.RequestRules;
@@ -18,9 +20,11 @@ import io.quorate.store.StoredFile;
 import io.quorate.transport.wire.SurveyReply;
 import io.quorate.transport.wire.SurveyRequest;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -33,7 +37,14 @@ final class DatasetHashing {
     private final SiteFiles.Host host;
     private final Executor syncing;
     private final SyncingDataNodes dataNodes;
+    private final RunningPreparations preparations;
     private final Map<SurveyFiles, Survey> surveys = new HashMap<>();
+
+    /** The roots that the engine has just had room for, so that it need not wait until they are counted again. */
+    private final Cache<String, Boolean> justPrepared = CacheBuilder.newBuilder()
+            .maximumSize(Preparations.MAX_COMMANDS)
+            .expireAfterWrite(Duration.ofMinutes(1))
+            .build();
 
     /** A listing is kept as digests only, since it can be large and a survey can take hours. */
     private record Listing(ByteString digest, ByteString digestWithAges) {}
@@ -45,12 +56,23 @@ final class DatasetHashing {
         this.worker = worker;
         this.signer = signer;
         this.host = host;
+        this.preparations = new RunningPreparations(host::stop);
         this.syncing = syncing;
         this.dataNodes = new SyncingDataNodes(worker.store());
     }
 
     CompletableFuture<SurveyReply> answer(SurveyRequest request) throws IOException {
         String root = checkRoot(request.getRoot());
+        SurveyFiles files = SurveyFiles.newBuilder()
+                .setRoot(root)
+                .setOnlyNewFiles(request.getOnlyNewFiles())
+                .setPriority(request.getPriority())
+                .build();
+        // All machines wait for both listings, this one and the engine's.
+        Optional<CompletableFuture<Surveyed>> early = Optional.empty();
+        if (request.getKnownListingDigest().isEmpty() && justPrepared.asMap().remove(root) != null) {
+            early = Optional.of(durableSurveyOf(files));
+        }
         Listing listing = withRoomFor(root, maxBytes -> list(root, maxBytes));
         ByteString listingDigest = listing.digestWithAges();
         if (listingDigest.equals(request.getKnownListingDigest())) {
@@ -59,12 +81,7 @@ final class DatasetHashing {
         }
         // It may be a refill, which no decision follows.
         worker.store().canary().renew();
-        SurveyFiles files = SurveyFiles.newBuilder()
-                .setRoot(root)
-                .setOnlyNewFiles(request.getOnlyNewFiles())
-                .setPriority(request.getPriority())
-                .build();
-        return durableSurveyOf(files).thenApply(surveyed -> {
+        return (early.isPresent() ? early.get() : durableSurveyOf(files)).thenApply(surveyed -> {
             if (request.getAsListed()
                     && surveyed.getError().isEmpty()
                     && !surveyed.getListingDigest().equals(listing.digest())) {
@@ -113,8 +130,26 @@ final class DatasetHashing {
         return StorePaths.checkRoot(root);
     }
 
+    RunningPreparations preparations() {
+        return preparations;
+    }
+
+    void notePrepared(String root) {
+        justPrepared.put(root, true);
+    }
+
     List<StoredFile> filesUnder(String root, long maxBytes) throws IOException {
-        List<StoredFile> files = worker.store().inputs().listDelivered(root, maxBytes);
+        return requireAny(root, worker.store().inputs().listDelivered(root, maxBytes));
+    }
+
+    /** Enough to count and sample the files. Among many, the few that are still open do not matter for that. */
+    List<StoredFile> lengthsUnder(String root, long maxBytes) throws IOException {
+        return ManifestCache.isForMany(maxBytes)
+                ? requireAny(root, worker.store().inputs().listLengths(root, maxBytes))
+                : filesUnder(root, maxBytes);
+    }
+
+    private static List<StoredFile> requireAny(String root, List<StoredFile> files) {
         if (files.isEmpty()) {
             throw Statuses.notFound("this site's store has no files under " + root);
         }
@@ -193,7 +228,10 @@ final class DatasetHashing {
                 CompletableFuture<?> turn = last == null
                         ? CompletableFuture.completedFuture(root)
                         : last.answer().handle((surveyed, failure) -> root);
-                survey = new Survey(turn, turn.thenComposeAsync(ignored -> host.survey(request), syncing));
+                survey = new Survey(
+                        turn,
+                        turn.thenComposeAsync(ignored -> preparations.stopUnattended(root), syncing)
+                                .thenComposeAsync(stopped -> host.survey(request), syncing));
                 surveys.put(request, survey);
             }
         }
