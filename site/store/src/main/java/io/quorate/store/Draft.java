@@ -3,6 +3,7 @@ package io.quorate.store;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.io.BufferedOutputStream;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.UUID;
@@ -62,6 +63,16 @@ final class Draft implements AutoCloseable {
     void name(String path) throws IOException {
         sync();
         nameSynced(path);
+    }
+
+    /** Leaves the draft unnamed if a file or folder has that name. */
+    void nameIfFree(String path) throws IOException {
+        sync();
+        try {
+            var unused = volume.modifiedEpochMillis(path);
+        } catch (FileNotFoundException free) {
+            nameSynced(path);
+        }
     }
 
     void syncSoFar() throws IOException {

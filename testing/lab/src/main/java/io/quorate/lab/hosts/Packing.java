@@ -1,8 +1,11 @@
 package io.quorate.lab.hosts;
 
+import com.google.common.collect.Maps;
 import com.google.common.net.HostAndPort;
+import io.quorate.generator.Night;
 import io.quorate.lab.LabException;
 import io.quorate.lab.plan.Json;
+import io.quorate.lab.site.Banks;
 import io.quorate.lab.site.Checkout;
 import io.quorate.lab.site.Folders;
 import io.quorate.lab.site.HdfsCommands;
@@ -38,6 +41,14 @@ public record Packing(Checkout checkout, Bundle bundle, BundlePlan plan) {
         copyRuntime();
         copyScript("host");
         copyScript("quorate");
+    }
+
+    /** Admits the banks of the made-up nights, each with a home in the bundle. */
+    public void addBanks() {
+        FederationFile file = Banks.withBanks(
+                FederationFile.read(bundle.federationFile()), Maps.toMap(Night.banks(), bundle::homeOf));
+        file.write(bundle.federationFile());
+        Night.banks().forEach(bank -> file.write(bundle.homeOf(bank).resolve(FederationFile.NAME)));
     }
 
     private void requireSameFederation(BundlePlan old) {
