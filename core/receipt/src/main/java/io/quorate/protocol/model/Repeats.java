@@ -42,7 +42,11 @@ public final class Repeats {
                 .build());
     }
 
-    /** @param isOfOneClient only then may a built-in job be another build's, since another client could bind an imitation */
+    /**
+     * Whether the two differ only in what the repeat's client leaves out of a job's identity.
+     *
+     * @param isOfOneClient only then may a built-in job be another build's, since another client could bind an imitation
+     */
     public static boolean isRepeat(Specification first, Specification repeat, boolean isOfOneClient) {
         boolean isAnyBuild = isOfOneClient && BUILT_IN_CLASSES.contains(repeat.getClassName());
         Optional<String> intent = valueOf(INTENT, repeat);
