@@ -43,4 +43,8 @@ The site looks at the name just before it renames the synced file. A writer that
 
 ## What is proven
 
-RESULTS
+| By | What |
+|---|---|
+| [Spin](../testing/model/README.md) | `plan.pml` for the file and the operators' words, and `handover.pml` with plans that are called off. Ten more planted bugs are caught |
+| `ChangingRunTest` | Whole sites with drawn changes, withdrawals, rival jobs, a bank, lost disks and a liar |
+| `HandoverChaosTest` | The register alone. In a third of its seeds the operators now withdraw and approve again |
