@@ -212,6 +212,10 @@ final class FakeEngine {
         jobs.clear();
         kept.clear();
         quarantined = Set.of();
+        stopRunningTasks();
+    }
+
+    void stopRunningTasks() {
         for (Machine machine : machines) {
             machine.life++;
             machine.running = 0;

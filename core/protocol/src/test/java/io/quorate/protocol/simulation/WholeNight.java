@@ -2,6 +2,7 @@ package io.quorate.protocol.simulation;
 
 import static java.math.RoundingMode.CEILING;
 
+import com.google.common.collect.Iterables;
 import com.google.common.math.IntMath;
 import io.quorate.protocol.admission.QueueLimits;
 import io.quorate.protocol.wire.Specification;
@@ -19,6 +20,13 @@ import java.util.stream.Collectors;
 final class WholeNight {
     private static final long DEADLINE_MILLIS = 30 * 60_000;
     private static final String TENFOLD = "--tenfold";
+
+    private static final List<String> SURVIVORS = List.of("b", "c", "d");
+
+    /** Neither is among the slow ones. */
+    private static final int CORRUPTING = 100;
+
+    private static final int DYING = 101;
 
     private enum Sharing {
         FOUR_SITES("4 sites share 6 stripes", 6, 4),
@@ -98,11 +106,7 @@ final class WholeNight {
         nights.add(new Night("1% of a's maps are corrupt, on any machine", WholeNight::corruptEveryHundredthMap));
         nights.add(new Night("a loses a machine late in the reduces", (scenario, job) -> {
             scenario.awaitAttempts("a", maps + 1);
-            // A reduce reads from every machine until its end, so all that are running start again.
-            for (Machine machine : machinesOfA(scenario)) {
-                machine.life++;
-                machine.running = 0;
-            }
+            scenario.engine("a").stopRunningTasks();
             killAMachine(scenario);
         }));
         nights.add(new Night("a is dark from the start", goesDarkAfter(0)));
@@ -119,6 +123,14 @@ final class WholeNight {
         nights.add(new Night(
                 "Prepared, with slow machines: " + lastTask,
                 worn.andThen(prepared).andThen(goesDarkAfter(tasks))));
+        BiConsumer<Scenario, FakeJob> corrupting = (scenario, job) -> SURVIVORS.forEach(
+                site -> scenario.engine(site).machines().get(CORRUPTING).afflict(Machine.Defect.FLIPS_BITS));
+        BiConsumer<Scenario, FakeJob> dying = WholeNight::killMachinesInTheirReduces;
+        nights.add(new Night("With corrupting machines: " + lastTask, corrupting.andThen(goesDarkAfter(tasks))));
+        nights.add(new Night("With dying machines: " + lastTask, dying.andThen(goesDarkAfter(tasks))));
+        nights.add(new Night(
+                "With slow, corrupting and dying machines: " + lastTask,
+                worn.andThen(corrupting).andThen(dying).andThen(goesDarkAfter(tasks))));
         if (sharing == Sharing.ONE_STRIPE) {
             nights.add(new Night("With 3 replicas, a goes dark in its reduces", 3, 0, goesDarkAfter(maps + 1)));
         }
@@ -178,6 +190,18 @@ final class WholeNight {
             machines.subList(1, 1 + machines.size() / 50).forEach(machine -> machine.slowness = 3);
             node.engine().kill(machines.get(0));
         });
+    }
+
+    /** As the first reduce of any site ends. A reduce reads from every machine until its end, so all that run start again. */
+    private static void killMachinesInTheirReduces(Scenario scenario, FakeJob job) {
+        scenario.await(() -> scenario.world.nodes().stream()
+                .map(node -> node.engine().computed())
+                .anyMatch(done -> !done.isEmpty() && job.roundOf(Iterables.getLast(done).getTask()) > 0));
+        for (String site : SURVIVORS) {
+            FakeEngine engine = scenario.engine(site);
+            engine.stopRunningTasks();
+            engine.kill(engine.machines().get(DYING));
+        }
     }
 
     private static void killAMachine(Scenario scenario) {

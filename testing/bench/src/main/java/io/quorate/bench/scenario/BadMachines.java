@@ -8,6 +8,7 @@ import com.google.common.collect.Sets;
 import io.quorate.bench.data.Workload;
 import io.quorate.bench.rig.Sample;
 import io.quorate.bench.rig.Sites;
+import io.quorate.bench.rig.UnpinnedLab;
 import io.quorate.bench.rig.Workbench;
 import io.quorate.client.JobRequest;
 import java.util.List;
@@ -59,7 +60,8 @@ final class BadMachines {
         int count = bench.setting().workers() < FEWEST_MACHINES
                 ? USUAL_MACHINES
                 : bench.setting().workers();
-        BadMachines machines = new BadMachines(bench.sites(labOptions(count)), night, count);
+        Sites sites = UnpinnedLab.holding(night, bench.setting(), labOptions(count));
+        BadMachines machines = new BadMachines(sites, night, count);
         bench.note("machines/warm-up", machines.nightWith(List.of()));
         for (int run = 0; run < bench.setting().runs(); run++) {
             Sample dark = machines.nightWith(List.of());
@@ -76,12 +78,12 @@ final class BadMachines {
                 }
             }
         }
-        bench.discardLabs();
+        bench.discard(sites);
     }
 
     private static String labOptions(int machines) {
         StringBuilder options =
-                new StringBuilder("--no-pin --heap 768M --set engine.rehearsal_scenes=0 --site d:workers=1,cores=1");
+                new StringBuilder("--heap 768M --set engine.rehearsal_scenes=0 --site d:workers=1,cores=1");
         SURVIVORS.forEach(site -> options.append(" --site %s:workers=%d,cores=%d".formatted(site, machines, machines)));
         return options.toString();
     }
