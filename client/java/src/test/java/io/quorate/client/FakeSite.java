@@ -29,17 +29,21 @@ import io.quorate.protocol.wire.JobView;
 import io.quorate.protocol.wire.Kept;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
+import io.quorate.protocol.wire.PrepareFiles;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.SiteMoment;
 import io.quorate.protocol.wire.SiteView;
 import io.quorate.transport.wire.BlobDigests;
 import io.quorate.transport.wire.BoundFile;
+import io.quorate.transport.wire.BoundPlan;
 import io.quorate.transport.wire.ClientServiceGrpc;
 import io.quorate.transport.wire.DatesReply;
 import io.quorate.transport.wire.DatesRequest;
 import io.quorate.transport.wire.DescribeJobRequest;
 import io.quorate.transport.wire.DownloadPiece;
 import io.quorate.transport.wire.DownloadRequest;
+import io.quorate.transport.wire.EpochServiceGrpc;
+import io.quorate.transport.wire.FileSample;
 import io.quorate.transport.wire.FileServiceGrpc;
 import io.quorate.transport.wire.FolderOfJob;
 import io.quorate.transport.wire.FolderView;
@@ -83,6 +87,7 @@ final class FakeSite {
 
     final Map<ByteString, ByteString> contents = new ConcurrentHashMap<>();
     final List<String> received = new CopyOnWriteArrayList<>();
+    final List<String> letGoOn = new CopyOnWriteArrayList<>();
     final AtomicInteger uploads = new AtomicInteger();
 
     /** Counted from 1. */
@@ -136,6 +141,7 @@ final class FakeSite {
     /** What its clock shows. It dates every decision at {@link #DECIDED_AT}. */
     volatile Instant now = DECIDED_AT;
 
+    volatile BoundPlan plan = BoundPlan.getDefaultInstance();
     volatile String doubt = "";
     volatile boolean unsaved;
     volatile boolean savedByQuorum = true;
@@ -179,6 +185,12 @@ final class FakeSite {
     }
 
     ServerBuilder<?> serveOn(ServerBuilder<?> server) {
+        server.addService(new EpochServiceGrpc.EpochServiceImplBase() {
+            @Override
+            public void showPlan(Nothing request, StreamObserver<BoundPlan> reply) {
+                stream(List.of(plan), reply);
+            }
+        });
         return server.addService(new Questions()).addService(new Transfers()).intercept(new ServerInterceptor() {
             @Override
             public <Q, R> ServerCall.Listener<Q> interceptCall(
@@ -327,6 +339,10 @@ final class FakeSite {
         @Override
         public void missingFiles(MissingFilesRequest request, StreamObserver<MissingFilesReply> out) {
             ByteString blob = blobs.get(request.getManifestDigest());
+            if (!request.getAdoptedIn().isEmpty()) {
+                stream(List.of(MissingFilesReply.getDefaultInstance()), out);
+                return;
+            }
             if (blob == null) {
                 out.onError(Status.NOT_FOUND.withDescription("no manifest").asException());
                 return;
@@ -397,6 +413,23 @@ final class FakeSite {
         @Override
         public void survey(SurveyRequest request, StreamObserver<SurveyReply> out) {
             var unused = hashed.thenRun(() -> answer(request, out));
+        }
+
+        @Override
+        public void sampleFiles(SurveyRequest request, StreamObserver<FileSample> out) {
+            out.onNext(FileSample.getDefaultInstance());
+            out.onCompleted();
+        }
+
+        @Override
+        public void prepare(PrepareFiles request, StreamObserver<SurveyReply> out) {
+            if (request.getLetGoOn()) {
+                letGoOn.add(request.getRoot());
+                out.onNext(SurveyReply.getDefaultInstance());
+                out.onCompleted();
+            } else {
+                survey(SurveyRequest.newBuilder().setRoot(request.getRoot()).build(), out);
+            }
         }
 
         @Override

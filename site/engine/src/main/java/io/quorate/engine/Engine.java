@@ -1,5 +1,6 @@
 package io.quorate.engine;
 
+import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
 import io.quorate.engine.ControlServer.Connection;
 import io.quorate.engine.model.Assignment;
@@ -88,7 +89,7 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
         this.expected = new ExpectedPriority(work.highMarker());
         this.locator = new SplitLocator(settings.machineSettings());
         this.blobs = new SmallBlobs(() -> locator.store().blobs());
-        this.preparer = new Preparer(this, locator);
+        this.preparer = new Preparer(this, locator, new EarlyListings(driversStore, Ticker.systemTicker()));
         this.warmsUp = settings.warmUpJobs() > 0
                 && new DynamicAllocation(settings).demand().isEmpty();
         if (storeHasHosts() && settings.warmUpJobs() > 0) {
@@ -160,7 +161,8 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
             if (planner.kept().takeVoid()) {
                 keptList.remove();
             }
-            effects.events().forEach(this::send);
+            effects.events().built().forEach(Engine::log);
+            coordinator.ifPresent(connection -> connection.send(effects.events()));
             effects.slots().forEach(request -> spark.submit(request));
             effects.endedRuns()
                     .forEach(run -> Optional.ofNullable(markedRuns.remove(run)).ifPresent(markers::clear));
@@ -182,6 +184,11 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
     }
 
     void send(EngineEvent event) {
+        log(event);
+        coordinator.ifPresent(connection -> connection.send(List.of(event)));
+    }
+
+    private static void log(EngineEvent event) {
         if (event.hasMachines()) {
             LOG.info("Machines alive: {}", event.getMachines().getNamesList());
         } else if (event.hasMended()) {
@@ -196,7 +203,6 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
                     "Machines that cannot run a task: {}",
                     event.getMachineProblems().getByNameMap());
         }
-        coordinator.ifPresent(connection -> connection.send(event));
     }
 
     void run(RunTasks request) {
@@ -407,6 +413,7 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
         survey(
                 request,
                 work,
+                driversStore,
                 listed -> listed,
                 answer -> work.end(EngineEvent.newBuilder().setSurveyed(answer)));
     }
@@ -414,9 +421,10 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
     void survey(
             SurveyFiles request,
             Work work,
+            DriversStore store,
             UnaryOperator<HashingResult.Listed> afterListing,
             Consumer<Surveyed> answer) {
         planner.workArrived();
-        spark.survey(request, driversStore, work::isPaused, afterListing, answer);
+        spark.survey(request, store, work::isPaused, afterListing, answer);
     }
 }

@@ -15,6 +15,7 @@ import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.SignatureVerifier;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.JobBinding;
+import io.quorate.protocol.wire.PlanApproval;
 import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.RegisterMessage;
 import java.util.ArrayList;
@@ -218,7 +219,7 @@ final class Node implements Register.Host {
     }
 
     @Override
-    public Optional<String> whyNotToApprove() {
+    public Optional<String> whyNotToApprove(PlanApproval approval) {
         return Optional.empty();
     }
 

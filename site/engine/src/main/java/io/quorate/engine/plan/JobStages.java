@@ -113,8 +113,9 @@ public final class JobStages {
 
         this.setAside = new SetAsideTable(reuse, placement);
         this.deferred = new DeferredMaps(rounds, setAside, layout.maps());
-        this.queue = new TaskQueue(executors, feeds, batching, placement, reporter, reuse, setAside, deferred);
-        this.lateHolders = new LateHolders(executors, queue, batching, machinesPerSpeculation);
+        this.lateHolders = new LateHolders(executors, batching, machinesPerSpeculation);
+        this.queue =
+                new TaskQueue(executors, feeds, batching, placement, reporter, reuse, setAside, deferred, lateHolders);
         this.remakes = new Remakes(rounds, queue, executors, runs.values());
         this.newSpeculation = round -> new Speculation(round, executors, placement, machinesPerSpeculation, overtaken);
         suspects.forEach(isolatedRetries::suspect);
@@ -154,7 +155,8 @@ public final class JobStages {
         Stripes stripes = job.stripes();
         for (int jobTask : request.getTasksList()) {
             if (stripes.contains(jobTask)) {
-                int task = job.ownTask(jobTask);
+                int inStripe = stripes.taskInStripe(jobTask);
+                int task = inStripe < layout.maps() ? inStripe : job.ownTask(jobTask);
                 RoundState round = rounds.of(layout.roundOf(task), stripes.stripeOf(jobTask));
                 if (how.again()) {
                     reuse.discardRecords(task);
@@ -189,7 +191,7 @@ public final class JobStages {
             }
             speculationOf(run.round).tick(run);
         }
-        lateHolders.tick(runs.values());
+        lateHolders.tick(runs.values(), queue.queues());
         placement.tick();
         queue.locality().tick();
         deferred.tick(batching.slowTicks(OptionalLong.empty()));
@@ -327,7 +329,7 @@ public final class JobStages {
                 deferred.mapEnded(task);
                 List<Attempt> troubles =
                         Collections.nCopies(batch.round.stripes().size(), trouble(job.id(), task, "", description));
-                reporter.report(batch.round, troubles, ByteString.EMPTY, false);
+                reporter.report(batch.round, troubles, ByteString.EMPTY);
             }
         }
     }
@@ -641,7 +643,7 @@ public final class JobStages {
             failedRuns.gotResult(attempts.get(0).getTask());
         }
         deferred.mapEnded(attempts.get(0).getTask());
-        reporter.report(run.round, attempts, run.lineage, false);
+        reporter.report(run.round, attempts, run.lineage);
     }
 
     /** The executor has only these runs left. Returns the IDs of those that have ended. */

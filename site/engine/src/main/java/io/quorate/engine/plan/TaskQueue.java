@@ -16,8 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
@@ -47,6 +45,7 @@ final class TaskQueue {
     private final Reuse reuse;
     private final SetAsideTable setAside;
     private final DeferredMaps deferred;
+    private final LateHolders lateHolders;
     private final Map<Key, BatchQueue> queues = new LinkedHashMap<>();
     private final Multiset<RoundState> runsByRound = HashMultiset.create();
     private long admittedAtTick;
@@ -59,7 +58,8 @@ final class TaskQueue {
             AttemptReporter reporter,
             Reuse reuse,
             SetAsideTable setAside,
-            DeferredMaps deferred) {
+            DeferredMaps deferred,
+            LateHolders lateHolders) {
         this.rounds = reuse.rounds();
         this.executors = executors;
         this.batching = batching;
@@ -71,6 +71,7 @@ final class TaskQueue {
         this.reuse = reuse;
         this.setAside = setAside;
         this.deferred = deferred;
+        this.lateHolders = lateHolders;
     }
 
     Locality locality() {
@@ -115,7 +116,7 @@ final class TaskQueue {
             return;
         }
         ListMultimap<TaskRequest, Integer> untied = LinkedListMultimap.create();
-        Map<TaskRequest, SortedMap<Integer, MachineInfo>> tied = new LinkedHashMap<>();
+        Map<TaskRequest, Map<Integer, MachineInfo>> tied = new LinkedHashMap<>();
         round.takeWaiting(placeable, task -> round.round() > 0 || !batching.awaitsHosts(task))
                 .forEach((task, request) -> {
                     if (!round.isSpare(task) && answersAtOnce(round, task, request)) {
@@ -124,7 +125,7 @@ final class TaskQueue {
                     }
                     Optional<SetAsideRecords> records = setAside.find(round, task, request);
                     if (records.isPresent()) {
-                        tied.computeIfAbsent(request, key -> new TreeMap<>())
+                        tied.computeIfAbsent(request, key -> new LinkedHashMap<>())
                                 .put(task, records.get().holder());
                     } else if (round.round() == 0 && batching.locateIfPostponed(task)) {
                         round.keepWaiting(task, request);
@@ -146,10 +147,7 @@ final class TaskQueue {
                         .forEach(maps -> add(round, request, maps, batching.hostsOf(maps), Optional.empty()));
             }
         });
-        tied.forEach((request, holders) -> batching.cutAtHolders(
-                        List.copyOf(holders.keySet()),
-                        executors.mostCores(),
-                        map -> holders.get(map).executor())
+        tied.forEach((request, holders) -> batching.cutAtHolders(holders, executors.mostCores())
                 .forEach(maps -> add(round, request, maps, List.of(), Optional.of(holders.get(maps.get(0))))));
     }
 
@@ -161,7 +159,7 @@ final class TaskQueue {
         if (good.isEmpty() && (round.round() > 0 || !reuse.takeKept(round, task, request.again()))) {
             return false;
         }
-        reporter.report(round, round.output(task).orElseThrow().toReport(), lineageOfInput(round), good.isPresent());
+        reporter.reportAtOnce(round, task, lineageOfInput(round), good.isPresent());
         return true;
     }
 
@@ -233,8 +231,11 @@ final class TaskQueue {
                         .thenComparingInt(queue -> -queue.round.round())
                         .thenComparingInt(queue -> queue.round.stripes().get(0)))
                 .toList();
-        return takeFirst(candidates, queue -> queue.take(machine, locality))
-                .or(() -> takeFirst(candidates, queue -> queue.takeOpen(machine)))
+        return takeFirst(
+                        candidates,
+                        queue -> queue.take(machine, locality)
+                                .map(batch -> queue.withNextOpen(batch, lateHolders.mapsForARun(machine))))
+                .or(() -> takeFirst(candidates, queue -> queue.takeOpen(machine, lateHolders.late())))
                 .or(() -> takeFirst(
                         Lists.reverse(candidates),
                         queue -> queue.steal(() -> stealing.victim(machine, queue, candidates))))
