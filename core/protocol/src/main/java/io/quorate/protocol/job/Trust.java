@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * This site's evidence against sites and against its own machines, kept across jobs. It changes who
@@ -112,6 +113,11 @@ public final class Trust {
                         .anyMatch(other -> !machines.contains(other)
                                 && !machineProblems.containsKey(other)
                                 && quarantineOf(other).isEmpty());
+    }
+
+    /** The machines that are in quarantine now. */
+    public Set<String> quarantined() {
+        return quarantines.stream().map(Blame::getSubject).collect(Collectors.toSet());
     }
 
     public boolean release(String machine) {

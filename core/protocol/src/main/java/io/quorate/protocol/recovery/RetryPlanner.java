@@ -28,6 +28,7 @@ import java.util.stream.IntStream;
  * its last attempt met trouble          redo it after a pause
  * it has no output here                 run it
  * it read other input than the agreed   run it once the round before is right here
+ * its machine is distrusted             run it again, once
  * it is agreed                          redo it unless its output is the agreed one
  * it failed                             redo it until it has failed three times alike; then it is stuck
  * it is disputed                        redo it, unless f peers have its result or a standby will break the tie
@@ -66,6 +67,9 @@ public final class RetryPlanner {
 
     /** The stuck tasks that were no reason to step aside, and have not changed since. Every step asks for such a reason. */
     private final BitSet harmless = new BitSet();
+
+    /** The maps that are to run again before they are pledged, until the engine has answered. */
+    private final BitSet distrusted = new BitSet();
 
     private boolean isPutOff;
 
@@ -166,6 +170,17 @@ public final class RetryPlanner {
         review(task);
     }
 
+    /** The machine that made this map has since lost a vote. */
+    public void distrust(int task) {
+        distrusted.set(task);
+        review(task);
+    }
+
+    public boolean distrustsAnyOf(int firstTask, int endTask) {
+        int next = distrusted.nextSetBit(firstTask);
+        return next >= 0 && next < endTask;
+    }
+
     public void supported(int task, boolean isSupported) {
         if (supported.get(task) && !isSupported) {
             review(task);
@@ -206,6 +221,7 @@ public final class RetryPlanner {
     public void answered(Attempt attempt, boolean endsTrouble) {
         int task = attempt.getTask();
         engine.answered(task);
+        distrusted.clear(task);
         stuck.onAnswer(task);
         disputed.onAnswer(task);
         failing.onAnswer(attempt);
@@ -243,6 +259,7 @@ public final class RetryPlanner {
 
     public void engineReplaced() {
         engine.connectionLost();
+        distrusted.clear();
         results.forgetOutputs();
         failing.onEngineReplaced();
         harmless.clear();
@@ -289,6 +306,8 @@ public final class RetryPlanner {
             engine.ask(task, false, List.of());
         } else if (!results.readAgreedInput(latest.get())) {
             followUpstream(task);
+        } else if (distrusted.get(task) && tally.agreed(task).isEmpty()) {
+            engine.ask(task, true, state.suspects());
         } else if (tally.agreed(task).isPresent()) {
             if (!results.matches(task)) {
                 redo(task, true);

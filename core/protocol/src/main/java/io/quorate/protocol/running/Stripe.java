@@ -30,6 +30,7 @@ import io.quorate.protocol.voting.Announcer;
 import io.quorate.protocol.voting.CertificateBuilder;
 import io.quorate.protocol.voting.PartCheck;
 import io.quorate.protocol.voting.Pledger;
+import io.quorate.protocol.voting.RangeScreen;
 import io.quorate.protocol.voting.RangeVoter;
 import io.quorate.protocol.voting.VoteLog;
 import io.quorate.protocol.voting.Voter;
@@ -113,7 +114,8 @@ final class Stripe {
         parts = new PartCheck(job, clock, site.host());
         pledger = new Pledger(context, job, tally, shared.quota(), announcer, log, shared.guesses(), results::machine);
         voter = new Voter(site, job, clock, tally, results, statements, announcer, parts, pledger);
-        rangeVoter = new RangeVoter(context, job, tally, results, engine, pledger, voter, announcer);
+        RangeScreen screen = new RangeScreen(job, tally, results, retries, site.trust());
+        rangeVoter = new RangeVoter(context, job, tally, results, engine, pledger, voter, announcer, screen);
         retryPledges = new RetryPledgeLimiter(shared.probePledges(), clock, site.trust());
         replicas = new ReplicaStatuses(job, site.detector());
         standby =

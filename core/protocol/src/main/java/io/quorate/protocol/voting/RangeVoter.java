@@ -51,6 +51,7 @@ public final class RangeVoter {
     private final Pledger pledger;
     private final Voter voter;
     private final Announcer announcer;
+    private final RangeScreen screen;
     /** The tasks that have had a result to vote for. */
     private final BitSet finished = new BitSet();
     /** The ranges with news, and those whose pledge, or answer to a peer's, has had to wait. */
@@ -73,7 +74,9 @@ public final class RangeVoter {
             EngineRequests engine,
             Pledger pledger,
             Voter voter,
-            Announcer announcer) {
+            Announcer announcer,
+            RangeScreen screen) {
+        this.screen = screen;
         this.context = context;
         this.job = job;
         this.ranges = job.ranges();
@@ -133,15 +136,23 @@ public final class RangeVoter {
                 settleGuesses(range);
             } else if (tally.agreed(range).isPresent()) {
                 compareWithAgreed(range);
-            } else if (!tally.isSplit(range)) {
+            } else if (tally.isSplit(range)) {
+                continue;
+            } else if (!pledged.containsKey(range) && isFinished(range) && screen.holdsBack(range)) {
+                postponed.set(range);
+            } else {
                 computed(range).ifPresent(own -> compareWithPeers(range, own));
             }
         }
         return due.length > 0;
     }
 
+    private boolean isFinished(int range) {
+        return finished.nextClearBit(ranges.firstTask(range)) >= ranges.endTask(range);
+    }
+
     private Optional<Computed> computed(int range) {
-        if (pledged.containsKey(range) || finished.nextClearBit(ranges.firstTask(range)) < ranges.endTask(range)) {
+        if (pledged.containsKey(range) || !isFinished(range)) {
             return Optional.ofNullable(pledged.get(range));
         }
         List<Attempt> attempts = new ArrayList<>();
@@ -249,7 +260,7 @@ public final class RangeVoter {
                     && tally.agreed(range).isPresent()
                     && !recomputed.get(range)
                     && !tally.knowsResultsOf(range)
-                    && finished.nextClearBit(ranges.firstTask(range)) >= ranges.endTask(range)) {
+                    && isFinished(range)) {
                 recomputed.set(range);
                 ranges.tasks(range).filter(task -> tally.agreed(task).isEmpty()).forEach(runAgain);
             }

@@ -15,6 +15,7 @@ import java.util.Locale;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The 60 TB night on four sites, or ten times as much, with real coordinators, the oracle, and {@link NightModel}'s engines. */
 final class WholeNight {
@@ -52,6 +53,10 @@ final class WholeNight {
     private record Night(String name, int replicas, long deadlineMillis, BiConsumer<Scenario, FakeJob> faults) {
         Night(String name, BiConsumer<Scenario, FakeJob> faults) {
             this(name, 2, 0, faults);
+        }
+
+        Night then(BiConsumer<Scenario, FakeJob> more) {
+            return new Night(name, replicas, deadlineMillis, faults.andThen(more));
         }
 
         Night withDeadline() {
@@ -127,6 +132,10 @@ final class WholeNight {
                 site -> scenario.engine(site).machines().get(CORRUPTING).afflict(Machine.Defect.FLIPS_BITS));
         BiConsumer<Scenario, FakeJob> dying = WholeNight::killMachinesInTheirReduces;
         nights.add(new Night("With corrupting machines: " + lastTask, corrupting.andThen(goesDarkAfter(tasks))));
+        nights.add(new Night("Kept maps: " + lastTask, WholeNight::keepMaps).then(goesDarkAfter(tasks - maps)));
+        nights.add(new Night("Kept maps, of corrupting machines too: " + lastTask, WholeNight::keepMaps)
+                .then(WholeNight::spoilKeptMaps)
+                .then(goesDarkAfter(tasks - maps)));
         nights.add(new Night("With dying machines: " + lastTask, dying.andThen(goesDarkAfter(tasks))));
         nights.add(new Night(
                 "With slow, corrupting and dying machines: " + lastTask,
@@ -190,6 +199,21 @@ final class WholeNight {
             machines.subList(1, 1 + machines.size() / 50).forEach(machine -> machine.slowness = 3);
             node.engine().kill(machines.get(0));
         });
+    }
+
+    /** Unlike maps that take no time, these are reused, and a wrong one takes its time again. An engine reuses only what it is asked for. */
+    private static void keepMaps(Scenario scenario, FakeJob job) {
+        scenario.world.nodes().forEach(node -> IntStream.range(0, job.stripes().tasks())
+                .filter(task -> job.roundOf(task) == 0)
+                .forEach(task -> node.engine().kept.put(task, 0L)));
+    }
+
+    private static void spoilKeptMaps(Scenario scenario, FakeJob job) {
+        for (String site : SURVIVORS) {
+            FakeEngine engine = scenario.engine(site);
+            int machine = CORRUPTING + SURVIVORS.indexOf(site);
+            engine.kept.replaceAll((task, none) -> task % engine.machines().size() == machine ? 1L + task : 0L);
+        }
     }
 
     /** As the first reduce of any site ends. A reduce reads from every machine until its end, so all that run start again. */
