@@ -136,12 +136,12 @@ public final class RangeVoter {
                 settleGuesses(range);
             } else if (tally.agreed(range).isPresent()) {
                 compareWithAgreed(range);
-            } else if (tally.isSplit(range)) {
-                continue;
-            } else if (!pledged.containsKey(range) && isFinished(range) && screen.holdsBack(range)) {
-                postponed.set(range);
-            } else {
-                computed(range).ifPresent(own -> compareWithPeers(range, own));
+            } else if (!tally.isSplit(range)) {
+                if (!pledged.containsKey(range) && isFinished(range) && screen.holdsBack(range)) {
+                    postponed.set(range);
+                } else {
+                    computed(range).ifPresent(own -> compareWithPeers(range, own));
+                }
             }
         }
         return due.length > 0;

@@ -22,7 +22,8 @@ class SpoiledPreparationScenarioTest {
     void onlyTheFirstRangesAreVotedOnTaskByTask(String spoiledSites) {
         List<String> spoiled = List.of(spoiledSites.split(" ", -1));
         prepare("a", "b");
-        spoiled.forEach(site -> badMapsAt(site).forEach(map -> scenario.engine(site).kept.put(map, 13L + map)));
+        spoiled.forEach(site ->
+                badMapsAt(site).forEach(map -> scenario.engine(site).kept.put(map, 13L + map)));
 
         scenario.run(job);
 

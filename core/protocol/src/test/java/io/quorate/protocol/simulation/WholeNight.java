@@ -203,9 +203,11 @@ final class WholeNight {
 
     /** Unlike maps that take no time, these are reused, and a wrong one takes its time again. An engine reuses only what it is asked for. */
     private static void keepMaps(Scenario scenario, FakeJob job) {
-        scenario.world.nodes().forEach(node -> IntStream.range(0, job.stripes().tasks())
-                .filter(task -> job.roundOf(task) == 0)
-                .forEach(task -> node.engine().kept.put(task, 0L)));
+        scenario.world
+                .nodes()
+                .forEach(node -> IntStream.range(0, job.stripes().tasks())
+                        .filter(task -> job.roundOf(task) == 0)
+                        .forEach(task -> node.engine().kept.put(task, 0L)));
     }
 
     private static void spoilKeptMaps(Scenario scenario, FakeJob job) {
@@ -220,7 +222,8 @@ final class WholeNight {
     private static void killMachinesInTheirReduces(Scenario scenario, FakeJob job) {
         scenario.await(() -> scenario.world.nodes().stream()
                 .map(node -> node.engine().computed())
-                .anyMatch(done -> !done.isEmpty() && job.roundOf(Iterables.getLast(done).getTask()) > 0));
+                .anyMatch(done ->
+                        !done.isEmpty() && job.roundOf(Iterables.getLast(done).getTask()) > 0));
         for (String site : SURVIVORS) {
             FakeEngine engine = scenario.engine(site);
             engine.stopRunningTasks();
