@@ -304,7 +304,7 @@ public final class DeliveryClient implements AutoCloseable {
     private List<Delivered> send(
             DeliveryRequest request, List<Courier.Parcel> parcels, Path folder, Deadline deadline) {
         Dispatch dispatch = new Dispatch(sites, parcels, new ProgressLines(request.onProgress));
-        FrameCache frames = new FrameCache();
+        FrameCache frames = new FrameCache(sites.federation().size());
         List<Courier> couriers = epochs.file().sites().stream()
                 .map(entry -> sites.get(entry.name()))
                 .map(site -> new Courier(site, lanesTo(site), frames, sites.verifier(), dispatch))

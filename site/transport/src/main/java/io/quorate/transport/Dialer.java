@@ -1,5 +1,7 @@
 package io.quorate.transport;
 
+import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
+import io.grpc.netty.shaded.io.netty.channel.WriteBufferWaterMark;
 import io.grpc.ManagedChannel;
 import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
@@ -68,6 +70,7 @@ public final class Dialer implements AutoCloseable {
         ManagedChannel channel = Channels.builder(self, site)
                 .intercept(EpochHeader.hearing(claimedEpoch))
                 .flowControlWindow(WINDOW_BYTES)
+                .withOption(ChannelOption.WRITE_BUFFER_WATER_MARK, new WriteBufferWaterMark(Integer.getInteger("wm",64<<10) / 2, Integer.getInteger("wm",64<<10)))
                 .eventLoopGroup(threads)
                 .channelType(NioSocketChannel.class)
                 .build();

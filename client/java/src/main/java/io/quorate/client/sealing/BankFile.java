@@ -71,9 +71,13 @@ public record BankFile(Path source, String name, Path plain, long lengthBytes, L
 
     /** The range must lie within the file. */
     public void read(long position, byte[] target, int length) throws IOException {
+        read(position, ByteBuffer.wrap(target, 0, length));
+    }
+
+    /** Fills the buffer, from its start to its limit. */
+    void read(long position, ByteBuffer buffer) throws IOException {
         // Each read has a channel of its own, since an interrupt closes one for all its readers.
         try (FileChannel channel = FileChannel.open(plain)) {
-            ByteBuffer buffer = ByteBuffer.wrap(target, 0, length);
             while (buffer.hasRemaining()) {
                 if (channel.read(buffer, position + buffer.position()) < 0) {
                     throw new EOFException("it has shrunk since it was opened");

@@ -1,5 +1,11 @@
 package io.quorate.client.sealing;
 
+import com.github.luben.zstd.Zstd;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.google.common.base.Throwables;
 import com.google.common.cache.Cache;
@@ -22,29 +28,50 @@ public final class FrameCache {
     private static final long MAX_BYTES =
             Math.min(512L << 20, Runtime.getRuntime().maxMemory() / 8);
 
+    /** Outside the heap, so that neither the read nor zstd needs a copy, or holds up a collection. */
+    private record Buffers(ByteBuffer plain, ByteBuffer packed) {}
+
     private record Key(BankFile file, long position) {}
 
-    private final Cache<Key, ByteString> frames = CacheBuilder.newBuilder()
+    private record Frame(ByteString bytes, AtomicInteger takers) {}
+
+    private final int sites;
+    private final Queue<Buffers> spare = new ConcurrentLinkedQueue<>();
+    private final Cache<Key, Frame> frames = CacheBuilder.newBuilder()
             .maximumWeight(MAX_BYTES)
-            .weigher((Key key, ByteString frame) -> frame.size() + 200)
+            .weigher((Key key, Frame frame) -> frame.bytes().size() + 200)
             .build();
 
+    /** A frame is dropped once it has been taken so many times. */
+    public FrameCache(int sites) {
+        this.sites = sites;
+    }
+
     public ByteString frameAt(BankFile file, long position) throws IOException {
+        Key key = new Key(file, position);
         try {
-            return frames.get(new Key(file, position), () -> compress(file, position));
+            Frame frame = frames.get(key, () -> new Frame(compress(file, position), new AtomicInteger()));
+            if (frame.takers().incrementAndGet() >= sites) {
+                frames.invalidate(key);
+            }
+            return frame.bytes();
         } catch (ExecutionException failure) {
             Throwables.throwIfInstanceOf(failure.getCause(), IOException.class);
             throw new IllegalStateException(failure.getCause());
         }
     }
 
-    /** The frame that starts there. */
-    public static ByteString compress(BankFile file, long position) throws IOException {
-        byte[] plain = new byte[(int) Math.min(BankSeal.FRAME_BYTES, file.lengthBytes() - position)];
-        file.read(position, plain, plain.length);
+    private ByteString compress(BankFile file, long position) throws IOException {
+        Buffers buffers = Optional.ofNullable(spare.poll())
+                .orElseGet(() -> new Buffers(
+                        ByteBuffer.allocateDirect(BankSeal.FRAME_BYTES),
+                        ByteBuffer.allocateDirect((int) Zstd.compressBound(BankSeal.FRAME_BYTES))));
         try (ZstdCompressCtx zstd = new ZstdCompressCtx()) {
-            return UnsafeByteOperations.unsafeWrap(
-                    zstd.setLevel(LEVEL).setChecksum(true).compress(plain));
+            file.read(position, buffers.plain().clear().limit((int) Math.min(BankSeal.FRAME_BYTES, file.lengthBytes() - position)));
+            zstd.setLevel(LEVEL).setChecksum(true).compress(buffers.packed().clear(), buffers.plain().flip());
+            return ByteString.copyFrom(buffers.packed().flip());
+        } finally {
+            spare.add(buffers);
         }
     }
 }

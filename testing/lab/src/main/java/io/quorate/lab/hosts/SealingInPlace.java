@@ -30,6 +30,7 @@ import java.util.Set;
 public final class SealingInPlace {
     private static final int BANKS_AT_ONCE = 4;
 
+    private final FrameCache frames = new FrameCache(1);
     private final Bundle bundle;
     private final String night;
     private final FederationFile federation;
@@ -85,12 +86,12 @@ public final class SealingInPlace {
         }
     }
 
-    private static void store(BankFile file, BankSeal seal, Store store) throws IOException {
+    private void store(BankFile file, BankSeal seal, Store store) throws IOException {
         store.seals().admit(seal);
         for (int part = 0; part < seal.parts(); part++) {
             try (SealedParts.Intake intake = store.sealedParts().receive(seal, part)) {
                 for (int done = 0; done < seal.lengthOfPart(part); done += BankSeal.FRAME_BYTES) {
-                    intake.add(FrameCache.compress(file, seal.offsetOfPart(part) + done)
+                    intake.add(frames.frameAt(file, seal.offsetOfPart(part) + done)
                             .toByteArray());
                 }
                 intake.finish();
