@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -138,7 +139,9 @@ public final class Inputs {
     }
 
     private static List<StoredFile> inOrder(List<StoredFile> files) {
-        return files.stream().sorted(Comparator.comparing(StoredFile::path)).toList();
+        StoredFile[] sorted = files.toArray(StoredFile[]::new);
+        Arrays.parallelSort(sorted, Comparator.comparing(StoredFile::path));
+        return List.of(sorted);
     }
 
     /** A missing file opens too, and fails when it is read. */
@@ -411,7 +414,13 @@ public final class Inputs {
 
     /** Takes one of a manifest's files, for {@link StorePaths#uploadRoot}. It replaces a damaged one. */
     public Upload upload(ByteString manifestDigest, ManifestFile file) throws IOException {
-        return new FileUpload(StorePaths.input(StorePaths.uploadRoot(manifestDigest), file.getPath()), file);
+        return new FileUpload(
+                StorePaths.input(StorePaths.uploadRoot(manifestDigest), file.getPath()), file, /* replaces= */ true);
+    }
+
+    /** Takes an adopted file, which names its root. Whatever has its name already belongs to whoever delivered it, and stays. */
+    public Upload restore(ManifestFile file) {
+        return new FileUpload(StorePaths.input(file.getRoot(), file.getPath()), file, /* replaces= */ false);
     }
 
     /** The only input that a site ever deletes: adopted files belong to whoever delivered them. */
@@ -430,12 +439,14 @@ public final class Inputs {
     private final class FileUpload extends Upload {
         private final String path;
         private final ManifestFile file;
+        private final boolean replaces;
         private Optional<Draft> draft = Optional.empty();
         private final ChunkSums sums = new ChunkSums();
         private final byte[] chunk = new byte[CHUNK_BYTES];
         private long writtenBytes;
 
-        FileUpload(String path, ManifestFile file) {
+        FileUpload(String path, ManifestFile file, boolean replaces) {
+            this.replaces = replaces;
             this.path = path;
             this.file = file;
         }
@@ -474,13 +485,17 @@ public final class Inputs {
                 throw mismatch();
             }
             // Not every file system replaces a file in one step, so a good copy is left alone.
-            if (isAlreadyThere()) {
+            if (replaces && isAlreadyThere()) {
                 return;
             }
             if (writtenBytes <= CHUNK_BYTES) {
                 draft().write(chunk, 0, (int) writtenBytes);
             }
-            draft().name(path);
+            if (replaces) {
+                draft().name(path);
+            } else {
+                draft().nameIfFree(path);
+            }
         }
 
         private boolean isAlreadyThere() throws IOException {

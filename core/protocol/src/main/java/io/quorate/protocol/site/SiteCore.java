@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Effects;
 import io.quorate.protocol.evidence.EpochEnd;
 import io.quorate.protocol.model.Corrections;
+import io.quorate.protocol.register.PlanStanding;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.JobChart;
 import io.quorate.protocol.wire.JobView;
@@ -75,6 +76,8 @@ public interface SiteCore {
     Optional<JobChart> jobChart(String jobId);
 
     SiteView view();
+
+    PlanStanding planStanding();
 
     /** Once this is present, the shell must start the site anew in the next epoch. Until then the site serves its peers. */
     Optional<EpochEnd> epochEnd();

@@ -15,8 +15,6 @@ import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.model.BankSeal;
 import io.quorate.protocol.model.Close;
 import io.quorate.protocol.model.Digests;
-import io.quorate.protocol.model.Epochs;
-import io.quorate.protocol.model.Federation;
 import io.quorate.protocol.model.Levels;
 import io.quorate.protocol.wire.CloseBinding;
 import io.quorate.protocol.wire.Decision;
@@ -48,7 +46,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What site a says of itself, while its three peers serve their lists over TLS. */
 class SealWatchTest {
@@ -159,22 +156,16 @@ class SealWatchTest {
         assertThat(counts().whyNotToApprove(plan)).isEmpty();
     }
 
-    /** Sites a, b and c acknowledged it after the approvals. Then a left, and b denies it. */
+    /** Sites a, b and d signed for it just before d's leave was announced. Site c had counted already, and b will deny it. */
     @Test
-    @ExpectedToFail(
-            value = "nothing tells it from a file that was never acknowledged",
-            withExceptions = AssertionError.class)
-    void aFileThatWasAcknowledgedDuringAChangeIsKeptBesideALiar() throws IOException {
-        BankSeal seal = deliver(file("day.csv", "one"), "c");
-        EpochPlan.Builder plan = EpochPlan.newBuilder().setEpoch(1).setFaults(1).setLeaving("a");
-        plan.getJoiningBuilder().setName("e");
-        Federation next = Epochs.after(federation.federation(), plan.build(), List.of(), ByteString.EMPTY);
-        List<SealCount.Listed> none = List.of();
+    void aFileThatWasAcknowledgedDuringAChangeHoldsUpEvenASiteThatHasIt() throws IOException {
+        BankSeal seal = deliver(file("day.csv", "one"), "a", "b", "d");
+        EpochPlan plan = EpochPlan.newBuilder().setFaults(1).setLeaving("d").build();
+        assertThat(counts().whyNotToApprove(plan))
+                .hasValueSatisfying(reason -> assertThat(reason).contains(BANK + "/day.csv", "only a, b"));
 
-        SealCount count = new SealCount(
-                next, Map.of("b", none, "c", List.of(new SealCount.Listed(seal, true)), "d", none, "e", none));
-
-        assertThat(count.toKeep(bank -> Optional.empty())).hasSize(1);
+        store(seal, "c");
+        assertThat(counts().whyNotToApprove(plan)).isEmpty();
     }
 
     @Test

@@ -8,6 +8,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.primitives.Ints;
+import io.quorate.engine.model.MachineInfo;
 import io.quorate.protocol.wire.Specification;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -169,7 +170,8 @@ public final class Batching {
                 maps,
                 cores,
                 hostsByMap.isEmpty() ? mostMaps : Math.min(mostMaps, MOST_LOCATED_MAPS),
-                homesOf(maps)::get);
+                homesOf(maps)::get,
+                FIRST_TO_LAST);
     }
 
     /**
@@ -192,10 +194,22 @@ public final class Batching {
         return homes;
     }
 
-    /** A small map that reads set-aside records costs less than a batch's messages do, and even large ones go a few at a time. */
-    List<List<Integer>> cutAtHolders(List<Integer> maps, int cores, IntFunction<String> holderOf) {
-        int most = mapBytes < LEAST_LARGE_MAP_BYTES ? mapsIn(INPUT_BYTES_OF_A_TIED_BATCH) : FEW_MAPS;
-        return cut(maps, cores, Math.max(most, mostMaps), holderOf);
+    /**
+     * A small map that reads set-aside records costs less than a batch's messages do, and even large ones go a few at a time. Batches shrink
+     * only where a holder has several cores to share them.
+     */
+    List<List<Integer>> cutAtHolders(Map<Integer, MachineInfo> holders, int cores) {
+        boolean shrinks = holders.values().stream().anyMatch(holder -> holder.cores() > 1);
+        return cut(
+                List.copyOf(holders.keySet()),
+                cores,
+                mostTiedMaps(),
+                map -> holders.get(map).executor(),
+                shrinks ? FIRST_TO_LAST : 1);
+    }
+
+    int mostTiedMaps() {
+        return Math.max(mostMaps, mapBytes < LEAST_LARGE_MAP_BYTES ? mapsIn(INPUT_BYTES_OF_A_TIED_BATCH) : FEW_MAPS);
     }
 
     /** Into runs of maps that have the same hosts, and that end soon even if they read their input. */
@@ -219,9 +233,10 @@ public final class Batching {
     }
 
     /** The maps of a batch have the same home. */
-    private List<List<Integer>> cut(List<Integer> maps, int cores, int limit, IntFunction<String> homeOf) {
+    private List<List<Integer>> cut(
+            List<Integer> maps, int cores, int limit, IntFunction<String> homeOf, int firstToLast) {
         int most = Math.min(limit, divide(maps.size(), LEAST_BATCHES_FOR_EACH_CORE * cores, CEILING));
-        int least = divide(most, FIRST_TO_LAST, CEILING);
+        int least = divide(most, firstToLast, CEILING);
         List<List<Integer>> batches = new ArrayList<>();
         Map<String, List<Integer>> openByHost = new HashMap<>();
         int left = maps.size();
