@@ -1,5 +1,12 @@
 package io.quorate.client;
 
+import java.util.ArrayList;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Iterables;
+import io.quorate.transport.wire.SealBatch;
+import io.quorate.transport.wire.SmallFiles;
+import io.quorate.transport.wire.Receivers;
+import io.quorate.transport.wire.ReceiverServiceGrpc;
 import com.google.protobuf.ByteString;
 import io.grpc.Context;
 import io.grpc.StatusRuntimeException;
@@ -16,6 +23,9 @@ import java.util.concurrent.ExecutorService;
 final class Courier implements AutoCloseable {
     private static final long FIRST_PAUSE_MILLIS = 100;
     private static final long LONGEST_PAUSE_MILLIS = 2_000;
+
+    /** Before compression. It leaves room in a call of 3 MiB, should the files not shrink. */
+    private static final long BATCH_BYTES = 2 << 20;
 
     /** It is new if no site has listed its name. */
     record Parcel(BankFile file, BankSeal seal, boolean isNew) {}
@@ -57,7 +67,11 @@ final class Courier implements AutoCloseable {
 
     /** Returns at once. */
     void start(List<Parcel> parcels) {
-        parcels.forEach(parcel -> fileThreads.execute(calls.wrap(() -> pursue(parcel))));
+        List<List<Parcel>> batches = batchesOf(parcels);
+        batches.stream()
+                .filter(batch -> batch.size() > 1)
+                .forEach(batch -> partThreads.execute(calls.wrap(() -> pursueTogether(batch))));
+        batches.stream().filter(batch -> batch.size() == 1).forEach(this::startEach);
     }
 
     @Override
@@ -66,6 +80,74 @@ final class Courier implements AutoCloseable {
         fileThreads.shutdownNow();
         partThreads.shutdownNow();
         lanes.close();
+    }
+
+    /** A file that is not both small and new is a batch by itself. */
+    private static List<List<Parcel>> batchesOf(List<Parcel> parcels) {
+        List<List<Parcel>> batches = new ArrayList<>();
+        List<Parcel> open = new ArrayList<>();
+        long openBytes = 0;
+        for (Parcel parcel : parcels) {
+            long length = parcel.file().lengthBytes();
+            if (!parcel.isNew() || length == 0 || length > BankSeal.FRAME_BYTES) {
+                batches.add(List.of(parcel));
+                continue;
+            }
+            long bytes = length + parcel.seal().signed().getSerializedSize();
+            if (open.isEmpty() || open.size() == BankSeal.MAX_BATCH || openBytes + bytes > BATCH_BYTES) {
+                open = new ArrayList<>();
+                openBytes = 0;
+                batches.add(open);
+            }
+            open.add(parcel);
+            openBytes += bytes;
+        }
+        return batches;
+    }
+
+    private void startEach(List<Parcel> parcels) {
+        parcels.forEach(parcel -> fileThreads.execute(calls.wrap(() -> pursue(parcel))));
+    }
+
+    /** It has one try. Each file's own trip then finds what is wrong with it, and is repeated. */
+    private void pursueTogether(List<Parcel> batch) {
+        try {
+            try {
+                List<Signed> statements = carry(batch);
+                for (int index = 0; index < batch.size(); index++) {
+                    listener.onProgress(site.name(), batch.get(index).file().lengthBytes());
+                    listener.onStatement(site.name(), batch.get(index), statements.get(index));
+                }
+            } catch (StatusRuntimeException failure) {
+                startEach(batch);
+            }
+        } catch (RuntimeException failure) {
+            failUnlessClosed(failure);
+        }
+    }
+
+    private List<Signed> carry(List<Parcel> batch) {
+        SealBatch seals = SealBatch.newBuilder()
+                .addAllSigned(Lists.transform(batch, parcel -> parcel.seal().signed()))
+                .build();
+        Receivers receivers = site.banks().admitSeals(seals);
+        listener.onProgress(site.name(), 0);
+        SmallFiles.Builder files = SmallFiles.newBuilder();
+        batch.forEach(parcel -> files.addFilesBuilder().setSeal(parcel.seal().signed()).setFrame(frameOf(parcel, 0, 0)));
+        var unused = lanes.call(receivers, true, channel -> ReceiverServiceGrpc.newBlockingStub(channel)
+                .withDeadline(Patience.after(site.patience().answer()))
+                .receiveFiles(files.build()));
+        List<Signed> statements = site.banks().acknowledgeSeals(seals).getSignedList();
+        for (int index = 0; index < batch.size(); index++) {
+            Trip.requireStatement(site, verifier, Iterables.get(statements, index, Signed.getDefaultInstance()), batch.get(index).seal());
+        }
+        return statements;
+    }
+
+    private void failUnlessClosed(RuntimeException failure) {
+        if (!calls.isCancelled()) {
+            listener.onOwnFailure(failure);
+        }
     }
 
     private void pursue(Parcel parcel) {
@@ -89,9 +171,7 @@ final class Courier implements AutoCloseable {
         } catch (InterruptedException closed) {
             Thread.currentThread().interrupt();
         } catch (RuntimeException failure) {
-            if (!calls.isCancelled()) {
-                listener.onOwnFailure(failure);
-            }
+            failUnlessClosed(failure);
         }
     }
 

@@ -97,10 +97,14 @@ final class Trip {
         stored.clear();
         atSomeReceiver(receivers, true, channel -> ask(channel).joinParts(seal.signed()));
         Signed statement = site.banks().acknowledgeSeal(seal.signed());
+        requireStatement(site, verifier, statement, seal);
+        return statement;
+    }
+
+    static void requireStatement(SiteConnection site, SignatureVerifier verifier, Signed statement, BankSeal seal) {
         if (!statement.getSigner().equals(site.name()) || !Acknowledgements.isFor(verifier, statement, seal)) {
             throw SiteConnection.trouble("has not signed for the file's seal");
         }
-        return statement;
     }
 
     private boolean isSmall() {

@@ -90,6 +90,12 @@ final class Draft implements AutoCloseable {
         named = true;
     }
 
+    /** Its bytes are durable, but not yet its name. */
+    void nameSyncedWithoutSync(String path) throws IOException {
+        volume.moveWithoutSync(path(), path);
+        named = true;
+    }
+
     /** For a file that can be made again. After a power cut it may be missing, or have any bytes. */
     void nameWithoutSync(String path) throws IOException {
         flush();

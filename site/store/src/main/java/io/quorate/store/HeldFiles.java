@@ -26,9 +26,6 @@ import java.util.concurrent.Future;
  * looked at side by side. Their small files are remembered, for as long as the store lists each with the same time. Thread-safe.
  */
 public final class HeldFiles {
-    /** Each waits for a name node or a disk. */
-    private static final int THREADS = 16;
-
     /** Some 25,000 files of the usual size. */
     private static final long MAX_BYTES =
             Math.min(32L << 20, Runtime.getRuntime().maxMemory() / 64);
@@ -69,31 +66,7 @@ public final class HeldFiles {
 
     /** For each of the listed files, in their order. */
     public List<Held> examine(String night, List<StoredFile> listing) throws IOException {
-        ExecutorService threads = Executors.newFixedThreadPool(
-                THREADS,
-                new ThreadFactoryBuilder()
-                        .setNameFormat("held-files")
-                        .setDaemon(true)
-                        .build());
-        try {
-            List<Future<Held>> pending = listing.stream()
-                    .map(file -> threads.submit(() -> examine(night, file)))
-                    .toList();
-            List<Held> all = new ArrayList<>();
-            for (Future<Held> file : pending) {
-                all.add(file.get());
-            }
-            return all;
-        } catch (ExecutionException failure) {
-            Throwables.throwIfInstanceOf(failure.getCause(), IOException.class);
-            Throwables.throwIfUnchecked(failure.getCause());
-            throw new IllegalStateException(failure.getCause());
-        } catch (InterruptedException stopping) {
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException("the listing of night " + night + " was interrupted");
-        } finally {
-            threads.shutdownNow();
-        }
+        return SideBySide.map(listing, file -> examine(night, file));
     }
 
     /** As {@link SealLedger#held}. */

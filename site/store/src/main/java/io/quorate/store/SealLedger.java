@@ -1,5 +1,7 @@
 package io.quorate.store;
 
+import java.util.Map;
+import java.util.HashMap;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Longs;
@@ -68,24 +70,36 @@ public final class SealLedger {
 
     /** Returns once the seal is durable under its path, and its payments count as sent. */
     public void hold(BankSeal seal) throws IOException {
-        String night = seal.content().getNight();
-        SealPaths.write(
-                volume, SealPaths.held(night, seal.path()), seal.signed().toByteString());
-        if (isReplaced(seal)) {
-            return;
+        holdAll(List.of(seal));
+    }
+
+    /** The same for seals whose names and bytes differ. */
+    public void holdAll(List<BankSeal> seals) throws IOException {
+        Map<String, ByteString> held = new HashMap<>();
+        seals.forEach(seal -> held.put(SealPaths.held(seal.content().getNight(), seal.path()), seal.signed().toByteString()));
+        SealPaths.writeAll(volume, held);
+        Map<String, ByteString> sent = new HashMap<>();
+        for (BankSeal seal : seals) {
+            if (!isReplaced(seal)) {
+                forgetFormersOf(seal);
+                if (seal.hasPayments()) {
+                    sent.put(SealPaths.sent(seal), ByteString.copyFromUtf8(placeOf(seal)));
+                }
+            }
         }
+        SealPaths.writeAll(volume, sent);
+    }
+
+    private void forgetFormersOf(BankSeal seal) throws IOException {
         // What was replaced does not count, so it may come again: it may have been sent for the wrong night.
         // But what a correction replaces was in the close, and may have been settled.
         for (int serial = 1;
                 !seal.content().getIsCorrection() && serial < seal.content().getSerial();
                 serial++) {
-            Optional<BankSeal> former = held(night, seal.pathOfSerial(serial));
+            Optional<BankSeal> former = held(seal.content().getNight(), seal.pathOfSerial(serial));
             if (former.isPresent()) {
                 forgetSent(former.get());
             }
-        }
-        if (seal.hasPayments()) {
-            SealPaths.write(volume, SealPaths.sent(seal), ByteString.copyFromUtf8(placeOf(seal)));
         }
     }
 
@@ -110,7 +124,7 @@ public final class SealLedger {
     }
 
     public boolean isClosing(String night, String bank) throws IOException {
-        return SealPaths.read(volume, SealPaths.closing(night, bank), 0).isPresent();
+        return SealPaths.exists(volume, SealPaths.closing(night, bank));
     }
 
     /** Empty if there is none, or the file is damaged. The signature is not checked. */

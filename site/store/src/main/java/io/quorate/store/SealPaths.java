@@ -1,5 +1,7 @@
 package io.quorate.store;
 
+import java.util.Map;
+import java.util.List;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
@@ -75,6 +77,14 @@ final class SealPaths {
         return StorePaths.SEALS + "/.receivers/" + Digests.hex(Digests.sha256(ByteString.copyFromUtf8(address)));
     }
 
+    static boolean exists(Volume volume, String path) throws IOException {
+        try {
+            return volume.lengthBytes(path) >= 0;
+        } catch (FileNotFoundException | NoSuchFileException none) {
+            return false;
+        }
+    }
+
     /** At most so many bytes of a small file. Empty if there is none, but never because its machines are silent. */
     static Optional<ByteString> read(Volume volume, String path, int maxBytes) throws IOException {
         try {
@@ -94,6 +104,25 @@ final class SealPaths {
         } else {
             Draft.write(volume, path, content.toByteArray());
         }
+    }
+
+    /** As {@link #write}, but each folder is synced once for all. */
+    static void writeAll(Volume volume, Map<String, ByteString> files) throws IOException {
+        if (files.size() <= 1) {
+            for (Map.Entry<String, ByteString> file : files.entrySet()) {
+                write(volume, file.getKey(), file.getValue());
+            }
+            return;
+        }
+        SideBySide.map(files.keySet(), path -> {
+            if (!isKnownToHave(volume, path, files.get(path))) {
+                try (Draft draft = Draft.synced(volume, path, files.get(path).toByteArray())) {
+                    draft.nameSyncedWithoutSync(path);
+                }
+            }
+            return path;
+        });
+        volume.sync(List.of(), List.copyOf(files.keySet()));
     }
 
     private static boolean isKnownToHave(Volume volume, String path, ByteString content) throws IOException {

@@ -1,5 +1,8 @@
 package io.quorate.store;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import com.google.common.primitives.Longs;
+import java.util.concurrent.ConcurrentHashMap;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.BankSeal;
@@ -31,8 +34,7 @@ public final class SealedParts {
     }
 
     public boolean isAdmitted(BankSeal seal) throws IOException {
-        return SealPaths.read(volume, SealPaths.folderOf(seal) + "/" + SealPaths.ADMITTED, 0)
-                .isPresent();
+        return SealPaths.exists(volume, SealPaths.folderOf(seal) + "/" + SealPaths.ADMITTED);
     }
 
     /** Reads the whole part. */
@@ -86,6 +88,39 @@ public final class SealedParts {
         volume.syncNamesIn(SealPaths.folderOf(seal));
         SealPaths.write(
                 volume, SealPaths.folderOf(seal) + "/" + SealPaths.JOINED, ByteString.copyFrom(lengths.array()));
+    }
+
+    /** Takes and joins files of one frame each. */
+    public void receiveWhole(Map<BankSeal, ByteString> frames) throws IOException {
+        Map<String, ByteString> files = new ConcurrentHashMap<>();
+        SideBySide.map(frames.keySet(), seal -> {
+            long lengthBytes = seal.content().getLengthBytes();
+            checkArgument(lengthBytes > 0 && lengthBytes <= BankSeal.FRAME_BYTES, "%s is not of one frame", seal.path());
+            byte[] frame = frames.get(seal).toByteArray();
+            byte[] plain = new byte[(int) lengthBytes];
+            if (!FramedPart.decode(frame, frame.length, plain, plain.length)) {
+                throw mismatch(seal);
+            }
+            ByteString digests = BankSeal.chunkDigests(plain, 0, plain.length);
+            ByteString digest = Digests.sha256(digests);
+            if (!digest.equals(seal.digestOfPart(0)) || !digest.equals(seal.content().getDigest())) {
+                throw mismatch(seal);
+            }
+            if (isIntact(seal, 0)) {
+                join(seal);
+            } else {
+                ByteString part = frames.get(seal).concat(ByteString.copyFrom(FramedPart.tableOf(List.of(frame.length), digests)));
+                files.put(SealPaths.part(seal, 0), part);
+                files.put(SealPaths.folderOf(seal) + "/" + SealPaths.JOINED, ByteString.copyFrom(Longs.toByteArray(part.size())));
+            }
+            return seal;
+        });
+        SealPaths.writeAll(volume, files);
+    }
+
+    private static WrongBytesException mismatch(BankSeal seal) {
+        return new WrongBytesException("the bytes sent for " + seal.path()
+                + " are not those that were sealed; if the file has changed meanwhile, deliver it again");
     }
 
     public enum Presence {
@@ -170,7 +205,7 @@ public final class SealedParts {
         public void add(byte[] frame) throws IOException {
             int length = Math.min(BankSeal.FRAME_BYTES, missingBytes);
             if (length == 0 || !FramedPart.decode(frame, frame.length, plain, length)) {
-                throw mismatch();
+                throw mismatch(seal);
             }
             BankSeal.chunkDigests(plain, 0, length).writeTo(chunkDigests);
             draft.write(frame, 0, frame.length);
@@ -181,7 +216,7 @@ public final class SealedParts {
         public void finish() throws IOException {
             ByteString digests = chunkDigests.toByteString();
             if (missingBytes > 0 || !Digests.sha256(digests).equals(seal.digestOfPart(index))) {
-                throw mismatch();
+                throw mismatch(seal);
             }
             // Not every file system replaces a file in one step, so a good copy is left alone.
             if (!isIntact(seal, index)) {
@@ -189,11 +224,6 @@ public final class SealedParts {
                 draft.write(table, 0, table.length);
                 draft.name(SealPaths.part(seal, index));
             }
-        }
-
-        private WrongBytesException mismatch() {
-            return new WrongBytesException("the bytes sent for " + seal.path()
-                    + " are not those that were sealed; if the file has changed meanwhile, deliver it again");
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.quorate.store;
 
+import com.google.common.collect.Maps;
 import static io.quorate.store.Fixtures.randomBytes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -301,6 +302,37 @@ class SealedFileTest {
             }
         };
         PowerCuts.check(scratch, PowerCuts.Names.WHEN_THEIR_FOLDER_IS_SYNCED, check, Bank.class);
+    }
+
+    @Test
+    void soDoFilesThatCameTogether(@TempDir Path scratch) throws Exception {
+        PowerCuts.Check check = (disk, acknowledged) -> {
+            try (Store after = Store.open(disk.resolve("store").toString(), Map.of(), Fixtures.KEY)) {
+                for (BankSeal seal : acknowledged.contains("held") ? Batch.SEALS : List.<BankSeal>of()) {
+                    assertThat(after.sealedParts().isAdmitted(seal)).isTrue();
+                    assertThat(after.sealedParts().isWhole(seal)).isTrue();
+                    assertThat(after.sealedParts().isIntact(seal, 0)).isTrue();
+                    assertThat(after.seals().held("night", seal.path())).isPresent();
+                }
+            }
+        };
+        PowerCuts.check(scratch, PowerCuts.Names.WHEN_THEIR_FOLDER_IS_SYNCED, check, Batch.class);
+    }
+
+    static final class Batch {
+        static final List<BankSeal> SEALS = List.of(Bank.SMALL, sealOf(Bank.SMALL.content().toBuilder().setName("more.csv")));
+
+        private Batch() {}
+
+        public static void main(String[] arguments) throws IOException {
+            Store store = Store.open(Path.of(arguments[0], "store").toString(), Map.of(), Fixtures.KEY);
+            for (BankSeal seal : SEALS) {
+                store.seals().admit(seal);
+            }
+            store.sealedParts().receiveWhole(Maps.toMap(SEALS, seal -> ByteString.copyFrom(checksummed(new byte[100]))));
+            store.seals().holdAll(SEALS);
+            PowerCuts.acknowledge("held");
+        }
     }
 
     static final class Bank {

@@ -31,6 +31,9 @@ public final class Dialer implements AutoCloseable {
      */
     private static final int WINDOW_BYTES = 16 << 20;
 
+    /** With Netty's 64 KiB, an upload goes through the whole pipeline and to the kernel for every few records of TLS. */
+    private static final WriteBufferWaterMark UNSENT_BYTES = new WriteBufferWaterMark(256 << 10, 512 << 10);
+
     /**
      * If a caller is interrupted before its channel has found the address, gRPC cancels the call, still tries to send it,
      * and logs a stack trace here. The field keeps the logger, and so its filter, from being collected.
@@ -70,7 +73,7 @@ public final class Dialer implements AutoCloseable {
         ManagedChannel channel = Channels.builder(self, site)
                 .intercept(EpochHeader.hearing(claimedEpoch))
                 .flowControlWindow(WINDOW_BYTES)
-                .withOption(ChannelOption.WRITE_BUFFER_WATER_MARK, new WriteBufferWaterMark(Integer.getInteger("wm",64<<10) / 2, Integer.getInteger("wm",64<<10)))
+                .withOption(ChannelOption.WRITE_BUFFER_WATER_MARK, UNSENT_BYTES)
                 .eventLoopGroup(threads)
                 .channelType(NioSocketChannel.class)
                 .build();

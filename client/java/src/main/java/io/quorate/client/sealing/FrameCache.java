@@ -24,6 +24,11 @@ public final class FrameCache {
     /** Level 3 takes three times as long, and saves nothing on a night: journal/sealed-deliveries.md. */
     private static final int LEVEL = 1;
 
+    /** A table that fits the first cache, and no short matches. They take a fifth off the time, and lose nothing: journal/fast-deliveries.md. */
+    private static final int HASH_LOG = 12;
+
+    private static final int LEAST_MATCH_BYTES = 7;
+
     /** More than the windows of all connections hold, so that a site is not a laggard only because it is further away. */
     private static final long MAX_BYTES =
             Math.min(512L << 20, Runtime.getRuntime().maxMemory() / 8);
@@ -68,7 +73,7 @@ public final class FrameCache {
                         ByteBuffer.allocateDirect((int) Zstd.compressBound(BankSeal.FRAME_BYTES))));
         try (ZstdCompressCtx zstd = new ZstdCompressCtx()) {
             file.read(position, buffers.plain().clear().limit((int) Math.min(BankSeal.FRAME_BYTES, file.lengthBytes() - position)));
-            zstd.setLevel(LEVEL).setChecksum(true).compress(buffers.packed().clear(), buffers.plain().flip());
+            zstd.setLevel(LEVEL).setHashLog(HASH_LOG).setMinMatch(LEAST_MATCH_BYTES).setChecksum(true).compress(buffers.packed().clear(), buffers.plain().flip());
             return ByteString.copyFrom(buffers.packed().flip());
         } finally {
             spare.add(buffers);

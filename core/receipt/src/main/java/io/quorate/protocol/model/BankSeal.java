@@ -28,6 +28,9 @@ public final class BankSeal {
     /** Room for those digests, and a total for each of the 17,576 possible currencies. */
     public static final int MAX_PAYLOAD_BYTES = 1 << 20;
 
+    /** Small files that one call may carry. A site holds its bank's other calls up while it signs for them. */
+    public static final int MAX_BATCH = 64;
+
     public static final String BANK_RULE = "8 of A-Z 0-9";
 
     private static final Pattern BANK = Pattern.compile("[A-Z0-9]{8}");

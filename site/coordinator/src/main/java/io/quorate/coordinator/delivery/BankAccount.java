@@ -79,16 +79,20 @@ final class BankAccount {
         SealsTried added = tryOut(seal, close, SealsTried.getDefaultInstance());
         chargedBytes += added.getChargedBytes();
         filesByNight.merge(seal.content().getNight(), added.getFiles(), Integer::sum);
-        ledger.admit(seal);
+        if (added.getFiles() > 0) {
+            ledger.admit(seal);
+        }
     }
 
-    /** When this returns, the site may sign for the file. */
-    synchronized void hold(BankSeal seal, Optional<Close> close) throws IOException {
-        requireAllowed(seal, close);
-        if (!parts.isWhole(seal)) {
-            throw BankCalls.notYet("the site lacks some of " + seal.path());
+    /** When this returns, the site may sign for the files, whose names and bytes differ. */
+    synchronized void hold(List<BankSeal> seals, Optional<Close> close) throws IOException {
+        for (BankSeal seal : seals) {
+            requireAllowed(seal, close);
+            if (!parts.isWhole(seal)) {
+                throw BankCalls.notYet("the site lacks some of " + seal.path());
+            }
         }
-        ledger.hold(seal);
+        ledger.holdAll(seals);
     }
 
     /**

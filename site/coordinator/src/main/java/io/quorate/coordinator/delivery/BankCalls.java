@@ -1,5 +1,9 @@
 package io.quorate.coordinator.delivery;
 
+import java.util.List;
+import java.util.Set;
+import java.util.HashSet;
+import io.quorate.protocol.wire.FileSeal;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
@@ -43,6 +47,26 @@ final class BankCalls {
             requireBank(file, Caller.current().name(), seal.content().getBank());
         }
         return seal;
+    }
+
+    /** The same for several, none of which has a bearing on another. */
+    static List<BankSeal> batchOfCaller(FederationFile file, List<Signed> batch) {
+        if (batch.isEmpty() || batch.size() > BankSeal.MAX_BATCH) {
+            throw Statuses.invalid("a call takes 1 to " + BankSeal.MAX_BATCH + " seals");
+        }
+        List<BankSeal> seals = batch.stream().map(signed -> sealOfCaller(file, signed)).toList();
+        FileSeal first = seals.get(0).content();
+        Set<String> names = new HashSet<>();
+        Set<Long> payments = new HashSet<>();
+        for (BankSeal seal : seals) {
+            if (!seal.content().getBank().equals(first.getBank())
+                    || !seal.content().getNight().equals(first.getNight())
+                    || !names.add(seal.content().getName())
+                    || !seal.payments().map(payments::add).orElse(true)) {
+                throw Statuses.invalid("the files of one call must be of one bank and night, and differ in name and bytes");
+            }
+        }
+        return seals;
     }
 
     static void requireBank(FederationFile file, String client, String bank) {

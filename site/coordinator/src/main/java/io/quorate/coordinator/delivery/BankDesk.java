@@ -1,5 +1,6 @@
 package io.quorate.coordinator.delivery;
 
+import io.quorate.transport.wire.SealBatch;
 import com.google.common.collect.Iterables;
 import com.google.common.net.HostAndPort;
 import io.grpc.stub.StreamObserver;
@@ -102,29 +103,22 @@ public final class BankDesk extends BankServiceGrpc.BankServiceImplBase {
 
     @Override
     public void admitSeal(Signed signed, StreamObserver<Receivers> reply) {
-        BankCalls.answer(reply, () -> {
-            BankSeal seal = BankCalls.sealOfCaller(federation.get(), signed);
-            Optional<Close> close = closeBefore(seal);
-            store.requireOwn();
-            Receivers receivers = receivers();
-            if (!store.sealedParts().isAdmitted(seal)) {
-                reserve.require();
-            }
-            accountFor(seal, close).admit(seal, close);
-            return receivers;
-        });
+        BankCalls.answer(reply, () -> admit(List.of(signed)));
+    }
+
+    @Override
+    public void admitSeals(SealBatch batch, StreamObserver<Receivers> reply) {
+        BankCalls.answer(reply, () -> admit(batch.getSignedList()));
     }
 
     @Override
     public void acknowledgeSeal(Signed signed, StreamObserver<Signed> reply) {
-        BankCalls.answer(reply, () -> {
-            BankSeal seal = BankCalls.sealOfCaller(federation.get(), signed);
-            Optional<Close> close = closeBefore(seal);
-            store.requireOwn();
-            accountFor(seal, close).hold(seal, close);
-            watch.accept(new SealCount.Listed(seal, true));
-            return signer.sign(Acknowledgements.statementFor(seal));
-        });
+        BankCalls.answer(reply, () -> acknowledge(List.of(signed)).getSigned(0));
+    }
+
+    @Override
+    public void acknowledgeSeals(SealBatch batch, StreamObserver<SealBatch> reply) {
+        BankCalls.answer(reply, () -> acknowledge(batch.getSignedList()));
     }
 
     @Override
@@ -175,6 +169,38 @@ public final class BankDesk extends BankServiceGrpc.BankServiceImplBase {
                     .setHasMore(nights.size() > NIGHTS_A_PAGE)
                     .build();
         });
+    }
+
+    private Receivers admit(List<Signed> batch) throws IOException {
+        List<BankSeal> seals = BankCalls.batchOfCaller(federation.get(), batch);
+        Optional<Close> close = closeBefore(seals.get(0));
+        store.requireOwn();
+        Receivers receivers = receivers();
+        boolean hasRoom = false;
+        for (BankSeal seal : seals) {
+            if (!hasRoom && !store.sealedParts().isAdmitted(seal)) {
+                reserve.require();
+                hasRoom = true;
+            }
+            accountFor(seal, close).admit(seal, close);
+        }
+        return receivers;
+    }
+
+    private SealBatch acknowledge(List<Signed> batch) throws IOException {
+        List<BankSeal> seals = BankCalls.batchOfCaller(federation.get(), batch);
+        Optional<Close> close = closeBefore(seals.get(0));
+        store.requireOwn();
+        for (BankSeal seal : seals) {
+            var unused = accountFor(seal, close);
+        }
+        accountOf(seals.get(0).content().getBank()).hold(seals, close);
+        SealBatch.Builder statements = SealBatch.newBuilder();
+        for (BankSeal seal : seals) {
+            watch.accept(new SealCount.Listed(seal, true));
+            statements.addSigned(signer.sign(Acknowledgements.statementFor(seal)));
+        }
+        return statements.build();
     }
 
     private SealsHeld page(SealsWanted wanted, List<String> banks) throws IOException {
@@ -231,7 +257,8 @@ public final class BankDesk extends BankServiceGrpc.BankServiceImplBase {
         if (BankSeal.open(file.verifier(), seal.signed()).isEmpty()) {
             throw BankCalls.denied("the seal of " + seal.path() + " is not signed by a client of the federation");
         }
-        if (close.filter(bound -> bound.seals().contains(seal.digest())).isEmpty()
+        if (!file.bankOf(seal.signed().getSigner()).equals(Optional.of(seal.content().getBank()))
+                && close.filter(bound -> bound.seals().contains(seal.digest())).isEmpty()
                 && !store.sealedParts().isAdmitted(seal)) {
             BankCalls.requireBank(
                     file, seal.signed().getSigner(), seal.content().getBank());

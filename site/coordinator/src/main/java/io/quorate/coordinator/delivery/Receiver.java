@@ -1,5 +1,11 @@
 package io.quorate.coordinator.delivery;
 
+import java.util.List;
+import java.util.Map;
+import java.util.HashMap;
+import com.google.protobuf.ByteString;
+import com.google.common.collect.Lists;
+import io.quorate.transport.wire.SmallFiles;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.grpc.Status;
@@ -77,6 +83,21 @@ public final class Receiver extends ReceiverServiceGrpc.ReceiverServiceImplBase 
     }
 
     @Override
+    public void receiveFiles(SmallFiles files, StreamObserver<Nothing> reply) {
+        BankCalls.answer(reply, () -> {
+            List<BankSeal> seals = BankCalls.batchOfCaller(
+                    federation.get(), Lists.transform(files.getFilesList(), SmallFiles.File::getSeal));
+            Map<BankSeal, ByteString> frames = new HashMap<>();
+            for (int index = 0; index < seals.size(); index++) {
+                frames.put(admitted(seals.get(index)), files.getFiles(index).getFrame());
+            }
+            reserve.require();
+            parts.receiveWhole(frames);
+            return Nothing.getDefaultInstance();
+        });
+    }
+
+    @Override
     public void readFrames(FramesWanted wanted, StreamObserver<Frames> reply) {
         BankCalls.answer(reply, () -> {
             SealedPart part = wanted.getPart();
@@ -89,7 +110,10 @@ public final class Receiver extends ReceiverServiceGrpc.ReceiverServiceImplBase 
 
     /** The coordinator has checked the signature of every seal that it admits. */
     private BankSeal admitted(Signed signed) throws IOException {
-        BankSeal seal = BankCalls.sealOfCaller(federation.get(), signed);
+        return admitted(BankCalls.sealOfCaller(federation.get(), signed));
+    }
+
+    private BankSeal admitted(BankSeal seal) throws IOException {
         if (!parts.isAdmitted(seal)) {
             throw BankCalls.notYet("the site has not admitted the seal of " + seal.path());
         }

@@ -1,5 +1,7 @@
 package io.quorate.coordinator.delivery;
 
+import io.quorate.transport.wire.SealBatch;
+import io.quorate.transport.wire.SmallFiles;
 import static io.grpc.Status.Code.INVALID_ARGUMENT;
 import static io.grpc.Status.Code.PERMISSION_DENIED;
 import static io.grpc.Status.Code.UNAVAILABLE;
@@ -134,6 +136,32 @@ class BankDeskTest {
         receiver("of-a").joinParts(seal.signed());
         assertThat(Acknowledgements.isFor(federation.verifier(), desk("of-a").acknowledgeSeal(seal.signed()), seal))
                 .isTrue();
+    }
+
+    @Test
+    void smallFilesThatComeTogetherAreHeldToTheSameRules() {
+        BankSeal one = seal("of-a", file(A, "night", "one.csv", "one"));
+        BankSeal two = seal("of-a", file(A, "night", "two.csv", "two"));
+        for (FileSeal.Builder rival : List.of(
+                file(A, "night", "one.csv", "other"), file(A, "night", "twin.csv", "one"), file(A, "next", "x.csv", "x"), file(B, "night", "x.csv", "x"))) {
+            assertFails(() -> desk("operator").acknowledgeSeals(batchOf(one, seal("of-a", rival))), INVALID_ARGUMENT, "differ");
+        }
+        SmallFiles.Builder files = SmallFiles.newBuilder();
+        Stream.of(one, two).forEach(seal -> files.addFilesBuilder().setSeal(seal.signed()).setFrame(frameOf(one)));
+        assertFails(() -> desk("of-b").admitSeals(batchOf(one, two)), PERMISSION_DENIED, "as bank " + A);
+        assertFails(() -> receiver("of-a").receiveFiles(files.build()), UNAVAILABLE, "has not admitted");
+        desk("of-a").admitSeals(batchOf(one, two));
+        assertThatThrownBy(() -> receiver("of-a").receiveFiles(files.build())).hasMessageContaining("not those that were sealed");
+        assertFails(() -> desk("of-a").acknowledgeSeals(batchOf(one, two)), UNAVAILABLE, "lacks some");
+        assertThat(listedFor("of-a")).isEmpty();
+
+        files.getFilesBuilder(1).setFrame(frameOf(two));
+        receiver("of-a").receiveFiles(files.build());
+        List<Signed> statements = desk("of-a").acknowledgeSeals(batchOf(one, two)).getSignedList();
+        assertThat(Acknowledgements.isFor(federation.verifier(), statements.get(1), two)).isTrue();
+        assertThat(listedFor("of-a")).containsExactly(A + "/one.csv", A + "/two.csv");
+        assertThat(receiver("of-a").hasPart(partOf(two)).getIsIntact()).isTrue();
+        assertFails(() -> deliver("of-a", seal("of-a", file(A, "next", "x.csv", "two"))), INVALID_ARGUMENT, "duplicate");
     }
 
     @Test
@@ -532,12 +560,10 @@ class BankDeskTest {
 
     private void send(String client, BankSeal seal) {
         var call = ReceiverServiceGrpc.newBlockingV2Stub(channel(client)).receivePart();
-        try (ZstdCompressCtx zstd = new ZstdCompressCtx()) {
-            byte[] frame =
-                    zstd.setChecksum(true).compress(contents.get(seal.content().getDigest()));
+        try {
             call.write(PartPiece.newBuilder().setPart(partOf(seal)).build());
             call.write(
-                    PartPiece.newBuilder().setFrame(ByteString.copyFrom(frame)).build());
+                    PartPiece.newBuilder().setFrame(frameOf(seal)).build());
             call.halfClose();
             assertThat(call.read()).isNotNull();
         } catch (StatusException failure) {
@@ -553,6 +579,16 @@ class BankDeskTest {
         return page.getFilesList().stream()
                 .map(held -> BankSeal.read(held.getSeal()).orElseThrow().path())
                 .toList();
+    }
+
+    private static SealBatch batchOf(BankSeal one, BankSeal other) {
+        return SealBatch.newBuilder().addSigned(one.signed()).addSigned(other.signed()).build();
+    }
+
+    private ByteString frameOf(BankSeal seal) {
+        try (ZstdCompressCtx zstd = new ZstdCompressCtx()) {
+            return ByteString.copyFrom(zstd.setChecksum(true).compress(contents.get(seal.content().getDigest())));
+        }
     }
 
     private static SealedPart partOf(BankSeal seal) {

@@ -1,5 +1,6 @@
 package io.quorate.faults.coordinator;
 
+import io.quorate.transport.wire.SealBatch;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.quorate.faults.control.Fault;
@@ -62,11 +63,23 @@ final class FalseSeals extends BankServiceImplBase {
     @Override
     public void acknowledgeSeal(Signed signed, StreamObserver<Signed> reply) {
         if (lies("signed for a file that it does not keep")) {
-            BankSeal seal = BankSeal.read(signed).orElseThrow();
-            signedFor.put(seal.content().getNight() + "/" + seal.path(), seal);
-            answer(reply, signer.sign(Acknowledgements.statementFor(seal)));
+            answer(reply, signFalsely(signed));
         } else {
             honest.acknowledgeSeal(signed, reply);
+        }
+    }
+
+    @Override
+    public void admitSeals(SealBatch batch, StreamObserver<Receivers> reply) {
+        honest.admitSeals(batch, reply);
+    }
+
+    @Override
+    public void acknowledgeSeals(SealBatch batch, StreamObserver<SealBatch> reply) {
+        if (lies("signed for files that it does not keep")) {
+            answer(reply, SealBatch.newBuilder().addAllSigned(batch.getSignedList().stream().map(this::signFalsely).toList()).build());
+        } else {
+            honest.acknowledgeSeals(batch, reply);
         }
     }
 
@@ -108,6 +121,12 @@ final class FalseSeals extends BankServiceImplBase {
     @Override
     public void listNights(NightsWanted wanted, StreamObserver<NightsHeld> reply) {
         honest.listNights(wanted, reply);
+    }
+
+    private Signed signFalsely(Signed signed) {
+        BankSeal seal = BankSeal.read(signed).orElseThrow();
+        signedFor.put(seal.content().getNight() + "/" + seal.path(), seal);
+        return signer.sign(Acknowledgements.statementFor(seal));
     }
 
     private boolean lies(String detail) {
