@@ -1,12 +1,7 @@
 package io.quorate.client;
 
-import java.util.ArrayList;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Iterables;
-import io.quorate.transport.wire.SealBatch;
-import io.quorate.transport.wire.SmallFiles;
-import io.quorate.transport.wire.Receivers;
-import io.quorate.transport.wire.ReceiverServiceGrpc;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.grpc.Context;
 import io.grpc.StatusRuntimeException;
@@ -15,7 +10,12 @@ import io.quorate.client.sealing.FrameCache;
 import io.quorate.protocol.model.BankSeal;
 import io.quorate.protocol.model.SignatureVerifier;
 import io.quorate.protocol.wire.Signed;
+import io.quorate.transport.wire.ReceiverServiceGrpc;
+import io.quorate.transport.wire.Receivers;
+import io.quorate.transport.wire.SealBatch;
+import io.quorate.transport.wire.SmallFiles;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 
@@ -133,13 +133,21 @@ final class Courier implements AutoCloseable {
         Receivers receivers = site.banks().admitSeals(seals);
         listener.onProgress(site.name(), 0);
         SmallFiles.Builder files = SmallFiles.newBuilder();
-        batch.forEach(parcel -> files.addFilesBuilder().setSeal(parcel.seal().signed()).setFrame(frameOf(parcel, 0, 0)));
-        var unused = lanes.call(receivers, true, channel -> ReceiverServiceGrpc.newBlockingStub(channel)
-                .withDeadline(Patience.after(site.patience().answer()))
-                .receiveFiles(files.build()));
+        batch.forEach(parcel ->
+                files.addFilesBuilder().setSeal(parcel.seal().signed()).setFrame(frameOf(parcel, 0, 0)));
+        var unused = lanes.call(
+                receivers,
+                true,
+                channel -> ReceiverServiceGrpc.newBlockingStub(channel)
+                        .withDeadline(Patience.after(site.patience().answer()))
+                        .receiveFiles(files.build()));
         List<Signed> statements = site.banks().acknowledgeSeals(seals).getSignedList();
         for (int index = 0; index < batch.size(); index++) {
-            Trip.requireStatement(site, verifier, Iterables.get(statements, index, Signed.getDefaultInstance()), batch.get(index).seal());
+            Trip.requireStatement(
+                    site,
+                    verifier,
+                    Iterables.get(statements, index, Signed.getDefaultInstance()),
+                    batch.get(index).seal());
         }
         return statements;
     }

@@ -1,7 +1,5 @@
 package io.quorate.store;
 
-import java.util.Map;
-import java.util.HashMap;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Longs;
@@ -16,8 +14,10 @@ import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
@@ -76,7 +76,9 @@ public final class SealLedger {
     /** The same for seals whose names and bytes differ. */
     public void holdAll(List<BankSeal> seals) throws IOException {
         Map<String, ByteString> held = new HashMap<>();
-        seals.forEach(seal -> held.put(SealPaths.held(seal.content().getNight(), seal.path()), seal.signed().toByteString()));
+        seals.forEach(seal -> held.put(
+                SealPaths.held(seal.content().getNight(), seal.path()),
+                seal.signed().toByteString()));
         SealPaths.writeAll(volume, held);
         Map<String, ByteString> sent = new HashMap<>();
         for (BankSeal seal : seals) {

@@ -1,7 +1,5 @@
 package io.quorate.store;
 
-import java.util.Map;
-import java.util.List;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
@@ -11,7 +9,9 @@ import io.quorate.protocol.model.Nights;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 
 /**

@@ -1,9 +1,9 @@
 package io.quorate.store;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import com.google.common.primitives.Longs;
-import java.util.concurrent.ConcurrentHashMap;
+
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.BankSeal;
 import io.quorate.protocol.model.Digests;
@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The bytes of sealed files, as a receiver takes them in. Any number of machines may work on one file, since the seal says what
@@ -95,7 +96,8 @@ public final class SealedParts {
         Map<String, ByteString> files = new ConcurrentHashMap<>();
         SideBySide.map(frames.keySet(), seal -> {
             long lengthBytes = seal.content().getLengthBytes();
-            checkArgument(lengthBytes > 0 && lengthBytes <= BankSeal.FRAME_BYTES, "%s is not of one frame", seal.path());
+            checkArgument(
+                    lengthBytes > 0 && lengthBytes <= BankSeal.FRAME_BYTES, "%s is not of one frame", seal.path());
             byte[] frame = frames.get(seal).toByteArray();
             byte[] plain = new byte[(int) lengthBytes];
             if (!FramedPart.decode(frame, frame.length, plain, plain.length)) {
@@ -103,15 +105,19 @@ public final class SealedParts {
             }
             ByteString digests = BankSeal.chunkDigests(plain, 0, plain.length);
             ByteString digest = Digests.sha256(digests);
-            if (!digest.equals(seal.digestOfPart(0)) || !digest.equals(seal.content().getDigest())) {
+            if (!digest.equals(seal.digestOfPart(0))
+                    || !digest.equals(seal.content().getDigest())) {
                 throw mismatch(seal);
             }
             if (isIntact(seal, 0)) {
                 join(seal);
             } else {
-                ByteString part = frames.get(seal).concat(ByteString.copyFrom(FramedPart.tableOf(List.of(frame.length), digests)));
+                ByteString part = frames.get(seal)
+                        .concat(ByteString.copyFrom(FramedPart.tableOf(List.of(frame.length), digests)));
                 files.put(SealPaths.part(seal, 0), part);
-                files.put(SealPaths.folderOf(seal) + "/" + SealPaths.JOINED, ByteString.copyFrom(Longs.toByteArray(part.size())));
+                files.put(
+                        SealPaths.folderOf(seal) + "/" + SealPaths.JOINED,
+                        ByteString.copyFrom(Longs.toByteArray(part.size())));
             }
             return seal;
         });

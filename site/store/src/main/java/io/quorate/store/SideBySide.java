@@ -34,7 +34,10 @@ final class SideBySide {
         }
         ExecutorService threads = Executors.newFixedThreadPool(
                 THREADS,
-                new ThreadFactoryBuilder().setNameFormat("store-calls").setDaemon(true).build());
+                new ThreadFactoryBuilder()
+                        .setNameFormat("store-calls")
+                        .setDaemon(true)
+                        .build());
         try {
             for (Future<R> ended : threads.invokeAll(items.stream()
                     .<Callable<R>>map(item -> () -> call.apply(item))

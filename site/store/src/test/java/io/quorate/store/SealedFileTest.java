@@ -1,6 +1,5 @@
 package io.quorate.store;
 
-import com.google.common.collect.Maps;
 import static io.quorate.store.Fixtures.randomBytes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +9,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdInputStream;
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Bytes;
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
@@ -320,7 +320,8 @@ class SealedFileTest {
     }
 
     static final class Batch {
-        static final List<BankSeal> SEALS = List.of(Bank.SMALL, sealOf(Bank.SMALL.content().toBuilder().setName("more.csv")));
+        static final List<BankSeal> SEALS =
+                List.of(Bank.SMALL, sealOf(Bank.SMALL.content().toBuilder().setName("more.csv")));
 
         private Batch() {}
 
@@ -329,7 +330,8 @@ class SealedFileTest {
             for (BankSeal seal : SEALS) {
                 store.seals().admit(seal);
             }
-            store.sealedParts().receiveWhole(Maps.toMap(SEALS, seal -> ByteString.copyFrom(checksummed(new byte[100]))));
+            store.sealedParts()
+                    .receiveWhole(Maps.toMap(SEALS, seal -> ByteString.copyFrom(checksummed(new byte[100]))));
             store.seals().holdAll(SEALS);
             PowerCuts.acknowledge("held");
         }

@@ -1,20 +1,19 @@
 package io.quorate.client.sealing;
 
 import com.github.luben.zstd.Zstd;
-import java.nio.ByteBuffer;
-import java.util.Optional;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicInteger;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.google.common.base.Throwables;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.quorate.protocol.model.BankSeal;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Reads and compresses frames, and keeps the latest. Sites that keep pace with each other so share one read and one compression,
@@ -68,12 +67,17 @@ public final class FrameCache {
 
     private ByteString compress(BankFile file, long position) throws IOException {
         Buffers buffers = Optional.ofNullable(spare.poll())
-                .orElseGet(() -> new Buffers(
-                        ByteBuffer.allocateDirect(BankSeal.FRAME_BYTES),
-                        ByteBuffer.allocateDirect((int) Zstd.compressBound(BankSeal.FRAME_BYTES))));
+                .orElseGet(() ->
+                        new Buffers(ByteBuffer.allocateDirect(BankSeal.FRAME_BYTES), ByteBuffer.allocateDirect((int)
+                                Zstd.compressBound(BankSeal.FRAME_BYTES))));
         try (ZstdCompressCtx zstd = new ZstdCompressCtx()) {
-            file.read(position, buffers.plain().clear().limit((int) Math.min(BankSeal.FRAME_BYTES, file.lengthBytes() - position)));
-            zstd.setLevel(LEVEL).setHashLog(HASH_LOG).setMinMatch(LEAST_MATCH_BYTES).setChecksum(true).compress(buffers.packed().clear(), buffers.plain().flip());
+            file.read(position, buffers.plain().clear().limit((int)
+                    Math.min(BankSeal.FRAME_BYTES, file.lengthBytes() - position)));
+            zstd.setLevel(LEVEL)
+                    .setHashLog(HASH_LOG)
+                    .setMinMatch(LEAST_MATCH_BYTES)
+                    .setChecksum(true)
+                    .compress(buffers.packed().clear(), buffers.plain().flip());
             return ByteString.copyFrom(buffers.packed().flip());
         } finally {
             spare.add(buffers);

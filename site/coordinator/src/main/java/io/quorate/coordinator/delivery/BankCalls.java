@@ -1,9 +1,5 @@
 package io.quorate.coordinator.delivery;
 
-import java.util.List;
-import java.util.Set;
-import java.util.HashSet;
-import io.quorate.protocol.wire.FileSeal;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
@@ -11,11 +7,15 @@ import io.grpc.stub.StreamObserver;
 import io.quorate.coordinator.store.Statuses;
 import io.quorate.protocol.model.BankSeal;
 import io.quorate.protocol.model.ClientRole;
+import io.quorate.protocol.wire.FileSeal;
 import io.quorate.protocol.wire.Signed;
 import io.quorate.transport.Caller;
 import io.quorate.transport.FederationFile;
 import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** What the calls of banks have in common. */
 final class BankCalls {
@@ -54,7 +54,8 @@ final class BankCalls {
         if (batch.isEmpty() || batch.size() > BankSeal.MAX_BATCH) {
             throw Statuses.invalid("a call takes 1 to " + BankSeal.MAX_BATCH + " seals");
         }
-        List<BankSeal> seals = batch.stream().map(signed -> sealOfCaller(file, signed)).toList();
+        List<BankSeal> seals =
+                batch.stream().map(signed -> sealOfCaller(file, signed)).toList();
         FileSeal first = seals.get(0).content();
         Set<String> names = new HashSet<>();
         Set<Long> payments = new HashSet<>();
@@ -63,7 +64,8 @@ final class BankCalls {
                     || !seal.content().getNight().equals(first.getNight())
                     || !names.add(seal.content().getName())
                     || !seal.payments().map(payments::add).orElse(true)) {
-                throw Statuses.invalid("the files of one call must be of one bank and night, and differ in name and bytes");
+                throw Statuses.invalid(
+                        "the files of one call must be of one bank and night, and differ in name and bytes");
             }
         }
         return seals;

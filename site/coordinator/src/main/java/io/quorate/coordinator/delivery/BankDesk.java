@@ -1,6 +1,5 @@
 package io.quorate.coordinator.delivery;
 
-import io.quorate.transport.wire.SealBatch;
 import com.google.common.collect.Iterables;
 import com.google.common.net.HostAndPort;
 import io.grpc.stub.StreamObserver;
@@ -25,6 +24,7 @@ import io.quorate.transport.wire.BankServiceGrpc;
 import io.quorate.transport.wire.NightsHeld;
 import io.quorate.transport.wire.NightsWanted;
 import io.quorate.transport.wire.Receivers;
+import io.quorate.transport.wire.SealBatch;
 import io.quorate.transport.wire.SealsHeld;
 import io.quorate.transport.wire.SealsOnTrial;
 import io.quorate.transport.wire.SealsTried;
@@ -257,7 +257,8 @@ public final class BankDesk extends BankServiceGrpc.BankServiceImplBase {
         if (BankSeal.open(file.verifier(), seal.signed()).isEmpty()) {
             throw BankCalls.denied("the seal of " + seal.path() + " is not signed by a client of the federation");
         }
-        if (!file.bankOf(seal.signed().getSigner()).equals(Optional.of(seal.content().getBank()))
+        if (!file.bankOf(seal.signed().getSigner())
+                        .equals(Optional.of(seal.content().getBank()))
                 && close.filter(bound -> bound.seals().contains(seal.digest())).isEmpty()
                 && !store.sealedParts().isAdmitted(seal)) {
             BankCalls.requireBank(

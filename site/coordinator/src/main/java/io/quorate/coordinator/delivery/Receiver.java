@@ -1,13 +1,9 @@
 package io.quorate.coordinator.delivery;
 
-import java.util.List;
-import java.util.Map;
-import java.util.HashMap;
-import com.google.protobuf.ByteString;
-import com.google.common.collect.Lists;
-import io.quorate.transport.wire.SmallFiles;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
+import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -26,7 +22,11 @@ import io.quorate.transport.wire.PartFound;
 import io.quorate.transport.wire.PartPiece;
 import io.quorate.transport.wire.ReceiverServiceGrpc;
 import io.quorate.transport.wire.SealedPart;
+import io.quorate.transport.wire.SmallFiles;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.slf4j.Logger;

@@ -1,7 +1,5 @@
 package io.quorate.coordinator.delivery;
 
-import io.quorate.transport.wire.SealBatch;
-import io.quorate.transport.wire.SmallFiles;
 import static io.grpc.Status.Code.INVALID_ARGUMENT;
 import static io.grpc.Status.Code.PERMISSION_DENIED;
 import static io.grpc.Status.Code.UNAVAILABLE;
@@ -50,10 +48,12 @@ import io.quorate.transport.wire.Nothing;
 import io.quorate.transport.wire.OfferRequest;
 import io.quorate.transport.wire.PartPiece;
 import io.quorate.transport.wire.ReceiverServiceGrpc;
+import io.quorate.transport.wire.SealBatch;
 import io.quorate.transport.wire.SealedPart;
 import io.quorate.transport.wire.SealsHeld;
 import io.quorate.transport.wire.SealsOnTrial;
 import io.quorate.transport.wire.SealsWanted;
+import io.quorate.transport.wire.SmallFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -143,25 +143,36 @@ class BankDeskTest {
         BankSeal one = seal("of-a", file(A, "night", "one.csv", "one"));
         BankSeal two = seal("of-a", file(A, "night", "two.csv", "two"));
         for (FileSeal.Builder rival : List.of(
-                file(A, "night", "one.csv", "other"), file(A, "night", "twin.csv", "one"), file(A, "next", "x.csv", "x"), file(B, "night", "x.csv", "x"))) {
-            assertFails(() -> desk("operator").acknowledgeSeals(batchOf(one, seal("of-a", rival))), INVALID_ARGUMENT, "differ");
+                file(A, "night", "one.csv", "other"),
+                file(A, "night", "twin.csv", "one"),
+                file(A, "next", "x.csv", "x"),
+                file(B, "night", "x.csv", "x"))) {
+            assertFails(
+                    () -> desk("operator").acknowledgeSeals(batchOf(one, seal("of-a", rival))),
+                    INVALID_ARGUMENT,
+                    "differ");
         }
         SmallFiles.Builder files = SmallFiles.newBuilder();
-        Stream.of(one, two).forEach(seal -> files.addFilesBuilder().setSeal(seal.signed()).setFrame(frameOf(one)));
+        Stream.of(one, two)
+                .forEach(seal -> files.addFilesBuilder().setSeal(seal.signed()).setFrame(frameOf(one)));
         assertFails(() -> desk("of-b").admitSeals(batchOf(one, two)), PERMISSION_DENIED, "as bank " + A);
         assertFails(() -> receiver("of-a").receiveFiles(files.build()), UNAVAILABLE, "has not admitted");
         desk("of-a").admitSeals(batchOf(one, two));
-        assertThatThrownBy(() -> receiver("of-a").receiveFiles(files.build())).hasMessageContaining("not those that were sealed");
+        assertThatThrownBy(() -> receiver("of-a").receiveFiles(files.build()))
+                .hasMessageContaining("not those that were sealed");
         assertFails(() -> desk("of-a").acknowledgeSeals(batchOf(one, two)), UNAVAILABLE, "lacks some");
         assertThat(listedFor("of-a")).isEmpty();
 
         files.getFilesBuilder(1).setFrame(frameOf(two));
         receiver("of-a").receiveFiles(files.build());
-        List<Signed> statements = desk("of-a").acknowledgeSeals(batchOf(one, two)).getSignedList();
-        assertThat(Acknowledgements.isFor(federation.verifier(), statements.get(1), two)).isTrue();
+        List<Signed> statements =
+                desk("of-a").acknowledgeSeals(batchOf(one, two)).getSignedList();
+        assertThat(Acknowledgements.isFor(federation.verifier(), statements.get(1), two))
+                .isTrue();
         assertThat(listedFor("of-a")).containsExactly(A + "/one.csv", A + "/two.csv");
         assertThat(receiver("of-a").hasPart(partOf(two)).getIsIntact()).isTrue();
-        assertFails(() -> deliver("of-a", seal("of-a", file(A, "next", "x.csv", "two"))), INVALID_ARGUMENT, "duplicate");
+        assertFails(
+                () -> deliver("of-a", seal("of-a", file(A, "next", "x.csv", "two"))), INVALID_ARGUMENT, "duplicate");
     }
 
     @Test
@@ -562,8 +573,7 @@ class BankDeskTest {
         var call = ReceiverServiceGrpc.newBlockingV2Stub(channel(client)).receivePart();
         try {
             call.write(PartPiece.newBuilder().setPart(partOf(seal)).build());
-            call.write(
-                    PartPiece.newBuilder().setFrame(frameOf(seal)).build());
+            call.write(PartPiece.newBuilder().setFrame(frameOf(seal)).build());
             call.halfClose();
             assertThat(call.read()).isNotNull();
         } catch (StatusException failure) {
@@ -582,12 +592,16 @@ class BankDeskTest {
     }
 
     private static SealBatch batchOf(BankSeal one, BankSeal other) {
-        return SealBatch.newBuilder().addSigned(one.signed()).addSigned(other.signed()).build();
+        return SealBatch.newBuilder()
+                .addSigned(one.signed())
+                .addSigned(other.signed())
+                .build();
     }
 
     private ByteString frameOf(BankSeal seal) {
         try (ZstdCompressCtx zstd = new ZstdCompressCtx()) {
-            return ByteString.copyFrom(zstd.setChecksum(true).compress(contents.get(seal.content().getDigest())));
+            return ByteString.copyFrom(
+                    zstd.setChecksum(true).compress(contents.get(seal.content().getDigest())));
         }
     }
 

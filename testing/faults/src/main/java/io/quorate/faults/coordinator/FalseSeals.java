@@ -1,6 +1,5 @@
 package io.quorate.faults.coordinator;
 
-import io.quorate.transport.wire.SealBatch;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.quorate.faults.control.Fault;
@@ -18,6 +17,7 @@ import io.quorate.transport.wire.BankServiceGrpc.BankServiceImplBase;
 import io.quorate.transport.wire.NightsHeld;
 import io.quorate.transport.wire.NightsWanted;
 import io.quorate.transport.wire.Receivers;
+import io.quorate.transport.wire.SealBatch;
 import io.quorate.transport.wire.SealsHeld;
 import io.quorate.transport.wire.SealsOnTrial;
 import io.quorate.transport.wire.SealsTried;
@@ -77,7 +77,13 @@ final class FalseSeals extends BankServiceImplBase {
     @Override
     public void acknowledgeSeals(SealBatch batch, StreamObserver<SealBatch> reply) {
         if (lies("signed for files that it does not keep")) {
-            answer(reply, SealBatch.newBuilder().addAllSigned(batch.getSignedList().stream().map(this::signFalsely).toList()).build());
+            answer(
+                    reply,
+                    SealBatch.newBuilder()
+                            .addAllSigned(batch.getSignedList().stream()
+                                    .map(this::signFalsely)
+                                    .toList())
+                            .build());
         } else {
             honest.acknowledgeSeals(batch, reply);
         }

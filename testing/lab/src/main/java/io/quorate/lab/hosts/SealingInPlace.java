@@ -91,8 +91,8 @@ public final class SealingInPlace {
         for (int part = 0; part < seal.parts(); part++) {
             try (SealedParts.Intake intake = store.sealedParts().receive(seal, part)) {
                 for (int done = 0; done < seal.lengthOfPart(part); done += BankSeal.FRAME_BYTES) {
-                    intake.add(frames.frameAt(file, seal.offsetOfPart(part) + done)
-                            .toByteArray());
+                    intake.add(
+                            frames.frameAt(file, seal.offsetOfPart(part) + done).toByteArray());
                 }
                 intake.finish();
             }
