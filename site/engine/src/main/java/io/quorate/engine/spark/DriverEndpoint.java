@@ -1,5 +1,6 @@
 package io.quorate.engine.spark;
 
+import java.io.IOException;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.quorate.engine.EngineProperties;
@@ -93,7 +94,11 @@ final class DriverEndpoint extends SparkListener implements DriverPlugin {
     }
 
     @Override
-    public Object receive(Object timed) {
+    public Object receive(Object message) throws IOException {
+        return message instanceof byte[] parcel ? Parcels.pack(answer(Parcels.unpack(parcel))) : answer(message);
+    }
+
+    private Object answer(Object timed) {
         if (timed instanceof Messages.BlobWanted wanted) {
             CompletableFuture<Optional<ByteString>> blob = owner.blob(wanted.digest());
             return blob.isDone()
