@@ -1,6 +1,5 @@
 package io.quorate.engine.spark;
 
-import java.io.IOException;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.quorate.engine.EngineProperties;
@@ -94,11 +93,7 @@ final class DriverEndpoint extends SparkListener implements DriverPlugin {
     }
 
     @Override
-    public Object receive(Object message) throws IOException {
-        return message instanceof byte[] parcel ? Parcels.pack(answer(Parcels.unpack(parcel))) : answer(message);
-    }
-
-    private Object answer(Object timed) {
+    public Object receive(Object timed) {
         if (timed instanceof Messages.BlobWanted wanted) {
             CompletableFuture<Optional<ByteString>> blob = owner.blob(wanted.digest());
             return blob.isDone()

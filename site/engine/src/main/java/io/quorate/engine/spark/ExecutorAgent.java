@@ -100,7 +100,7 @@ final class ExecutorAgent implements ExecutorPlugin {
 
         Object ask(Object message) throws IOException {
             try {
-return Parcels.unpack((byte[]) driver.ask(Parcels.pack(taskRunner.clock().attachTo(message, machine))));
+                return driver.ask(taskRunner.clock().attachTo(message, machine));
             } catch (Exception e) {
                 throw new IOException("the driver did not answer", e);
             }
