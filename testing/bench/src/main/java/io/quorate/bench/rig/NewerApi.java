@@ -46,7 +46,7 @@ public final class NewerApi {
                 .collect(Collectors.joining());
     }
 
-    /** In seconds since the binding: the last map and the last task of the site's own stripes, and then of its takeovers. */
+    /** In seconds since the binding: the first map, the last map and the last task of the site's own stripes, and then of its takeovers. */
     private static String stepsOf(SiteTimes site) {
         List<OfStripe> own = site.stripes().stream()
                 .filter(each -> each.takeover().isEmpty())
@@ -55,6 +55,7 @@ public final class NewerApi {
                 .filter(each -> each.takeover().isPresent())
                 .toList();
         return (runOf(own)
+                        + latest(",signed@", own.stream().map(OfStripe::signed))
                         + latest(",takeover@", taken.stream().map(OfStripe::takeover))
                         + runOf(taken)
                         + latest(",decided@", Stream.of(site.decided())))
@@ -63,6 +64,11 @@ public final class NewerApi {
 
     private static String runOf(List<OfStripe> stripes) {
         return latest(
+                        ",first@",
+                        stripes.stream()
+                                .flatMap(each -> each.rounds().stream().limit(1))
+                                .map(OfRound::firstTask))
+                + latest(
                         ",maps@",
                         stripes.stream()
                                 .flatMap(each -> each.rounds().stream().limit(1))

@@ -72,7 +72,7 @@ final class Trace implements AutoCloseable {
     public String toString() {
         return Map.copyOf(events).entrySet().stream()
                         .sorted(Map.Entry.comparingByValue())
-                        .map(event -> "%s@%.1f".formatted(event.getKey(), event.getValue()))
+                        .map(event -> "%s@%.2f".formatted(event.getKey(), event.getValue()))
                         .collect(Collectors.joining(" "))
                 + busyCores.entrySet().stream().map(site -> " " + site).collect(Collectors.joining());
     }
