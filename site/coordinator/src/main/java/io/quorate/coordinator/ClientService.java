@@ -1,5 +1,9 @@
 package io.quorate.coordinator;
 
+import io.quorate.protocol.model.Names;
+import io.quorate.protocol.wire.Proposal;
+import io.quorate.protocol.evidence.Requests;
+import java.util.function.Consumer;
 import com.google.common.collect.Lists;
 import io.grpc.Context;
 import io.grpc.Status;
@@ -50,14 +54,20 @@ final class ClientService extends ClientServiceGrpc.ClientServiceImplBase {
     private final Function<String, Optional<Instant>> dateOf;
     private final JobPhases phases;
     private final BiConsumer<String, String> recordRelease;
+    private final Consumer<String> expectJob;
 
-    /** @param recordRelease takes the client and the machine, on the core thread, so that it shares the release's sync */
+    /**
+     * @param recordRelease takes the client and the machine, on the core thread, so that it shares the release's sync
+     * @param expectJob is given the ID of a large job that has been offered
+     */
     ClientService(
             CoreLoop loop,
             Supplier<Kept> kept,
             Function<String, Optional<Instant>> dateOf,
             JobPhases phases,
-            BiConsumer<String, String> recordRelease) {
+            BiConsumer<String, String> recordRelease,
+            Consumer<String> expectJob) {
+        this.expectJob = expectJob;
         this.loop = loop;
         this.kept = kept;
         this.dateOf = dateOf;
@@ -90,8 +100,20 @@ final class ClientService extends ClientServiceGrpc.ClientServiceImplBase {
         Context call = Context.current();
         answer(reply, loop.offer(caller, request.getProposal()).thenCompose(answer -> {
             requireTaken(answer);
+            if (request.getProposal().hasJob()) {
+                announce(caller, request.getProposal());
+            }
             return await(call, caller, request.getProposal().getName(), request.getWaitMillis());
         }));
+    }
+
+    /** Only the offer for an unbound name has been examined. Most sites run nothing of a job without stripes. */
+    private void announce(String caller, Proposal taken) {
+        var unused = loop.read(caller, core -> core.decision(taken.getName())).thenAccept(bound -> {
+            if (bound.isEmpty() && Requests.submitOf(taken.getJob()).getSpecification().getStripes() > 1) {
+                expectJob.accept(Names.subjectOf(taken.getName()));
+            }
+        });
     }
 
     @Override

@@ -181,7 +181,8 @@ final class Coordinator implements CoreShell {
                         fileHost::kept,
                         chronicle::dateOf,
                         jobPhases(),
-                        (client, machine) -> chronicle.recordRelease(client, machine, context.outbox()))))
+                        (client, machine) -> chronicle.recordRelease(client, machine, context.outbox()),
+ fileHost::expectJob)))
                 .addService(Servers.forClients(new SiteFiles(store, signer, fileHost, site.reserveBytes())))
                 .addService(Servers.forClients(new BankDesk(
                         files,

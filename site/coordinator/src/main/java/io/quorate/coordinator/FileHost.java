@@ -122,6 +122,11 @@ final class FileHost implements SiteFiles.Host {
         }
     }
 
+    /** Only saves time, so it may be lost. */
+    void expectJob(String id) {
+        boolean unused = engine.test(EngineCommand.newBuilder().setExpectJob(id).build());
+    }
+
     /** What the engine last said that it keeps, and is preparing. */
     Kept kept() {
         return kept.toBuilder().setPreparing(preparing).build();

@@ -290,6 +290,7 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
     private void handle(EngineCommand command) {
         switch (command.getKindCase()) {
             case OPEN_JOB -> open(command.getOpenJob());
+            case EXPECT_JOB -> planner.expect(command.getExpectJob());
             case RUN_TASKS -> run(command.getRunTasks());
             case CLOSE_JOB -> closeJobs(command.getCloseJob()::equals);
             case KEEP_JOBS ->

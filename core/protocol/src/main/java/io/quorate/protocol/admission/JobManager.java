@@ -1,5 +1,7 @@
 package io.quorate.protocol.admission;
 
+import io.quorate.protocol.job.FailureDetector.Haste;
+import java.util.Comparator;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
@@ -403,8 +405,11 @@ public final class JobManager {
         return open.values().stream().anyMatch(RunningJob::hasUrgentProgress);
     }
 
-    public boolean needQuickHeartbeats() {
-        return open.values().stream().anyMatch(RunningJob::needsQuickHeartbeats);
+    public Haste heartbeatHaste() {
+        return open.values().stream()
+                .map(RunningJob::heartbeatHaste)
+                .max(Comparator.naturalOrder())
+                .orElse(Haste.NONE);
     }
 
     public List<Deferral> deferrals() {

@@ -1,5 +1,6 @@
 package io.quorate.protocol.job;
 
+import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.core.Context;
 import java.util.List;
 import java.util.Optional;
@@ -8,6 +9,25 @@ import java.util.TreeMap;
 
 /** Which peers this site hears, and which of them say that they cannot compute. */
 public final class FailureDetector {
+    /** How often a site sends heartbeats. */
+    public enum Haste {
+        NONE(1),
+        /** By default ten a second, which is under 1 KB/s on each link. */
+        QUICK(5),
+        /** For the end of a job, when cores idle until a dark site is noticed. A heartbeat may be as late as a quick one. */
+        AWAITED(10);
+
+        private final int beatsPerUsualBeat;
+
+        Haste(int beatsPerUsualBeat) {
+            this.beatsPerUsualBeat = beatsPerUsualBeat;
+        }
+
+        public long beatMillis(Timing timing) {
+            return timing.heartbeatMillis() / beatsPerUsualBeat;
+        }
+    }
+
     /** A longer step means that this site was held up itself, and may not have read what was sent. */
     private static final long LONGEST_LISTENING_STEP_MILLIS = 250;
 
@@ -58,8 +78,9 @@ public final class FailureDetector {
 
     /** Whether the site's heartbeat is well overdue. That happens on a busy host too, so only what is cheap may follow from it. */
     public boolean isQuiet(String site) {
+        long beatMillis = Math.max(beatMillisOf(site), Haste.QUICK.beatMillis(context.timing()));
         return overdueMillis(site)
-                > Math.min(context.timing().silenceMillis() / QUIETS_PER_SILENCE, BEATS_PER_QUIET * beatMillisOf(site));
+                > Math.min(context.timing().silenceMillis() / QUIETS_PER_SILENCE, BEATS_PER_QUIET * beatMillis);
     }
 
     public long overdueMillis(String site) {

@@ -1,5 +1,6 @@
 package io.quorate.protocol.running;
 
+import io.quorate.protocol.job.FailureDetector.Haste;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Invariant;
@@ -491,8 +492,8 @@ public final class RunningJob {
         return claims.stream().anyMatch(each -> each.areUrgent(whole));
     }
 
-    public boolean needsQuickHeartbeats() {
-        return !clock.isPaused() && takeovers.needQuickHeartbeats();
+    public Haste heartbeatHaste() {
+        return clock.isPaused() ? Haste.NONE : takeovers.heartbeatHaste();
     }
 
     public void blameTheSilent() {

@@ -32,9 +32,6 @@ public final class Heartbeats {
     /** A heartbeat may overtake other messages, so a single one that does not match shows no loss. */
     private static final int MISMATCHES_THAT_SHOW_A_LOSS = 4;
 
-    /** By default ten a second, which is under 1 KB/s on each link. */
-    private static final int QUICK_BEATS_PER_BEAT = 5;
-
     public interface LossListener {
         /** The lost messages were the peer's if {@code isIncoming}, and otherwise this site's. */
         void onLoss(String peer, boolean isIncoming);
@@ -128,9 +125,8 @@ public final class Heartbeats {
             ableAtMillis = nowMillis;
         }
         Heartbeat.Builder heartbeat = Heartbeat.newBuilder();
-        long beatMillis = context.timing().heartbeatMillis();
-        if (jobs.needQuickHeartbeats()) {
-            beatMillis /= QUICK_BEATS_PER_BEAT;
+        long beatMillis = jobs.heartbeatHaste().beatMillis(context.timing());
+        if (beatMillis < context.timing().heartbeatMillis()) {
             heartbeat.setNextWithinMillis(Ints.saturatedCast(beatMillis));
         }
         dueAtMillis = nowMillis + beatMillis;

@@ -1,5 +1,6 @@
 package io.quorate.protocol.takeover;
 
+import io.quorate.protocol.job.FailureDetector.Haste;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.job.FailureDetector;
 import io.quorate.protocol.job.JobClock;
@@ -75,8 +76,15 @@ public final class Takeovers {
         lateDigests = new LateDigests(context.self(), clock, stripes, watchdog, jobsAt, isHigh, leastMillis);
     }
 
+    public Haste heartbeatHaste() {
+        if (!needQuickHeartbeats()) {
+            return Haste.NONE;
+        }
+        return stripes.stream().anyMatch(Standby::hasBeenRun) ? Haste.AWAITED : Haste.QUICK;
+    }
+
     /** Whether the wait for two usual heartbeats would be a noticeable part of the job, and of a takeover. */
-    public boolean needQuickHeartbeats() {
+    private boolean needQuickHeartbeats() {
         return isLarge
                 && stripes.size() > 1
                 && clock.negligibleMillis() < 2 * context.timing().heartbeatMillis();

@@ -62,6 +62,22 @@ class SharedNightScenarioTest {
         assertThat(scenario.explanation("c", job)).contains("takes over stripe 0: site a has gone quiet");
     }
 
+    /** The darkness begins at each point between two heartbeats. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 20, 40, 60, 80})
+    void idleSurvivorsNoticeADarkSiteSoonerThoughNotAHeartbeatThatIsLessLate(int laterMillis) {
+        Scenario scenario = Setting.STANDARD.newScenario(Sharing.FOUR_OWNERS);
+        FakeJob job = scenario.submit(Setting.STANDARD.job(scenario, Sharing.FOUR_OWNERS));
+        Mishap.WITHHOLDS_STATEMENTS.befall(scenario, job, "a");
+        scenario.pass(7_000 + laterMillis);
+        scenario.world.network().cut(scenario.site("a"));
+
+        scenario.pass(190);
+        assertThat(scenario.explanation("c", job)).doesNotContain("takes over");
+        scenario.pass(105);
+        assertThat(scenario.explanation("c", job)).contains("takes over stripe 0: site a has gone quiet");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"a", "b", "c", "d"})
     void aSiteThatIsAFifthSlowerStartsNoStandby(String slow) {

@@ -150,6 +150,11 @@ public final class Planner {
         return preparations.get(id);
     }
 
+    /** Spark takes about as long to start the slots as the sites take to bind a job. */
+    public void expect(String job) {
+        slots.ahead(hashing, job).ifPresent(effects.slots()::add);
+    }
+
     public void run(RunTasks request) {
         JobStages job = jobs.get(request.getJobId());
         if (job != null) {
@@ -186,7 +191,8 @@ public final class Planner {
         closed.close().forEach(effects.endedRuns()::add);
         sweeps.outputsWereDropped();
         announceKept();
-        if (jobs.isEmpty()) {
+        // A scan follows its sample, and a job often follows its preparation.
+        if (jobs.isEmpty() && !job.preparing()) {
             slots.lastJobClosed();
         }
     }

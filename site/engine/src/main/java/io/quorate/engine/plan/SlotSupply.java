@@ -94,6 +94,11 @@ final class SlotSupply {
         mayRequest = true;
     }
 
+    /** For a job that is expected. No executor is added or kept for that, and hashing keeps its cores. */
+    Optional<SlotRequest> ahead(boolean isHashing, String job) {
+        return isDynamic || isHashing ? Optional.empty() : step(1, false, () -> List.of(job));
+    }
+
     /** @param queued how many batches could start now */
     Optional<SlotRequest> step(int queued, boolean isHashing, Supplier<List<String>> jobs) {
         if (queued == 0) {

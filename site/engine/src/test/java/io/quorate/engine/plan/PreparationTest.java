@@ -81,6 +81,16 @@ class PreparationTest {
     }
 
     @Test
+    void itsSlotWaitsForWhatFollows() {
+        planner.close(preparation.job());
+        SlotReport idle = new SlotReport(MACHINE.executor(), 1, Set.of(), List.of());
+        assertThat(planner.fill(idle).dismissed()).isZero();
+
+        stoppedRunsAfter(SlotSupply.LINGER_TICKS);
+        assertThat(planner.fill(idle).dismissed()).isOne();
+    }
+
+    @Test
     void itGivesWayToAHashingAndDoesNotStartAgain() {
         planner.setHashing(true);
         assertThat(stoppedRunsAfter(PreparationJob.YIELD_AFTER_TICKS)).containsExactly(RUN);

@@ -42,6 +42,40 @@ class SlotSupplyTest {
     }
 
     @Test
+    void anExpectedJobFindsItsSlotsAndOneThatNeverComesHoldsThemOnlyForAWhile() {
+        spark.join("a1", 2);
+        spark.join("a2", 2);
+        spark.planner.expect("never");
+        spark.tick(1);
+        spark.startAll();
+        assertThat(spark.slotsAt(spark.machine("a1"))).isEqualTo(2);
+        assertThat(slotsAfterAWhile()).containsExactly(0, 0);
+
+        spark.planner.expect("job");
+        spark.tick(1);
+        spark.startAll();
+        spark.open(8, 1);
+        spark.run(0);
+        assertThat(spark.requests).map(SlotRequest::jobs).containsExactly(List.of("never"), List.of("job"));
+    }
+
+    @Test
+    void anExpectedJobTakesNoCoreFromHashingOrUnderDynamicAllocation() {
+        openAJob();
+        spark.planner.setHashing(true);
+        spark.planner.expect("job");
+        spark.tick(1);
+        assertThat(spark.requests).isEmpty();
+
+        spark = new FakeSpark(
+                new Planner(Optional.of(new ExecutorDemand(Duration.ofMinutes(10), Duration.ofMinutes(1))), 1));
+        openAJob();
+        spark.planner.expect("job");
+        spark.tick(1);
+        assertThat(spark.requests).isEmpty();
+    }
+
+    @Test
     void anExecutorThatJoinsLaterGetsSlots() {
         openAJob();
         spark.ask(false, IntStream.range(0, 8).toArray());
