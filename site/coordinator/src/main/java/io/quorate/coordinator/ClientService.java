@@ -1,9 +1,5 @@
 package io.quorate.coordinator;
 
-import io.quorate.protocol.model.Names;
-import io.quorate.protocol.wire.Proposal;
-import io.quorate.protocol.evidence.Requests;
-import java.util.function.Consumer;
 import com.google.common.collect.Lists;
 import io.grpc.Context;
 import io.grpc.Status;
@@ -14,11 +10,14 @@ import io.quorate.coordinator.console.JobPhases;
 import io.quorate.coordinator.core.CoreLoop;
 import io.quorate.coordinator.phases.MeasuredPhase;
 import io.quorate.protocol.evidence.Authority;
+import io.quorate.protocol.evidence.Requests;
+import io.quorate.protocol.model.Names;
 import io.quorate.protocol.site.SiteCore;
 import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.JobView;
 import io.quorate.protocol.wire.Kept;
 import io.quorate.protocol.wire.Phase;
+import io.quorate.protocol.wire.Proposal;
 import io.quorate.protocol.wire.SiteView;
 import io.quorate.transport.Caller;
 import io.quorate.transport.wire.ClientServiceGrpc;
@@ -38,6 +37,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -110,7 +110,8 @@ final class ClientService extends ClientServiceGrpc.ClientServiceImplBase {
     /** Only the offer for an unbound name has been examined. Most sites run nothing of a job without stripes. */
     private void announce(String caller, Proposal taken) {
         var unused = loop.read(caller, core -> core.decision(taken.getName())).thenAccept(bound -> {
-            if (bound.isEmpty() && Requests.submitOf(taken.getJob()).getSpecification().getStripes() > 1) {
+            if (bound.isEmpty()
+                    && Requests.submitOf(taken.getJob()).getSpecification().getStripes() > 1) {
                 expectJob.accept(Names.subjectOf(taken.getName()));
             }
         });

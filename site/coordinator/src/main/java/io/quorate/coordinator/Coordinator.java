@@ -182,7 +182,7 @@ final class Coordinator implements CoreShell {
                         chronicle::dateOf,
                         jobPhases(),
                         (client, machine) -> chronicle.recordRelease(client, machine, context.outbox()),
- fileHost::expectJob)))
+                        fileHost::expectJob)))
                 .addService(Servers.forClients(new SiteFiles(store, signer, fileHost, site.reserveBytes())))
                 .addService(Servers.forClients(new BankDesk(
                         files,

@@ -1,7 +1,5 @@
 package io.quorate.protocol.admission;
 
-import io.quorate.protocol.job.FailureDetector.Haste;
-import java.util.Comparator;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
@@ -10,6 +8,7 @@ import io.quorate.protocol.evidence.JobOutput;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.job.BoundStripe;
 import io.quorate.protocol.job.FailureDetector;
+import io.quorate.protocol.job.FailureDetector.Haste;
 import io.quorate.protocol.job.FailureTexts;
 import io.quorate.protocol.job.History;
 import io.quorate.protocol.job.JobHost;
@@ -42,6 +41,7 @@ import io.quorate.protocol.wire.Suspension;
 import io.quorate.protocol.wire.VotingMessage;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package io.quorate.protocol.job;
 
-import io.quorate.protocol.core.Timing;
 import io.quorate.protocol.core.Context;
+import io.quorate.protocol.core.Timing;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;

@@ -1,12 +1,12 @@
 package io.quorate.protocol.running;
 
-import io.quorate.protocol.job.FailureDetector.Haste;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.core.Invariant;
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.job.BoundStripe;
+import io.quorate.protocol.job.FailureDetector.Haste;
 import io.quorate.protocol.job.JobClock;
 import io.quorate.protocol.job.TaskId;
 import io.quorate.protocol.job.VotingContext;

@@ -1,8 +1,8 @@
 package io.quorate.protocol.takeover;
 
-import io.quorate.protocol.job.FailureDetector.Haste;
 import io.quorate.protocol.core.Context;
 import io.quorate.protocol.job.FailureDetector;
+import io.quorate.protocol.job.FailureDetector.Haste;
 import io.quorate.protocol.job.JobClock;
 import io.quorate.protocol.job.LagAllowance;
 import io.quorate.protocol.job.VotingContext;

@@ -43,8 +43,7 @@ class SlotSupplyTest {
 
     @Test
     void anExpectedJobFindsItsSlotsAndOneThatNeverComesHoldsThemOnlyForAWhile() {
-        spark.join("a1", 2);
-        spark.join("a2", 2);
+        openAJob();
         spark.planner.expect("never");
         spark.tick(1);
         spark.startAll();
@@ -54,7 +53,6 @@ class SlotSupplyTest {
         spark.planner.expect("job");
         spark.tick(1);
         spark.startAll();
-        spark.open(8, 1);
         spark.run(0);
         assertThat(spark.requests).map(SlotRequest::jobs).containsExactly(List.of("never"), List.of("job"));
     }
