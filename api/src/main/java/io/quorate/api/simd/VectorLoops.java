@@ -77,9 +77,7 @@ final class VectorLoops implements TextLoops {
         if (picture.runLength > 0) {
             copyPadded(picture, text, cursors, ends, count, windows);
         }
-        for (int place = 0; place < picture.form.length(); place += VECTOR_BYTES) {
-            match(picture, place, text, cursors, count, windows);
-        }
+        match(picture, text, cursors, count, windows);
         if (picture.runLength == 0) {
             advance(picture.form.length(), cursors, ends, count);
         }
@@ -145,27 +143,39 @@ final class VectorLoops implements TextLoops {
     }
 
     /**
-     * Checks one vector of each line, from this place on, and writes each character's value to its window. A picture with a run finds
+     * Checks each line, and writes each character's value to its window, with the sign bit set. A picture with a run finds
      * the line in that window, and any other at its cursor.
      */
-    private static void match(PictureTables picture, int place, byte[] text, int[] cursors, int count, byte[] windows) {
+    private static void match(PictureTables picture, byte[] text, int[] cursors, int count, byte[] windows) {
         PictureTables.Lookup lookup = picture.lookup();
         boolean isCopied = picture.runLength > 0;
-        ByteVector lowest = ByteVector.fromArray(BYTES, lookup.lowest, place);
-        ByteVector highest = ByteVector.fromArray(BYTES, lookup.highest, place);
-        ByteVector firstLetters = ByteVector.fromArray(BYTES, lookup.firstLetters, place);
-        ByteVector letterCounts =
-                ByteVector.fromArray(BYTES, lookup.letterCounts, place).add(Byte.MIN_VALUE);
-        ByteVector toLowest = firstLetters.add(Byte.MIN_VALUE);
-        ByteVector letterZeros = firstLetters.sub((byte) 10);
-        ByteVector digitZeros = ByteVector.broadcast(BYTES, (byte) '0');
+        byte[] source = isCopied ? windows : text;
+        int second = WINDOW_BYTES - VECTOR_BYTES;
+        ByteVector firstDigits = ByteVector.fromArray(BYTES, lookup.firstDigits, 0);
+        ByteVector digitCounts = ByteVector.fromArray(BYTES, lookup.digitCounts, 0);
+        ByteVector firstLetters = ByteVector.fromArray(BYTES, lookup.firstLetters, 0);
+        ByteVector letterCounts = ByteVector.fromArray(BYTES, lookup.letterCounts, 0);
+        ByteVector laterFirstDigits = ByteVector.fromArray(BYTES, lookup.firstDigits, second);
+        ByteVector laterDigitCounts = ByteVector.fromArray(BYTES, lookup.digitCounts, second);
+        ByteVector laterFirstLetters = ByteVector.fromArray(BYTES, lookup.firstLetters, second);
+        ByteVector laterLetterCounts = ByteVector.fromArray(BYTES, lookup.letterCounts, second);
         for (int line = 0; line < count; line++) {
-            ByteVector bytes = isCopied
-                    ? ByteVector.fromArray(BYTES, windows, WINDOW_BYTES * line + place)
-                    : ByteVector.fromArray(BYTES, text, Math.max(0, cursors[line]) + place);
-            VectorMask<Byte> letters = bytes.sub(toLowest).lt(letterCounts);
-            bytes.sub(digitZeros.blend(letterZeros, letters)).intoArray(windows, WINDOW_BYTES * line + place);
-            if (!bytes.max(lowest).min(highest).eq(bytes).or(letters).allTrue()) {
+            int start = isCopied ? WINDOW_BYTES * line : Math.max(0, cursors[line]);
+            ByteVector bytes = ByteVector.fromArray(BYTES, source, start);
+            ByteVector digits = bytes.sub(firstDigits);
+            ByteVector letters = bytes.sub(firstLetters);
+            VectorMask<Byte> areDigits = digits.lt(digitCounts);
+            VectorMask<Byte> matching = areDigits.or(letters.lt(letterCounts));
+            letters.add((byte) 10).blend(digits, areDigits).intoArray(windows, WINDOW_BYTES * line);
+            if (HAS_HALVES) {
+                bytes = ByteVector.fromArray(BYTES, source, start + second);
+                digits = bytes.sub(laterFirstDigits);
+                letters = bytes.sub(laterFirstLetters);
+                areDigits = digits.lt(laterDigitCounts);
+                matching = matching.and(areDigits.or(letters.lt(laterLetterCounts)));
+                letters.add((byte) 10).blend(digits, areDigits).intoArray(windows, WINDOW_BYTES * line + second);
+            }
+            if (!matching.allTrue()) {
                 cursors[line] = DROPPED;
             }
         }

@@ -16,6 +16,7 @@ import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.evidence.Validity;
 import io.quorate.protocol.model.ClientRole;
 import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.model.Levels;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Outlines;
@@ -27,6 +28,7 @@ import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.HoldingStatement;
 import io.quorate.protocol.wire.JobView;
 import io.quorate.protocol.wire.Kept;
+import io.quorate.protocol.wire.LevelView;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.PrepareFiles;
@@ -35,12 +37,14 @@ import io.quorate.protocol.wire.SiteMoment;
 import io.quorate.protocol.wire.SiteView;
 import io.quorate.transport.wire.BlobDigests;
 import io.quorate.transport.wire.BoundFile;
+import io.quorate.transport.wire.BoundPlan;
 import io.quorate.transport.wire.ClientServiceGrpc;
 import io.quorate.transport.wire.DatesReply;
 import io.quorate.transport.wire.DatesRequest;
 import io.quorate.transport.wire.DescribeJobRequest;
 import io.quorate.transport.wire.DownloadPiece;
 import io.quorate.transport.wire.DownloadRequest;
+import io.quorate.transport.wire.EpochServiceGrpc;
 import io.quorate.transport.wire.FileSample;
 import io.quorate.transport.wire.FileServiceGrpc;
 import io.quorate.transport.wire.FolderOfJob;
@@ -128,6 +132,8 @@ final class FakeSite {
     /** Its moments count from one, and it turns down a request that names an earlier one than this. */
     volatile int firstTimelyMoment;
 
+    volatile int levelInForce = Levels.FIRST;
+
     final AtomicInteger moments = new AtomicInteger();
 
     /** No request is timely without this site's moment, and the site describes itself only once another name has been bound. */
@@ -139,6 +145,7 @@ final class FakeSite {
     /** What its clock shows. It dates every decision at {@link #DECIDED_AT}. */
     volatile Instant now = DECIDED_AT;
 
+    volatile BoundPlan plan = BoundPlan.getDefaultInstance();
     volatile String doubt = "";
     volatile boolean unsaved;
     volatile boolean savedByQuorum = true;
@@ -182,6 +189,12 @@ final class FakeSite {
     }
 
     ServerBuilder<?> serveOn(ServerBuilder<?> server) {
+        server.addService(new EpochServiceGrpc.EpochServiceImplBase() {
+            @Override
+            public void showPlan(Nothing request, StreamObserver<BoundPlan> reply) {
+                stream(List.of(plan), reply);
+            }
+        });
         return server.addService(new Questions()).addService(new Transfers()).intercept(new ServerInterceptor() {
             @Override
             public <Q, R> ServerCall.Listener<Q> interceptCall(
@@ -310,6 +323,7 @@ final class FakeSite {
                             .setCaughtUp(true)
                             .setJavaVersion(javaVersion)
                             .setKept(kept)
+                            .setLevel(LevelView.newBuilder().setInForce(levelInForce))
                             .setCallerRole(role.toString())
                             .setMoment(SiteMoment.newBuilder().setMillis(moments.incrementAndGet()))
                             .build()),
@@ -330,6 +344,10 @@ final class FakeSite {
         @Override
         public void missingFiles(MissingFilesRequest request, StreamObserver<MissingFilesReply> out) {
             ByteString blob = blobs.get(request.getManifestDigest());
+            if (!request.getAdoptedIn().isEmpty()) {
+                stream(List.of(MissingFilesReply.getDefaultInstance()), out);
+                return;
+            }
             if (blob == null) {
                 out.onError(Status.NOT_FOUND.withDescription("no manifest").asException());
                 return;

@@ -11,6 +11,8 @@ import io.quorate.lab.site.HdfsCommands;
 import io.quorate.lab.site.SiteFile;
 import io.quorate.lab.site.SparkCommands;
 import io.quorate.lab.site.SparkSecret;
+import io.quorate.store.Store;
+import io.quorate.store.StoreKey;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -105,6 +107,15 @@ public final class HostSetup {
     /** The caller closes it. */
     FileSystem connect() throws IOException {
         return HdfsCommands.connect(storeUri(), clientSettings());
+    }
+
+    /** The caller closes it. It lacks the site's key, as a receiver's does. */
+    Store openStore() throws IOException {
+        return Store.open(storeUri().toString(), clientSettings(), StoreKey.random());
+    }
+
+    Bundle bundle() {
+        return bundle;
     }
 
     URI storeUri() {
