@@ -9,6 +9,7 @@ import io.quorate.api.simd.LoopChoice;
 import io.quorate.api.simd.TextLoops;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Random;
@@ -110,6 +111,39 @@ class ReportParserTest {
                 }
             }
             check(line.toString());
+        }
+    }
+
+    /** Its loops stop at each new date and at each line that has dropped out, and must go on in the right place. */
+    @Property(tries = 50)
+    void aBatchOfMixedLinesAgreesLineByLine(@ForAll long seed) {
+        Random random = new Random(seed);
+        int count = random.nextInt(300);
+        int spoiltOneIn = random.nextBoolean() ? 3 : 200;
+        StringBuilder lines = new StringBuilder();
+        int[] starts = new int[count + 1];
+        for (int line = 0; line < count; line++) {
+            String valid = validLine(random);
+            List<String> spoilt = List.of(valid + ",", valid.substring(1), START + "1,2027-02-30,NEW,,,", "");
+            lines.append(random.nextInt(spoiltOneIn) == 0 ? spoilt.get(random.nextInt(spoilt.size())) : valid);
+            starts[line + 1] = lines.append('\n').length();
+        }
+        Bytes text = Bytes.of(lines.toString().getBytes(ISO_8859_1));
+
+        long[] words = batch.scan(text, starts, count);
+
+        for (int line = 0, at = 0; line < count; line++, at += ReportBatch.WORDS) {
+            if (parser.parse(new Bytes().viewPart(text, starts[line], starts[line + 1] - 1))) {
+                assertThat(Arrays.copyOfRange(words, at, at + ReportBatch.WORDS))
+                        .containsExactly(
+                                parser.uetrHigh(),
+                                parser.uetrLow(),
+                                parser.setHigh(),
+                                parser.setLow(),
+                                parser.report());
+            } else {
+                assertThat(ReportBatch.nextRejected(words, line, count)).isEqualTo(line);
+            }
         }
     }
 
