@@ -1,7 +1,7 @@
 # Packed records
 
 Date: 2027-01-10
-Status: Built. Pairs are sorted as plain words, not packed. [Small segments](small-segments.md) changed the format, and so the sizes below.
+Status: Built. Pairs are sorted as plain words, not packed. [Small segments](small-segments.md) changed the format, and so the sizes below. [Each size has since got its own loops](every-core-second.md).
 Problem: A payment's record had 42 bytes, so a machine's share of the 60 TB night took 67 GB, and could not stay in memory.
 Options: One dictionary for a site; one for each piece, of sets or of their fields; sorting packed or as plain words.
 Result: A job declares a `PairForm`, and each piece brings its own dictionaries. A record takes 24.4 bytes, or 27.7 in the target's sliced segments: by arithmetic 42 GB a machine. The kernel's CPU time is as before, which misses the aim.
