@@ -90,4 +90,4 @@ These were not built, by arithmetic on the same profiles:
 - **Sorting packed pairs.** Waiting for the buckets' memory is 0.2, and 24 bytes in place of 40 would save 0.08 of that, and two moves of a word. It adds a look-up of about 0.05 for each field.
 - **Leaving pairs unpacked where memory is ample.** Packing and unpacking are now about 0.45. Copies and sockets would grow by 0.3.
 - **One dictionary for a job.** A piece meets some 130 new values in 6,200 look-ups, about a quarter of their 0.2. Picking a piece's own values out of a lasting dictionary costs as much.
-- **A parser fused for one format.** It needs vectors in the job's own code, which a site cannot vouch for.
+- **A parser fused for one format.** It needs vectors in the job's own code, and such a job runs in JVMs of its own, not in the executors.
