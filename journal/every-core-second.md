@@ -66,6 +66,7 @@ Both then meet the same neighbours. On cores of their own, equal code had differ
 | A loop of its own for an amount's width (`948c35a77`): percent of the samples | 4.3 | 4.6 to 5.8 | no. We had blamed its long chain of dependencies |
 | No fetching of a block before it is filled; fetching 32 KiB ahead: percent of the samples | 5.3 | 4.7; 5.7 | no. It was built for another processor, on which we could not measure |
 | No fetching of a bucket before it is sorted: percent of the samples | 3.6 | 4.9 | no |
+| Both sums of NH in one loop, timed alone and in turn in one JVM: AVX2; AVX-512; JDK 17 | 0.040; 0.035; 0.074 | 0.031; 0.026; 0.043 | yes. It came after the figures below |
 | No inlining of these loops, by JVM options | 1.04; 1.03 | 1.03; 1.02 | no: within the noise |
 | `InlineSmallCode=1000`, on cores of their own | 1.05, 1.11 | 1.06, 1.14 | not here. It takes 28% off the optimising compiler's time, and about as much in the real process |
 
@@ -79,6 +80,8 @@ Both then meet the same neighbours. On cores of their own, equal code had differ
 
 In the real process, held to AVX2 and sampled as above, the tasks' threads went from 5.21 to 4.48, and to 4.64 in a later sitting.
 What had not changed shows how alike the sittings were: the reading in Linux took 0.33, 0.34 and 0.35, and the input's NH 0.18, 0.18 and 0.20.
+
+In the standard setting, with the changes down to the eight codes and with other work on takeovers, six traced nights without a fault cost 7.8 to 8.5. The 9.4 was taken in another sitting, so that is no comparison in turn.
 
 ## What stands in the way
 

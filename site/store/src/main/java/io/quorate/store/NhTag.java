@@ -57,20 +57,22 @@ final class NhTag implements ChunkTag {
     }
 
     private void addBlock(byte[] block, int offset, ByteBuffer sums) {
-        sums.putLong(sum(block, offset, firstKey)).putLong(sum(block, offset, secondKey));
+        long first = 0;
+        long second = 0;
+        for (int index = 0; index < BLOCK_WORDS; index++) {
+            long word = (long) WORDS.get(block, offset + Long.BYTES * index);
+            first += product(word + firstKey[index]);
+            second += product(word + secondKey[index]);
+        }
+        sums.putLong(first).putLong(second);
     }
 
     /**
      * UMAC adds the key to each half apart. The carry here changes nothing in its proof, which fixes the lower halves if
      * they differ; and if they do not, both words have the same carry.
      */
-    private static long sum(byte[] block, int offset, long[] keyWords) {
-        long sum = 0;
-        for (int index = 0; index < keyWords.length; index++) {
-            long word = (long) WORDS.get(block, offset + Long.BYTES * index) + keyWords[index];
-            sum += (word & 0xFFFFFFFFL) * (word >>> Integer.SIZE);
-        }
-        return sum;
+    private static long product(long keyedWord) {
+        return (keyedWord & 0xFFFFFFFFL) * (keyedWord >>> Integer.SIZE);
     }
 
     @Override

@@ -62,6 +62,14 @@ class ChunkSumsTest {
     }
 
     @Test
+    void nhHashesAreThoseOfStoredIndexes() {
+        byte[] bytes = new byte[9_000];
+        new Random(1).nextBytes(bytes);
+        assertThat(HexFormat.of().formatHex(new NhTag(StoreKey.of(new byte[32])).universalHash(bytes, 3, 8_990)))
+                .isEqualTo("0000231e86d5b157f9d4f73796230c513912184b8df8bbb2dde50bedadedc956facc6f51");
+    }
+
+    @Test
     void anNhHashIsTheSameOnceCompiledAndDependsOnEveryByte() {
         ChunkTag nh = new NhTag(KEY);
         byte[] first = nh.universalHash(chunk, 0, CHUNK_BYTES);
