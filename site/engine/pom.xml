@@ -20,7 +20,7 @@
       The libraries that touch a task's bytes or the store, with those that they need. They stand ahead of any Spark's
       jars, so that a provider's versions of them can change no result. All else belongs to the Spark in use.
     -->
-    <own.libraries>quorate-api,quorate-exchange,quorate-kernel,quorate-receipt,quorate-sandbox,quorate-store,asm,bcprov-jdk18on,commons-codec,commons-compress,commons-io,commons-lang3,duckdb_jdbc,failureaccess,guava,hadoop-client-api,hadoop-client-runtime,hash4j,lz4-java,protobuf-java,xz,zstd-jni</own.libraries>
+    <own.libraries>quorate-api,quorate-exchange,quorate-kernel,quorate-receipt,quorate-sandbox,quorate-store,asm,bcprov-jdk18on,commons-codec,commons-compress,commons-io,commons-lang3,duckdb_jdbc,failureaccess,guava,hadoop-client-api,hadoop-client-runtime,hash4j,jna,lz4-java,protobuf-java,xz,zstd-jni</own.libraries>
   </properties>
 
   <dependencies>

@@ -2,9 +2,8 @@ package io.quorate.sandbox;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.Throwables;
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
-import com.google.common.util.concurrent.Uninterruptibles;
+import io.quorate.sandbox.keeper.Keeper;
+import io.quorate.sandbox.keeper.Layout;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,15 +11,12 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 
 /**
  * Confines a JVM and all that it starts. It sees the machine as its user does, and may write what that user may, but its
  * writes stay in {@link ScratchMemory}. It has a network of its own, and sees no other process.
  *
- * <p>There are two layers of namespaces. In the outer one a shell mounts the memory and sets the network up, and then becomes
+ * <p>There are two layers of namespaces. In the outer one a shell mounts the memory and sets the network up, and then starts
  * bubblewrap, which makes the inner one. The JVM has no rights in the outer one, where it is watched.
  */
 public enum ChildSandbox {
@@ -34,7 +30,7 @@ public enum ChildSandbox {
     NONE;
 
     public static final String NEEDS =
-            "bubblewrap 0.11 or newer, unshare, mount, ip and perl, and Linux 5.11 or newer with"
+            "bubblewrap 0.11 or newer, unshare, nsenter, mount and ip, and Linux 5.11 or newer with"
                     + " seccomp, ptrace, and user, mount, PID and network namespaces allowed, and no mount over a part of /proc";
 
     /** Only what the child is told. Its rights to the host's files are those of the user who starts it. */
@@ -42,12 +38,6 @@ public enum ChildSandbox {
 
     /** A socket's path may have 107 bytes. This one is short, and hides nothing, since a child has its own {@code /dev}. */
     private static final Path TEMPORARY = Path.of("/dev/tmp");
-
-    /** Linux tells a process of its parent's death when the thread that started it ends. This thread never does. */
-    private static final ExecutorService STARTER = Executors.newSingleThreadExecutor(new ThreadFactoryBuilder()
-            .setNameFormat("child-starter")
-            .setDaemon(true)
-            .build());
 
     /** A sandbox, and why the host makes no better one, unless it is the whole. */
     public record Best(ChildSandbox sandbox, String obstacle) {}
@@ -72,18 +62,15 @@ public enum ChildSandbox {
     private Optional<String> trouble() {
         try {
             List<String> command =
-                    namespaces(ScratchMemory.MOUNT + new PrivateNetwork(List.of(1)).script() + Keeper.filterScript());
+                    namespaces(ScratchMemory.MOUNT + new PrivateNetwork(List.of(1)).script());
             command.addAll(List.of("--ro-bind", "/", "/", "--overlay-src", System.getProperty("java.home")));
             command.addAll(List.of("--tmp-overlay", "/tmp"));
             command.addAll(kernelFolders());
             command.add("true");
-            OwnNumbers numbers = OwnNumbers.besideThisHost();
-            try (Keeper keeper = new Keeper()) {
-                Process trial = startLasting(new ProcessBuilder(command).redirectErrorStream(true));
-                keeper.trace(trial, numbers, this == READ_ONLY_PROC);
+            try (Keeper keeper = new Keeper(Layout.EMPTY, this == READ_ONLY_PROC)) {
+                Process trial = keeper.start(new ProcessBuilder(command).redirectErrorStream(true));
                 String said = new String(trial.getInputStream().readAllBytes(), UTF_8).strip();
-                // This throws if the keeper was what failed.
-                keeper.beginTask();
+                keeper.check();
                 return trial.onExit().join().exitValue() == 0 ? ScratchMemory.obstacle() : Optional.of(said);
             }
         } catch (IOException e) {
@@ -91,10 +78,10 @@ public enum ChildSandbox {
         }
     }
 
-    /** @param script what the outer layer runs. It must leave stdin and stdout alone, and become its arguments */
+    /** @param script what the outer layer runs. It must leave stdin and stdout alone */
     private List<String> namespaces(String script) {
         List<String> words = new ArrayList<>(List.of("unshare", "--user", "--map-root-user", "--mount", "--net"));
-        words.addAll(List.of("sh", "-ec", script, "sandbox"));
+        words.addAll(List.of("sh", "-ec", script + Keeper.END_OF_SCRIPT, "sandbox"));
         // Without a session of its own it could signal its parent's process group, or type into a terminal.
         words.addAll(List.of("bwrap", "--unshare-user", "--unshare-ipc", "--new-session", "--cap-drop", "ALL"));
         // A program that takes itself for root tries what the sandbox refuses: tar would fail, at some sites only.
@@ -102,6 +89,7 @@ public enum ChildSandbox {
         // Libraries look their host's name up, and only this one needs no network for that.
         words.addAll(List.of("--unshare-uts", "--hostname", "localhost"));
         words.addAll(List.of("--unshare-pid", "--die-with-parent"));
+        words.addAll(Keeper.OPTIONS);
         return words;
     }
 
@@ -135,7 +123,7 @@ public enum ChildSandbox {
             ProcessBuilder builder, Path control, List<Path> shared, List<Path> scratch, List<Path> secrets)
             throws IOException {
         if (this == NONE) {
-            return new ConfinedProcess(startLasting(builder), Optional.empty());
+            return new ConfinedProcess(builder.start(), Optional.empty());
         }
         PrivateNetwork network = PrivateNetwork.besideThisHost();
         Overlays overlays = new Overlays(Mounts.read(), WritablePlaces.recent());
@@ -152,19 +140,19 @@ public enum ChildSandbox {
         command.addAll(
                 List.of("--remount-ro", "/dev", "--chdir", builder.directory().toString()));
         command.addAll(builder.command());
-        Keeper keeper = new Keeper();
-        try {
-            keeper.note(overlays, sockets, network);
-            Files.writeString(
-                    script, ScratchMemory.MOUNT + overlays.script() + network.script() + Keeper.filterScript());
-            OwnNumbers numbers = OwnNumbers.besideThisHost();
-            Process process = startLasting(builder.command(command));
-            keeper.trace(process, numbers, this == READ_ONLY_PROC);
-            return new ConfinedProcess(process, Optional.of(new ConfinedProcess.Services(network, overlays, keeper)));
-        } catch (IOException e) {
-            keeper.close();
-            throw e;
-        }
+        Layout layout = new Layout(
+                overlays.tops(),
+                overlays.ownFolders(),
+                overlays.rebuiltFolders(),
+                overlays.fixedNames(),
+                overlays.copies(),
+                Overlays.PREPARED,
+                sockets.reachable(),
+                network.servicesAtRandomPorts());
+        Keeper keeper = new Keeper(layout, this == READ_ONLY_PROC);
+        Files.writeString(script, ScratchMemory.MOUNT + overlays.script() + network.script());
+        return new ConfinedProcess(
+                keeper.start(builder.command(command)), Optional.of(new ConfinedProcess.Services(network, keeper)));
     }
 
     private List<String> mounts(Overlays overlays, List<Path> shared, List<Path> scratch) throws IOException {
@@ -180,14 +168,5 @@ public enum ChildSandbox {
             mounts.addAll(overlays.ofScratch(folder.toRealPath()));
         }
         return mounts;
-    }
-
-    private static Process startLasting(ProcessBuilder builder) throws IOException {
-        try {
-            return Uninterruptibles.getUninterruptibly(STARTER.submit(builder::start));
-        } catch (ExecutionException e) {
-            Throwables.throwIfUnchecked(e.getCause());
-            throw new IOException(e.getCause().getMessage(), e.getCause());
-        }
     }
 }

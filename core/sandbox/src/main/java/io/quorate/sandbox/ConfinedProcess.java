@@ -2,6 +2,8 @@ package io.quorate.sandbox;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.quorate.api.AdapterContext;
+import io.quorate.sandbox.keeper.Encounter;
+import io.quorate.sandbox.keeper.Keeper;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,7 +30,7 @@ public final class ConfinedProcess implements Closeable {
                     .build());
 
     /** What stands in for the machine's own. */
-    record Services(PrivateNetwork network, Overlays overlays, Keeper keeper) {}
+    record Services(PrivateNetwork network, Keeper keeper) {}
 
     private final Process process;
     private final Optional<Services> services;
@@ -54,13 +56,9 @@ public final class ConfinedProcess implements Closeable {
         return process;
     }
 
-    /** The command's own process, once it runs. Bubblewrap stays its parent and its grandparent. */
+    /** The command's own process, once it runs. Above it are two of bubblewrap's, and the outer layer's shell. */
     public ProcessHandle command() {
-        ProcessHandle found = process.toHandle();
-        for (int above = services.isPresent() ? 2 : 0; above > 0; above--) {
-            found = found.children().findFirst().orElse(found);
-        }
-        return found;
+        return keeper.flatMap(Keeper::command).orElse(process.toHandle());
     }
 
     /**
@@ -74,7 +72,7 @@ public final class ConfinedProcess implements Closeable {
         }
         sizeBytes = scratchBytes;
         connections = Optional.of(new RefusedConnections(Path.of("/proc/" + process.pid() + "/net")));
-        services.get().keeper().enter(command().pid(), services.get().overlays());
+        services.get().keeper().enter();
         refreshView();
         firstChanges = memory.listChanges();
         firstUsedBytes = memory.usedBytes();
@@ -120,7 +118,7 @@ public final class ConfinedProcess implements Closeable {
         }
         List<Encounter> met = keeper.orElseThrow().endTask();
         for (Encounter encounter : met) {
-            Optional<String> refusal = encounter.refusal();
+            Optional<String> refusal = Refusals.of(encounter);
             if (refusal.isPresent()) {
                 return refusal;
             }

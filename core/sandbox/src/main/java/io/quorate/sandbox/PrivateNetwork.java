@@ -2,6 +2,7 @@ package io.quorate.sandbox;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import io.quorate.sandbox.keeper.Encounter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,7 +48,7 @@ record PrivateNetwork(List<Integer> services) {
                 .anyMatch(port -> met.contains(new Encounter(Encounter.Kind.PORT, port.toString())));
     }
 
-    /** The {@link Keeper} binds these in the child's network, so that no socket of the child's gets one by chance. */
+    /** The keeper binds these in the child's network, so that no socket of the child's gets one by chance. */
     List<Integer> servicesAtRandomPorts() {
         return services.stream().filter(port -> port >= FIRST_RANDOM_PORT).toList();
     }

@@ -18,7 +18,7 @@ import java.util.regex.Pattern;
  * The Unix sockets of the machine's services. Many obey the site's user, as systemd's, Docker's and a JVM's do, so a task
  * reaches only those that are known to answer lookups or to take a log. An overlay cuts a socket off, so those are put back
  * as a sandbox starts, and the others that no overlay hides are covered. A call to one of the others, or to an abstract
- * socket, is an {@link Encounter}.
+ * socket, fails the task.
  */
 final class SiteSockets {
     /** A line of {@code /proc/net/unix}. */
@@ -40,10 +40,9 @@ final class SiteSockets {
         return HARMLESS.matcher(path).matches();
     }
 
-    List<String> reachable() {
+    List<Path> reachable() {
         return files.stream()
-                .map(Path::toString)
-                .filter(SiteSockets::isHarmless)
+                .filter(file -> isHarmless(file.toString()))
                 .toList();
     }
 

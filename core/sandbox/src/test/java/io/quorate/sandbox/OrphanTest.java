@@ -2,6 +2,8 @@ package io.quorate.sandbox;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.quorate.sandbox.keeper.Keeper;
+import io.quorate.sandbox.keeper.Layout;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,14 +11,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class OrphanTest {
-    /** Ends after it has started a sandbox's outer layer, and before it has told a keeper of that. */
+    /** Ends after it has started a sandbox's outer layer, and before its keeper has heard from that. */
     static final class EndsEarly {
         private EndsEarly() {}
 
         public static void main(String[] arguments) throws IOException {
-            new ProcessBuilder("unshare", "--user", "--map-root-user", "sh", "-ec", Keeper.filterScript(), "-", "true")
-                    .inheritIO()
-                    .start();
+            String script = "echo; read untilTheJvmEnds || :\n" + Keeper.END_OF_SCRIPT;
+            ProcessBuilder outerLayer = new ProcessBuilder("unshare", "--user", "--map-root-user", "sh", "-ec", script, "-", "true");
+            new Keeper(Layout.EMPTY, false)
+                    .start(outerLayer.redirectError(ProcessBuilder.Redirect.INHERIT))
+                    .inputReader()
+                    .readLine();
         }
     }
 

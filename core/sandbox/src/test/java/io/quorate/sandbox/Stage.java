@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import com.sun.jna.Native;
 import io.quorate.prerequisites.Prerequisites;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -13,13 +14,13 @@ import java.util.List;
 final class Stage {
     private static final String START = """
             umask 022; mkdir -p "$1"; cd "$1"; chmod 1777 ..
-            mkdir classes control; cp -r "$3"/* "$4"/* classes; cp "$5" guava.jar; chmod -R a+rX classes guava.jar
+            mkdir classes control; cp -r "$3"/* "$4"/* classes; cp "$5" guava.jar; cp "$6" jna.jar; chmod -R a+rX classes *.jar
             chown 4242:4242 control
             # With a mount below it, /tmp is rebuilt, and a start fails if another test removes its folder just then.
             mount --bind .. /tmp; cd /tmp/stage
             user="setpriv --reuid 4242 --regid 4242 --clear-groups env PATH=/usr/bin:/bin"
-            java="$user $2 -XX:-UsePerfData -cp classes:guava.jar"
-            shift 5
+            java="$user $2 -XX:-UsePerfData --enable-native-access=ALL-UNNAMED -cp classes:guava.jar:jna.jar"
+            shift 6
             """;
 
     private Stage() {}
@@ -42,7 +43,7 @@ final class Stage {
         List<String> command =
                 new ArrayList<>(List.of("setsid", "unshare", "--mount", "--ipc", "sh", "-ec", START + script, "stage"));
         command.addAll(List.of(top.toString(), System.getProperty("java.home") + "/bin/java"));
-        for (Class<?> type : List.of(ChildSandbox.class, Stage.class, Splitter.class)) {
+        for (Class<?> type : List.of(ChildSandbox.class, Stage.class, Splitter.class, Native.class)) {
             command.add(Path.of(type.getProtectionDomain()
                             .getCodeSource()
                             .getLocation()

@@ -210,10 +210,7 @@ class IsolationTest {
             open("large-" + job, Neighbours.CatchesErrors.class, "a").run(0, false);
         }
 
-        // Each sandbox has its keeper beside it.
-        assertThat(rig.process().children())
-                .filteredOn(child -> !child.info().command().orElse("").endsWith("/perl"))
-                .hasSizeLessThanOrEqualTo(3);
+        assertThat(rig.process().children()).hasSizeLessThanOrEqualTo(3);
     }
 
     @Test

@@ -1,52 +1,22 @@
 package io.quorate.sandbox;
 
+import io.quorate.sandbox.keeper.Encounter;
+import io.quorate.sandbox.keeper.Encounter.Kind;
 import java.io.IOException;
 import java.util.Optional;
 
-/**
- * A task has met something in which its sandbox differs from the machine, and which its {@link Keeper} could not make up for.
- *
- * @param what a path, unless the kind says otherwise
- */
-record Encounter(Kind kind, String what) {
-    /** In the order in which they are judged. */
-    enum Kind {
-        /** The site has changed it, and the sandbox cannot follow. */
-        CHANGED,
-        /** A signal may have cut a call short only because the task is traced. */
-        INTERRUPTED,
-        /** A call of a 32-bit program. */
-        FOREIGN,
-        /** The name of a call that the keeper cannot follow. */
-        UNSEEN,
-        /** Without a path if it is an abstract one. */
-        SOCKET,
-        /** The user may write it, and the sandbox has refused that. */
-        WRITE,
-        /** What was listed. */
-        SEARCH,
-        /** A number. */
-        PROCESS,
-        PIPE,
-        /** The name of a call. */
-        IPC,
-        MOVE,
-        /** A file with several hard links that the task has changed. */
-        LINKED,
-        /** The path by which it has called Hadoop's program, or has searched for that in vain. */
-        HADOOP,
-        /** The number of one that it has called. That is no fault by itself. */
-        PORT,
-        /** No further task should run in this sandbox. */
-        SPENT
-    }
+/** What an {@link Encounter} means for its task. */
+final class Refusals {
+    private Refusals() {}
 
     /**
      * Why the task fails, if it does.
      *
      * @throws IOException if a new sandbox would serve the task, so that its outcome only does not count
      */
-    Optional<String> refusal() throws IOException {
+    static Optional<String> of(Encounter encounter) throws IOException {
+        Kind kind = encounter.kind();
+        String what = encounter.what();
         if (kind == Kind.SOCKET && !SiteSockets.isHarmless(what)) {
             return Optional.of(
                     RefusedConnections.REASON + (what.isEmpty() ? "" : " It called the socket " + what + "."));
@@ -63,6 +33,9 @@ record Encounter(Kind kind, String what) {
             case UNSEEN ->
                 "called " + what + " in a way that its sandbox cannot follow. It may not trace, mount, watch the site's"
                         + " files, forbid reading its memory, read signals that it has not blocked, or use a path of over 4,096 bytes.";
+            case TOO_MANY ->
+                "used more of the site's files than its sandbox can follow, which is about " + what
+                        + ". Ship what it needs with the job, and keep its own files in $TMPDIR.";
             case WRITE -> "wrote to " + what + ", which the site's user may and its sandbox cannot." + useACopy;
             case SEARCH ->
                 "searched the machine's " + what + ", as ps, pgrep and ss do. It cannot see a service of the site's."

@@ -1,5 +1,6 @@
-package io.quorate.sandbox;
+package io.quorate.sandbox.keeper;
 
+import io.quorate.sandbox.linux.FileTree;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,8 +20,7 @@ record OwnNumbers(int first, int last) {
                 ? MOST
                 : Integer.parseInt(
                         Files.readAllLines(Path.of("/proc/sys/kernel/pid_max")).get(0));
-        IntStream taken = Overlays.entriesOf(Path.of("/proc")).stream()
-                .map(entry -> entry.getFileName().toString())
+        IntStream taken = FileTree.MACHINE.entries("/proc").stream()
                 .filter(name -> Character.isDigit(name.charAt(0)))
                 .mapToInt(Integer::parseInt);
         OwnNumbers widest = new OwnNumbers(0, 0);
@@ -33,5 +33,9 @@ record OwnNumbers(int first, int last) {
             below = above;
         }
         return widest;
+    }
+
+    boolean contain(long number) {
+        return number >= first && number <= last;
     }
 }
