@@ -30,7 +30,7 @@ public enum ChildSandbox {
     NONE;
 
     public static final String NEEDS =
-            "bubblewrap 0.11 or newer, unshare, nsenter, mount and ip, and Linux 5.11 or newer with"
+            "bubblewrap 0.11 or newer, unshare, mount and ip, and Linux 5.11 or newer with"
                     + " seccomp, ptrace, and user, mount, PID and network namespaces allowed, and no mount over a part of /proc";
 
     /** Only what the child is told. Its rights to the host's files are those of the user who starts it. */

@@ -407,7 +407,7 @@ class LiveSiteTest {
         aTaskGivesTheMachinesAnswerOrDoesNotCount(Case.OPEN_NO_STOPS_AFTER_A_TIMER);
     }
 
-    /** Only the keeper then stands between a task and that socket, and it trusts a call's arguments. */
+    /** Without Landlock 9 only the keeper then stands between a task and that socket, and it trusts a call's arguments. */
     @Test
     @ExpectedToFail(value = "mounts are made as a sandbox starts", withExceptions = AssertionError.class)
     void aMountHidesEverySocketOfTheSites() {

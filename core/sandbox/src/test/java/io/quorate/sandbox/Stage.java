@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Runs a script as root in a mount namespace of its own, so that it can make mounts, and files of two owners. */
-final class Stage {
+public final class Stage {
     private static final String START = """
             umask 022; mkdir -p "$1"; cd "$1"; chmod 1777 ..
             mkdir classes control; cp -r "$3"/* "$4"/* classes; cp "$5" guava.jar; cp "$6" jna.jar; chmod -R a+rX classes *.jar
@@ -25,7 +25,7 @@ final class Stage {
 
     private Stage() {}
 
-    static void requireRootAndASandbox() {
+    public static void requireRootAndASandbox() {
         Prerequisites.require(System.getProperty("user.name").equals("root"), "a test of the sandbox that needs root");
         ChildSandbox.Best best = ChildSandbox.ofThisHost();
         Prerequisites.require(best.sandbox() == ChildSandbox.WHOLE, "a test of the sandbox, since " + best.obstacle());
@@ -36,7 +36,7 @@ final class Stage {
      *
      * @param programs their names are the script's arguments
      */
-    static Path run(Path folder, String script, Class<?>... programs) throws Exception {
+    public static Path run(Path folder, String script, Class<?>... programs) throws Exception {
         requireRootAndASandbox();
         Path top = folder.resolve("tmp/stage");
         // In Maven's session a keeper would get a small part of the share that its task has. See journal/test-tiers.md.

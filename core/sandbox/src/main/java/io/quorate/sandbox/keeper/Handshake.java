@@ -2,7 +2,6 @@ package io.quorate.sandbox.keeper;
 
 import io.quorate.sandbox.linux.Descriptor;
 import io.quorate.sandbox.linux.Linux;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,7 +33,7 @@ final class Handshake implements AutoCloseable {
     record Started(int deputy, int bubblewrap) {}
 
     private record Pipe(Descriptor source, Descriptor sink) {
-        static Pipe open() throws IOException {
+        static Pipe open() {
             ByteBuffer ends = Linux.struct(2 * Integer.BYTES);
             Linux.checked("pipe2", Linux.call("pipe2", ends, Linux.O_CLOEXEC));
             return new Pipe(new Descriptor(ends.getInt()), new Descriptor(ends.getInt()));
@@ -43,8 +42,6 @@ final class Handshake implements AutoCloseable {
 
     private final Pipe numbers = Pipe.open();
     private final Pipe filter = Pipe.open();
-
-    Handshake() throws IOException {}
 
     /** The JDK hands a process only three descriptors, so a shell opens these before it leaves this user namespace. */
     synchronized List<String> around(List<String> command) {
@@ -69,7 +66,7 @@ final class Handshake implements AutoCloseable {
     }
 
     /** It fits into an empty pipe, so that bubblewrap gets all of it or nothing. */
-    synchronized void sendFilter() throws IOException {
+    synchronized void sendFilter() {
         ByteBuffer program = CallFilter.ofTasks();
         ByteBuffer all = Linux.struct(1 + program.capacity()).put((byte) '\n').put(program.array());
         Linux.checked("write", filter.sink().call("write", all, all.capacity()));

@@ -3,6 +3,7 @@ package io.quorate.sandbox.keeper;
 import io.quorate.sandbox.keeper.Encounter.Kind;
 import io.quorate.sandbox.linux.Linux;
 import io.quorate.sandbox.linux.Ptrace;
+import io.quorate.sandbox.linux.Puppet;
 import io.quorate.sandbox.linux.Report;
 import io.quorate.sandbox.linux.SystemCalls;
 import java.io.Closeable;
@@ -68,7 +69,12 @@ public final class Keeper implements Closeable {
 
     /** Starts the sandbox's outer layer. All calls pass until {@link #enter}. */
     public Process start(ProcessBuilder outerLayer) throws IOException {
-        Handshake handshake = new Handshake();
+        Handshake handshake;
+        try {
+            handshake = new Handshake();
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
+        }
         try {
             Process process = outerLayer.command(handshake.around(outerLayer.command())).start();
             shell = Optional.of(process);
@@ -128,7 +134,7 @@ public final class Keeper implements Closeable {
     }
 
     /** Until bubblewrap ends. All stops are collected first, so that no thread can keep the others waiting. */
-    private void trace(long outerPid, int bubblewrapPid, Inside inside) throws IOException {
+    private void trace(long outerPid, int bubblewrapPid, Inside inside) {
         Tracer tracer = newTracer(inside);
         while (true) {
             boolean anyWaits = tracer.wakeThoseWhoseTimeHasCome();
@@ -158,7 +164,7 @@ public final class Keeper implements Closeable {
     }
 
     /** Takes its part in the building of the sandbox: as the first process is born, and as the command is about to start. */
-    private void build(long outerPid, Report stop, Inside inside) throws IOException {
+    private void build(long outerPid, Report stop, Inside inside) {
         Tracee thread = tracees.get(stop.thread());
         if (!inside.isPrepared()) {
             if (thread.status().innerNumber() == 1) {
@@ -168,6 +174,7 @@ public final class Keeper implements Closeable {
             inside.enter();
             inside.holdPorts(layout.heldPorts());
             views.open(outerPid, thread, inside);
+            SocketBarrier.confine(new Puppet(thread.id), Paths.of(layout.reachableSockets()));
             command = ProcessHandle.of(thread.id);
         }
     }

@@ -83,12 +83,17 @@ record Moves(Walk walk, Views views, Copies copies, Inside inside, Encounters me
             }
         }
         // A mount, and what the task holds, would stay behind.
-        boolean isMoved = flags <= RENAME_NOREPLACE
+        if (flags <= RENAME_NOREPLACE
                 && !source.isMounted()
                 && !target.isMounted()
-                && views.heldPaths().noneMatch(held -> Paths.liesIn(held, from))
-                && inside.moves(from, to);
-        met.meetIf(!isMoved, Kind.MOVE, from);
-        return isMoved ? 0 : refusal;
+                && views.heldPaths().noneMatch(held -> Paths.liesIn(held, from))) {
+            inside.move(from, to);
+            // That removes the source only once it has copied all.
+            if (!views.task().status(from).exists() && views.task().status(to).exists()) {
+                return 0;
+            }
+        }
+        met.meet(Kind.MOVE, from);
+        return refusal;
     }
 }

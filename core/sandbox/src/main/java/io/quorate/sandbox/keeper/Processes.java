@@ -27,7 +27,7 @@ record Processes(OwnNumbers numbers, boolean isProcReadOnly, Views views, Tracee
         } else if (numbers.contain(number)) {
             met.meetIf(MACHINE.exists(folder), Kind.CHANGED, folder);
         } else {
-            met.meetIf(MACHINE.exists(folder) || !inside.hasUsedUp(numbers), Kind.PROCESS, number);
+            met.meetIf(MACHINE.exists(folder) || numbers.contain(inside.drawNumber()), Kind.PROCESS, number);
         }
     }
 
@@ -87,6 +87,6 @@ record Processes(OwnNumbers numbers, boolean isProcReadOnly, Views views, Tracee
         MACHINE.entries(thread.file("task")).stream()
                 .filter(sibling -> ThreadStatus.of(Long.parseLong(sibling)).innerNumber() == number)
                 .findFirst()
-                .ifPresent(sibling -> inside.bind("/proc/" + sibling + "/task/" + sibling + "/comm", place));
+                .ifPresent(sibling -> inside.mount("/proc/" + sibling + "/task/" + sibling + "/comm", place));
     }
 }

@@ -13,8 +13,6 @@ import io.quorate.sandbox.keeper.Walk.Place;
 import io.quorate.sandbox.linux.Descriptor;
 import io.quorate.sandbox.linux.FileStatus.Type;
 import io.quorate.sandbox.linux.Linux;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.Set;
@@ -125,7 +123,12 @@ final class Sockets {
     private boolean isOffLimits(String path) {
         return walk.views().isShown(path)
                 && MACHINE.target(path).is(Type.SOCKET)
-                && (!reachable.contains(path) || walk.views().isCutOff(path, Type.SOCKET));
+                && !(reachable.contains(path) && isStillMounted(path));
+    }
+
+    /** The {@link SocketBarrier} opens only the inode that was mounted there at the start. */
+    private boolean isStillMounted(String socket) {
+        return walk.views().task().status(socket).isMounted() && !walk.views().isCutOff(socket, Type.SOCKET);
     }
 
     /** The service notices nothing of this, whatever its type. */
@@ -136,8 +139,6 @@ final class Sockets {
             ByteBuffer address = Linux.struct(Short.BYTES + name.length).putShort((short) AF_UNIX).put(name);
             long result = probe.required("socket").call("connect", address, address.capacity());
             return result == 0 || result == EPROTOTYPE;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
     }
 }

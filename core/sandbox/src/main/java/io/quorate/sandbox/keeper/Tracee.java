@@ -9,7 +9,6 @@ import io.quorate.sandbox.keeper.Encounter.Kind;
 import io.quorate.sandbox.linux.Descriptor;
 import io.quorate.sandbox.linux.Linux;
 import io.quorate.sandbox.linux.Ptrace;
-import io.quorate.sandbox.linux.Puppet;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.stream.LongStream;
@@ -85,7 +84,7 @@ final class Tracee {
     /** Its limit is the number of bytes that could be read. Zeros follow them, which {@link #struct} shows. */
     ByteBuffer memory(long address, int length) {
         ByteBuffer bytes = Linux.struct(length);
-        long count = Puppet.copy("process_vm_readv", id, bytes, address);
+        long count = ptrace.read(address, bytes);
         noteIfUnseen(count);
         return bytes.limit((int) Math.max(0, count));
     }
@@ -105,7 +104,7 @@ final class Tracee {
     }
 
     void write(long address, ByteBuffer bytes) {
-        noteIfUnseen(Puppet.copy("process_vm_writev", id, bytes, address));
+        noteIfUnseen(ptrace.write(address, bytes));
     }
 
     /** The addresses of the messages of one call. */
@@ -149,8 +148,6 @@ final class Tracee {
     /** Not open unless the descriptor is a socket's. */
     Descriptor copyOfSocket(int socket) {
         boolean isSocket = MACHINE.readLink(linkTo(socket)).orElse("").startsWith("socket:");
-        try (Descriptor handle = new Descriptor(Linux.call("pidfd_open", process(), 0))) {
-            return new Descriptor(handle.call("pidfd_getfd", isSocket ? socket : -1, 0));
-        }
+        return Descriptor.copyOf(process(), isSocket ? socket : -1);
     }
 }

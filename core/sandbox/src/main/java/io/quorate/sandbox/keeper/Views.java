@@ -6,8 +6,6 @@ import io.quorate.sandbox.linux.Descriptor;
 import io.quorate.sandbox.linux.FileStatus;
 import io.quorate.sandbox.linux.FileTree;
 import io.quorate.sandbox.linux.Linux;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +35,7 @@ final class Views implements AutoCloseable {
     }
 
     /** @param command a process in the finished sandbox */
-    void open(long outerPid, Tracee command, Inside inside) throws IOException {
+    void open(long outerPid, Tracee command, Inside inside) {
         namespace = MACHINE.open(command.file("ns/mnt"), Linux.O_RDONLY).required("a look at a namespace");
         task = FileTree.of(command.id);
         upperLayers = "/proc/" + outerPid + "/root" + Paths.of(layout.upperLayers());
@@ -91,9 +89,8 @@ final class Views implements AutoCloseable {
 
     /** Linux drops a file system's unused names whenever it is reconfigured, be that with no change. */
     void dropNames(String top) {
-        long result = hasOverlay(top) ? overlays.get(top).call("fsconfig", FSCONFIG_CMD_RECONFIGURE, 0, 0, 0) : 0;
-        if (result < 0) {
-            throw new UncheckedIOException(new IOException("fsconfig of " + top + " failed with error " + -result));
+        if (hasOverlay(top)) {
+            Linux.checked("fsconfig of " + top, overlays.get(top).call("fsconfig", FSCONFIG_CMD_RECONFIGURE, 0, 0, 0));
         }
     }
 

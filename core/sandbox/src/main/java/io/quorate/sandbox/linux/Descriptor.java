@@ -1,6 +1,5 @@
 package io.quorate.sandbox.linux;
 
-import java.io.IOException;
 import java.nio.ByteBuffer;
 
 /**
@@ -17,6 +16,13 @@ public final class Descriptor implements AutoCloseable {
         number = result;
     }
 
+    /** Of another process's descriptor. */
+    public static Descriptor copyOf(int process, long descriptor) {
+        try (Descriptor handle = new Descriptor(Linux.call("pidfd_open", process, 0))) {
+            return new Descriptor(handle.call("pidfd_getfd", descriptor, 0));
+        }
+    }
+
     public boolean isOpen() {
         return number >= 0;
     }
@@ -26,7 +32,7 @@ public final class Descriptor implements AutoCloseable {
         return isOpen() ? number : -1;
     }
 
-    public Descriptor required(String what) throws IOException {
+    public Descriptor required(String what) {
         Linux.checked(what, number);
         return this;
     }

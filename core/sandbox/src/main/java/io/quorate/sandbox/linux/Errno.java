@@ -3,6 +3,7 @@ package io.quorate.sandbox.linux;
 /** Linux's errors, negative as a system call returns them. */
 public final class Errno {
     public static final int EPERM = -1;
+    public static final int ESRCH = -3;
     public static final int EINTR = -4;
     public static final int ENXIO = -6;
     public static final int EBADF = -9;

@@ -7,7 +7,6 @@ import static io.quorate.sandbox.linux.Linux.O_NONBLOCK;
 import static io.quorate.sandbox.linux.Linux.O_PATH;
 import static io.quorate.sandbox.linux.Linux.O_RDONLY;
 
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,7 +33,7 @@ public final class FileTree implements AutoCloseable {
     }
 
     /** As that process sees them. {@link #status} and {@link #readLink} need paths with no link before their last name. */
-    public static FileTree of(long pid) throws IOException {
+    public static FileTree of(long pid) {
         return new FileTree(MACHINE.open("/proc/" + pid + "/root", O_PATH).required("a look at a process's root"), RESOLVE_IN_ROOT);
     }
 

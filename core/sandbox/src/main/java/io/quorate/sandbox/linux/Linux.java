@@ -2,10 +2,12 @@ package io.quorate.sandbox.linux;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.sun.jna.Memory;
 import com.sun.jna.Native;
 import com.sun.jna.Platform;
 import com.sun.jna.Pointer;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
@@ -22,18 +24,22 @@ public final class Linux {
     /** Enough for a call with two paths of the greatest length. */
     private static final int USUAL_BYTES = 1 << 14;
 
-    private static final ThreadLocal<Block> BLOCK = ThreadLocal.withInitial(() -> Block.of(USUAL_BYTES));
+    private static final ThreadLocal<Block> BLOCK = ThreadLocal.withInitial(() -> Library.allocate(USUAL_BYTES));
 
-    private record Block(ByteBuffer memory, long address) {
-        static Block of(int bytes) {
-            ByteBuffer memory = ByteBuffer.allocateDirect(bytes).order(ByteOrder.nativeOrder());
-            return new Block(memory, Pointer.nativeValue(Native.getDirectBufferPointer(memory)));
-        }
-    }
+    /** Outside the JVM's limit on direct memory, which an executor's exchange may fill. JNA frees it once its owner is unreachable. */
+    private record Block(Memory owner, ByteBuffer memory) {}
 
     private static final class Library {
         static {
+            // By itself, JNA would unpack its library below the user's home, and run ldconfig to find others.
+            System.getProperties().putIfAbsent("jna.tmpdir", System.getProperty("java.io.tmpdir"));
+            System.getProperties().putIfAbsent("jna.platform.library.path", "/usr/lib");
             Native.register(Library.class, Platform.C_LIBRARY_NAME);
+        }
+
+        static Block allocate(int bytes) {
+            Memory owner = new Memory(bytes);
+            return new Block(owner, owner.getByteBuffer(0, bytes).order(ByteOrder.nativeOrder()));
         }
 
         static native long syscall(long number, long first, long second, long third, long fourth, long fifth, long sixth);
@@ -50,7 +56,7 @@ public final class Linux {
         try {
             call("getpid");
         } catch (LinkageError e) {
-            throw new IOException("JNA cannot load its library, which it unpacks into jna.tmpdir: " + e, e);
+            throw new IOException("JNA cannot load its library, which it unpacks into java.io.tmpdir: " + e, e);
         }
     }
 
@@ -62,10 +68,10 @@ public final class Linux {
     public static long call(String name, Object... values) {
         Arguments arguments = new Arguments(values);
         if (arguments.bytes() > BLOCK.get().memory().capacity()) {
-            BLOCK.set(Block.of(2 * arguments.bytes()));
+            BLOCK.set(Library.allocate(2 * arguments.bytes()));
         }
         Block block = BLOCK.get();
-        long[] words = arguments.write(block.memory(), block.address());
+        long[] words = arguments.write(block.memory(), Pointer.nativeValue(block.owner()));
         long result =
                 Library.syscall(SystemCalls.HERE.number(name), words[0], words[1], words[2], words[3], words[4], words[5]);
         arguments.read(block.memory());
@@ -77,10 +83,10 @@ public final class Linux {
         return -Native.getLastError();
     }
 
-    /** Returns a result that is no error. */
-    public static long checked(String name, long result) throws IOException {
+    /** Returns the result, or throws an {@link UncheckedIOException} if that is an error. */
+    public static long checked(String what, long result) {
         if (result < 0) {
-            throw new IOException(name + " failed with error " + -result);
+            throw new UncheckedIOException(new IOException(what + " failed with error " + -result));
         }
         return result;
     }

@@ -10,6 +10,7 @@ import java.util.Optional;
  */
 public final class Ptrace {
     private static final int CONT = 7;
+    private static final int DETACH = 17;
     private static final int SYSCALL = 24;
     private static final int GETSIGINFO = 0x4202;
     private static final int GETREGSET = 0x4204;
@@ -87,6 +88,25 @@ public final class Ptrace {
     /** Leaves it stopped by a signal, until another continues it. */
     public void listen() {
         request(LISTEN, 0, 0);
+    }
+
+    /** Returns whether it was there to be let go. */
+    public boolean detach() {
+        return request(DETACH, 0, 0) == 0;
+    }
+
+    /** Fills the buffer from its memory. Returns how many bytes could be read, or an {@link Errno}. */
+    public long read(long address, ByteBuffer bytes) {
+        return copy("process_vm_readv", address, bytes);
+    }
+
+    public long write(long address, ByteBuffer bytes) {
+        return copy("process_vm_writev", address, bytes);
+    }
+
+    private long copy(String call, long address, ByteBuffer here) {
+        ByteBuffer there = Linux.struct(16).putLong(address).putLong(here.capacity());
+        return Linux.call(call, thread, new Vector(here), 1, there, 1, 0);
     }
 
     public CallInfo callInfo() {

@@ -1,9 +1,7 @@
 package io.quorate.sandbox.linux;
 
-import io.quorate.sandbox.linux.Arguments.Vector;
 import io.quorate.sandbox.linux.Ptrace.Moment;
 import io.quorate.sandbox.linux.Registers.Word;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 
 /**
@@ -14,6 +12,8 @@ public final class Puppet {
     /** A function may use so much below its stack pointer. */
     private static final int RED_ZONE_BYTES = 128;
 
+    private static final int SIGCHLD = 17;
+
     private final int pid;
     private final Ptrace ptrace;
     private final Ptrace.CallInfo ownCall;
@@ -21,14 +21,18 @@ public final class Puppet {
 
     /** @param pid of a tracee that has stopped before a call */
     public Puppet(int pid) {
+        this(pid, new Ptrace(pid).callInfo(), new Ptrace(pid).registers());
+    }
+
+    private Puppet(int pid, Ptrace.CallInfo ownCall, Registers own) {
         this.pid = pid;
         this.ptrace = new Ptrace(pid);
-        this.ownCall = ptrace.callInfo();
-        this.own = ptrace.registers();
+        this.ownCall = ownCall;
+        this.own = own;
     }
 
     /** Takes over a process that runs, at its next call. */
-    public static Puppet seize(int pid) throws IOException {
+    public static Puppet seize(int pid) {
         Ptrace ptrace = new Ptrace(pid);
         Linux.checked("ptrace", ptrace.seize());
         ptrace.interrupt();
@@ -37,40 +41,68 @@ public final class Puppet {
         return new Puppet(pid);
     }
 
+    public int pid() {
+        return pid;
+    }
+
     /** As {@link Linux#call}, but buffers are only read. */
-    public long call(String name, Object... values) throws IOException {
-        Arguments arguments = new Arguments(values);
-        ByteBuffer memory = Linux.struct(arguments.bytes());
-        long address = (ownCall.stack() - RED_ZONE_BYTES - arguments.bytes()) & -Long.BYTES;
-        long[] words = arguments.write(memory, address);
-        Linux.checked("process_vm_writev", copy("process_vm_writev", pid, memory, address));
-        Registers told = own;
-        for (int place = 0; place < Arguments.MOST; place++) {
-            told = told.with(Word.values()[place], words[place]);
-        }
-        ptrace.set(told);
-        ptrace.setCall(SystemCalls.HERE.number(name));
-        runUntil(pid, Moment.EXIT);
-        long result = ptrace.registers().get(Word.RESULT);
-        ptrace.set(own.with(Word.NEXT, own.get(Word.NEXT) - SystemCalls.HERE.number("INSTRUCTION_BYTES")));
-        runUntil(pid, Moment.ENTRY);
-        ptrace.set(own);
-        ptrace.setCall(ownCall.number());
+    public long call(String name, Object... values) {
+        long result;
+        do {
+            tell(name, values);
+            runUntil(pid, Moment.EXIT);
+            result = ptrace.registers().get(Word.RESULT);
+            returnToItsOwnCall();
+            // A signal has come in the way, and is dropped by now.
+        } while (result <= Errno.ERESTARTSYS);
         return result;
     }
 
     /** The same, for a call that must not fail. */
-    public long require(String name, Object... values) throws IOException {
-        return Linux.checked(name, call(name, values));
+    public long require(String name, Object... values) {
+        return Linux.checked(name + " in a task's sandbox", call(name, values));
     }
 
-    /** Copies between the buffer and another process's memory. Returns how many bytes, or an {@link Errno}. */
-    public static long copy(String call, int pid, ByteBuffer here, long address) {
-        ByteBuffer there = Linux.struct(16).putLong(0, address).putLong(8, here.capacity());
-        return Linux.call(call, pid, new Vector(here), 1, there, 1, 0);
+    /** The tracer must be in this process's PID namespace. */
+    public Puppet fork() {
+        Puppet child = new Puppet((int) require("clone", SIGCHLD), ownCall, own);
+        awaitStop(child.pid);
+        child.returnToItsOwnCall();
+        return child;
     }
 
-    private static void runUntil(int pid, Moment moment) throws IOException {
+    /** Lets a child of this process's go with a last call, such as {@code execve}, and waits for its end. */
+    public void finish(Puppet child, String name, Object... values) {
+        child.tell(name, values);
+        // If it has just been killed, its parent hears of that only after the tracer.
+        if (!child.ptrace.detach()) {
+            Report.next(child.pid);
+        }
+        call("wait4", child.pid, 0, 0, 0);
+    }
+
+    private void tell(String name, Object... values) {
+        Arguments arguments = new Arguments(values);
+        ByteBuffer memory = Linux.struct(arguments.bytes());
+        long address = (ownCall.stack() - RED_ZONE_BYTES - arguments.bytes()) & -Long.BYTES;
+        long[] words = arguments.write(memory, address);
+        Linux.checked("process_vm_writev", ptrace.write(address, memory));
+        Registers told = own;
+        for (int place = 0; place < Arguments.MOST; place++) {
+            told = told.with(Word.ARGUMENTS.get(place), words[place]);
+        }
+        ptrace.set(told);
+        ptrace.setCall(SystemCalls.HERE.number(name));
+    }
+
+    private void returnToItsOwnCall() {
+        ptrace.set(own.with(Word.NEXT, own.get(Word.NEXT) - SystemCalls.HERE.number("INSTRUCTION_BYTES")));
+        runUntil(pid, Moment.ENTRY);
+        ptrace.set(own);
+        ptrace.setCall(ownCall.number());
+    }
+
+    private static void runUntil(int pid, Moment moment) {
         Ptrace ptrace = new Ptrace(pid);
         do {
             ptrace.resume(true, 0);
@@ -78,9 +110,9 @@ public final class Puppet {
         } while (ptrace.callInfo().moment() != moment);
     }
 
-    private static void awaitStop(int pid) throws IOException {
+    private static void awaitStop(int pid) {
         if (Report.next(pid).map(Report::hasEnded).orElse(true)) {
-            throw new IOException("process " + pid + " has been killed");
+            Linux.checked("a wait for process " + pid, Errno.ESRCH);
         }
     }
 }

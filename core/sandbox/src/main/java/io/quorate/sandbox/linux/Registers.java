@@ -1,5 +1,6 @@
 package io.quorate.sandbox.linux;
 
+import com.google.common.collect.ImmutableList;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Map;
@@ -20,6 +21,8 @@ public final class Registers {
         RETURN,
         NUMBER,
         RESULT;
+
+        public static final ImmutableList<Word> ARGUMENTS = ImmutableList.of(FIRST, SECOND, THIRD, FOURTH, FIFTH, SIXTH);
 
         private final String row = name() + "_WORD";
     }

@@ -150,7 +150,7 @@ class SandboxTest {
         Prerequisites.require(
                 best.sandbox() == ChildSandbox.WHOLE, "a test of both sandboxes, since " + best.obstacle());
         List<String> engine =
-                List.of(JAVA_HOME + "/bin/java", "-cp", CLASSPATH, EngineOfOneTask.class.getName(), command);
+                List.of(JAVA_HOME + "/bin/java", "--enable-native-access=ALL-UNNAMED", "-cp", CLASSPATH, EngineOfOneTask.class.getName(), command);
         assertThat(trouble(sandboxOf(site).around(engine))).isEmpty();
         return Files.readString(site.resolve("said"));
     }

@@ -17,7 +17,7 @@ public sealed interface AttemptOutcome extends Serializable {
     record Failed(Attempt attempt, List<DiskError> diskErrors) implements AttemptOutcome {
         /** Bubblewrap's own words are left out: for a namespace that it may not make, they can be those of a full disk. */
         public static final String NO_SANDBOX = "the machine makes no sandbox for this job's code; install bubblewrap"
-                + " 0.11 or newer, iproute2 and util-linux there, and allow namespaces (its log says what failed)";
+                + " 0.11 or newer and iproute2 there, and allow namespaces (its log says what failed)";
 
         public Failed(Attempt attempt) {
             this(attempt, List.of());
