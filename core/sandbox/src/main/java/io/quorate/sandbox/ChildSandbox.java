@@ -29,9 +29,8 @@ public enum ChildSandbox {
     READ_ONLY_PROC,
     NONE;
 
-    public static final String NEEDS =
-            "bubblewrap 0.11 or newer, unshare, mount and ip, and Linux 5.11 or newer with"
-                    + " seccomp, ptrace, and user, mount, PID and network namespaces allowed, and no mount over a part of /proc";
+    public static final String NEEDS = "bubblewrap 0.11 or newer, unshare, mount and ip, and Linux 5.11 or newer with"
+            + " seccomp, ptrace, and user, mount, PID and network namespaces allowed, and no mount over a part of /proc";
 
     /** Only what the child is told. Its rights to the host's files are those of the user who starts it. */
     private static final String NOBODY = "65534";
@@ -61,8 +60,7 @@ public enum ChildSandbox {
 
     private Optional<String> trouble() {
         try {
-            List<String> command =
-                    namespaces(ScratchMemory.MOUNT + new PrivateNetwork(List.of(1)).script());
+            List<String> command = namespaces(ScratchMemory.MOUNT + new PrivateNetwork(List.of(1)).script());
             command.addAll(List.of("--ro-bind", "/", "/", "--overlay-src", System.getProperty("java.home")));
             command.addAll(List.of("--tmp-overlay", "/tmp"));
             command.addAll(kernelFolders());

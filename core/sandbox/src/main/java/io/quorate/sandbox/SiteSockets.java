@@ -41,9 +41,7 @@ final class SiteSockets {
     }
 
     List<Path> reachable() {
-        return files.stream()
-                .filter(file -> isHarmless(file.toString()))
-                .toList();
+        return files.stream().filter(file -> isHarmless(file.toString())).toList();
     }
 
     /** Returns options of bubblewrap's. */

@@ -17,7 +17,8 @@ class OrphanTest {
 
         public static void main(String[] arguments) throws IOException {
             String script = "echo; read untilTheJvmEnds || :\n" + Keeper.END_OF_SCRIPT;
-            ProcessBuilder outerLayer = new ProcessBuilder("unshare", "--user", "--map-root-user", "sh", "-ec", script, "-", "true");
+            ProcessBuilder outerLayer =
+                    new ProcessBuilder("unshare", "--user", "--map-root-user", "sh", "-ec", script, "-", "true");
             new Keeper(Layout.EMPTY, false)
                     .start(outerLayer.redirectError(ProcessBuilder.Redirect.INHERIT))
                     .inputReader()

@@ -61,7 +61,8 @@ final class CallFilter {
         }
         boolean isNegated = condition.get().contains("!");
         List<String> values = Splitter.on(',').splitToList(condition.get().substring(isNegated ? 3 : 2));
-        List<Instruction> verdict = new ArrayList<>(List.of(load(16 + 8 * (condition.get().charAt(0) - '0'))));
+        List<Instruction> verdict =
+                new ArrayList<>(List.of(load(16 + 8 * (condition.get().charAt(0) - '0'))));
         for (int index = 0; index < values.size(); index++) {
             verdict.add(new Instruction(EQUALS, Long.parseLong(values.get(index)), values.size() - index, 0));
         }

@@ -106,7 +106,12 @@ record Changes(
             if (result >= 0) {
                 copies.noteParted(path);
             }
-            met.meetIf(isRefusal(result) && mayChangeEntry(path) && views.task().entries(path).isEmpty(), Kind.MOVE, path);
+            met.meetIf(
+                    isRefusal(result)
+                            && mayChangeEntry(path)
+                            && views.task().entries(path).isEmpty(),
+                    Kind.MOVE,
+                    path);
         });
     }
 }

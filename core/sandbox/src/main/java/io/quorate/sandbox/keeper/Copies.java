@@ -40,7 +40,8 @@ final class Copies {
         this.views = views;
         this.names = names;
         this.met = met;
-        Paths.of(layout.copies()).forEach(path -> copied.put(path, MACHINE.status(path).version()));
+        Paths.of(layout.copies())
+                .forEach(path -> copied.put(path, MACHINE.status(path).version()));
     }
 
     void beginTask() {
@@ -57,7 +58,8 @@ final class Copies {
     }
 
     private boolean isOutdated(String path) {
-        return copied.containsKey(path) && !copied.get(path).equals(MACHINE.status(path).version());
+        return copied.containsKey(path)
+                && !copied.get(path).equals(MACHINE.status(path).version());
     }
 
     void noteRead(String path) {
@@ -73,7 +75,9 @@ final class Copies {
             return () -> {};
         }
         Optional<Looks> looks = original.names() > 1
-                ? Optional.of(views.task().status(path)).filter(FileStatus::exists).map(Looks::of)
+                ? Optional.of(views.task().status(path))
+                        .filter(FileStatus::exists)
+                        .map(Looks::of)
                 : Optional.empty();
         // Within one tick, a later change could get the same time.
         if (!copied.containsKey(path)
@@ -88,7 +92,8 @@ final class Copies {
 
     void checkLinks(String path) {
         linked.getOrDefault(path, Optional.empty())
-                .ifPresent(looks -> met.meetIf(!looks.equals(Looks.of(views.task().status(path))), Kind.LINKED, path));
+                .ifPresent(
+                        looks -> met.meetIf(!looks.equals(Looks.of(views.task().status(path))), Kind.LINKED, path));
     }
 
     /** To remove or replace a name parts it from the others on the machine too. */

@@ -59,7 +59,8 @@ final class CutCalls {
 
     /** Whether the thread has only stopped on its way into the call that does the rest. */
     boolean isEntering(Tracee thread, Report stop) {
-        return isUnfinished(thread) && (stop.event() == Report.SECCOMP_EVENT || (stop.isAtACall() && begun.add(thread.id)));
+        return isUnfinished(thread)
+                && (stop.event() == Report.SECCOMP_EVENT || (stop.isAtACall() && begun.add(thread.id)));
     }
 
     /** At a call's end. Linux makes a call again only on the way through a signal, so the thread gets one more stop. */
@@ -80,7 +81,8 @@ final class CutCalls {
         // A timeout starts anew each time, so among many signals it would never pass.
         Timeout timeout = timeoutOf(thread, ended);
         long now = System.nanoTime();
-        if (timeout.seconds() >= 0 && (now - firstCutNanos.computeIfAbsent(thread.id, first -> now)) / 1e9 > timeout.seconds()) {
+        if (timeout.seconds() >= 0
+                && (now - firstCutNanos.computeIfAbsent(thread.id, first -> now)) / 1e9 > timeout.seconds()) {
             forgetWait(thread);
             return Optional.of(ended.get(RESULT) > 0 ? ended : ended.with(RESULT, timeout.result()));
         }
@@ -127,7 +129,8 @@ final class CutCalls {
             case "epoll_pwait2" -> new Timeout(secondsAt(thread, call.get(FOURTH)), 0);
             case "rt_sigtimedwait" -> new Timeout(secondsAt(thread, call.get(THIRD)), EAGAIN);
             case "semtimedop" -> new Timeout(secondsAt(thread, call.get(FOURTH)), EAGAIN);
-            case "read", "readv", "recvfrom", "recvmsg", "recvmmsg", "accept", "accept4" -> ofSocket(thread, call, SO_RCVTIMEO);
+            case "read", "readv", "recvfrom", "recvmsg", "recvmmsg", "accept", "accept4" ->
+                ofSocket(thread, call, SO_RCVTIMEO);
             case "write", "writev", "sendto", "sendmsg", "sendmmsg", "sendfile" -> ofSocket(thread, call, SO_SNDTIMEO);
             default -> new Timeout(-1, 0);
         };

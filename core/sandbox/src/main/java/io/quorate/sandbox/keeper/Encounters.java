@@ -37,8 +37,8 @@ final class Encounters {
     /** In the order in which they are judged. */
     List<Encounter> all() {
         return met.keySet().stream()
-                .flatMap(kind ->
-                        met.get(kind).stream().map(what -> new Encounter(kind, new String(what.getBytes(ISO_8859_1), UTF_8))))
+                .flatMap(kind -> met.get(kind).stream()
+                        .map(what -> new Encounter(kind, new String(what.getBytes(ISO_8859_1), UTF_8))))
                 .toList();
     }
 }

@@ -48,13 +48,16 @@ final class HadoopCalls {
     /** A task may bring a program of that name, and search its own folders for it. */
     void noteExecution(String name, String path) {
         boolean isElsewhere = isProgram("", name)
-                && (views.isShown(path) || !views.task().target(Paths.parentOf(path)).is(Type.FOLDER));
+                && (views.isShown(path)
+                        || !views.task().target(Paths.parentOf(path)).is(Type.FOLDER));
         met.meetIf(isElsewhere || isMissing(name, path) || isMissing(path, path), Kind.HADOOP, name);
     }
 
     /** After a failed cd to where Hadoop would be installed, a script may never name the program. */
     void noteEntering(String path) {
-        if (INSTALLATION.matcher(path).find() && views.isShown(path) && !views.task().exists(path)) {
+        if (INSTALLATION.matcher(path).find()
+                && views.isShown(path)
+                && !views.task().exists(path)) {
             if (missed.size() < MOST_MISSED) {
                 missed.add(path);
             } else {

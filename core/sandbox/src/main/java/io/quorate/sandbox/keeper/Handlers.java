@@ -52,18 +52,25 @@ record Handlers(
     /** For a thread that the filter has stopped. */
     Reply handle(Tracee thread, Ptrace.CallInfo info) {
         Optional<SystemCalls.Call> call = SystemCalls.HERE.call(info.number());
-        if (info.processor() != SystemCalls.HERE.number("AUDIT_ARCH") || call.isEmpty() || call.get().handler().isEmpty()) {
+        if (info.processor() != SystemCalls.HERE.number("AUDIT_ARCH")
+                || call.isEmpty()
+                || call.get().handler().isEmpty()) {
             met.meet(Kind.FOREIGN, "");
             return Reply.PASS;
         }
         thread.begins(call.get().name());
-        return reply(call.get().handler(), thread, new Picked(thread, info, call.get().places()));
+        return reply(
+                call.get().handler(),
+                thread,
+                new Picked(thread, info, call.get().places()));
     }
 
     private Reply reply(String handler, Tracee thread, Picked given) {
         return switch (handler) {
             case "open_file" -> changes.open(given.place(0), given.integer(2));
-            case "open_as_told" -> changes.open(given.place(0), thread.struct(given.word(2), Long.BYTES).getLong());
+            case "open_as_told" ->
+                changes.open(
+                        given.place(0), thread.struct(given.word(2), Long.BYTES).getLong());
             case "ask_for_rights" -> changes.askForRights(given.place(0), given.integer(2), given.integer(3));
             case "change_file" -> changes.changeFile(given.place(0), given.integer(2));
             case "change_entry" -> changes.changeEntry(given.place(0));

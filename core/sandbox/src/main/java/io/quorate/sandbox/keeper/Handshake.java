@@ -46,7 +46,8 @@ final class Handshake implements AutoCloseable {
     /** The JDK hands a process only three descriptors, so a shell opens these before it leaves this user namespace. */
     synchronized List<String> around(List<String> command) {
         String folder = "/proc/" + ProcessHandle.current().pid() + "/fd/";
-        String script = "exec \"$@\" 5<> " + folder + numbers.sink().number() + " 6< " + folder + filter.source().number();
+        String script = "exec \"$@\" 5<> " + folder + numbers.sink().number() + " 6< " + folder
+                + filter.source().number();
         List<String> words = new ArrayList<>(List.of("sh", "-c", script, "sandbox"));
         words.addAll(command);
         return words;
@@ -68,12 +69,13 @@ final class Handshake implements AutoCloseable {
     /** It fits into an empty pipe, so that bubblewrap gets all of it or nothing. */
     synchronized void sendFilter() {
         ByteBuffer program = CallFilter.ofTasks();
-        ByteBuffer all = Linux.struct(1 + program.capacity()).put((byte) '\n').put(program.array());
+        ByteBuffer all = Linux.struct(1 + program.capacity()).put((byte) '\n').put(program.flip());
         Linux.checked("write", filter.sink().call("write", all, all.capacity()));
     }
 
     @Override
     public synchronized void close() {
-        List.of(numbers.source(), numbers.sink(), filter.source(), filter.sink()).forEach(Descriptor::close);
+        List.of(numbers.source(), numbers.sink(), filter.source(), filter.sink())
+                .forEach(Descriptor::close);
     }
 }

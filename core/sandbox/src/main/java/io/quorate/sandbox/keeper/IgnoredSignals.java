@@ -48,7 +48,9 @@ final class IgnoredSignals {
     /** Whether the thread must stop at the entry and the exit of every call. */
     boolean mustWatch(Tracee thread) {
         return cutCalls.isUnfinished(thread)
-                || (!mayIgnoreATimer.isEmpty() && mayIgnoreATimer.contains(thread.process()) && thread.status().hasSiblings())
+                || (!mayIgnoreATimer.isEmpty()
+                        && mayIgnoreATimer.contains(thread.process())
+                        && thread.status().hasSiblings())
                 || readers.isHeldBy(thread)
                 || receivers.values().stream().anyMatch(processes -> processes.contains(thread.process()));
     }
@@ -89,7 +91,8 @@ final class IgnoredSignals {
         if (ended.process() == thread) {
             tracees.stop(thatCouldMiss(SIGCHLD, List.of(ended.parent())));
         }
-        List.of(whenStopped.keySet(), mayIgnoreATimer, haveSetATimer, haveSetToIgnore).forEach(all -> all.remove(thread));
+        List.of(whenStopped.keySet(), mayIgnoreATimer, haveSetATimer, haveSetToIgnore)
+                .forEach(all -> all.remove(thread));
         readers.forget(thread);
         cutCalls.forget(thread);
     }
@@ -105,7 +108,9 @@ final class IgnoredSignals {
     /** A new process inherits what is ignored, but no timer. */
     void setTimer(Tracee thread) {
         haveSetATimer.add(thread.process());
-        watchForTimersIf(haveSetToIgnore.contains(thread.process()) || OF_TIMERS.stream().anyMatch(thread.status()::ignores), thread);
+        watchForTimersIf(
+                haveSetToIgnore.contains(thread.process()) || OF_TIMERS.stream().anyMatch(thread.status()::ignores),
+                thread);
     }
 
     private void watchForTimersIf(boolean condition, Tracee thread) {

@@ -76,7 +76,8 @@ public final class Keeper implements Closeable {
             throw e.getCause();
         }
         try {
-            Process process = outerLayer.command(handshake.around(outerLayer.command())).start();
+            Process process =
+                    outerLayer.command(handshake.around(outerLayer.command())).start();
             shell = Optional.of(process);
             Thread thread = new Thread(() -> run(process, handshake), "keeper-" + process.pid());
             thread.setDaemon(true);
@@ -105,7 +106,8 @@ public final class Keeper implements Closeable {
         } catch (Throwable e) {
             failure = e;
             if (!isClosed) {
-                System.getLogger(Keeper.class.getName()).log(System.Logger.Level.WARNING, "A task's sandbox ends, since its keeper failed", e);
+                System.getLogger(Keeper.class.getName())
+                        .log(System.Logger.Level.WARNING, "A task's sandbox ends, since its keeper failed", e);
             }
         } finally {
             traced.complete(null);
@@ -170,7 +172,8 @@ public final class Keeper implements Closeable {
             if (thread.status().innerNumber() == 1) {
                 inside.prepare(thread.id, numbers, mountsProc);
             }
-        } else if (stop.event() == Report.SECCOMP_EVENT && thread.ptrace.registers().call().equals("execve")) {
+        } else if (stop.event() == Report.SECCOMP_EVENT
+                && thread.ptrace.registers().call().equals("execve")) {
             inside.enter();
             inside.holdPorts(layout.heldPorts());
             views.open(outerPid, thread, inside);
@@ -220,7 +223,8 @@ public final class Keeper implements Closeable {
     /** Throws if the keeper has failed. */
     public void check() throws IOException {
         if (isClosed || failure != null) {
-            throw new IOException("the keeper of a task's sandbox has ended" + (failure == null ? "" : ": " + failure), failure);
+            throw new IOException(
+                    "the keeper of a task's sandbox has ended" + (failure == null ? "" : ": " + failure), failure);
         }
     }
 

@@ -47,7 +47,9 @@ record Moves(Walk walk, Views views, Copies copies, Inside inside, Encounters me
         copies.checkLinks(from);
         copies.checkLinks(to);
         return new Reply.Amend(linuxs -> {
-            long result = isRefusal(linuxs) && mayConnect(from, to) && mayChangeEntry(from) ? move(from, to, flags, linuxs) : linuxs;
+            long result = isRefusal(linuxs) && mayConnect(from, to) && mayChangeEntry(from)
+                    ? move(from, to, flags, linuxs)
+                    : linuxs;
             if (result >= 0) {
                 noteCopy.run();
                 copies.noteRenamed(from, to);
@@ -58,7 +60,10 @@ record Moves(Walk walk, Views views, Copies copies, Inside inside, Encounters me
 
     /** Whether the machine would allow a rename or link. A cluster may keep a task's own folders on any disk. */
     private boolean mayConnect(String from, String to) {
-        return views.isShown(to) && views.task().status(from).exists() && mayChangeEntry(to) && mountOf(from) == mountOf(to);
+        return views.isShown(to)
+                && views.task().status(from).exists()
+                && mayChangeEntry(to)
+                && mountOf(from) == mountOf(to);
     }
 
     private static long mountOf(String entry) {

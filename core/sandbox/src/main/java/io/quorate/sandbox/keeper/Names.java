@@ -8,7 +8,6 @@ import io.quorate.sandbox.linux.FileStatus;
 import io.quorate.sandbox.linux.FileStatus.Type;
 import io.quorate.sandbox.linux.FileStatus.Version;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -84,7 +83,9 @@ final class Names {
         // An overlay also remembers who may use a file.
         boolean hasOtherRights = before != null && before.inode().equals(now.inode());
         met.meetIf(
-                hasOtherRights || isInRebuilt || fixed.containsKey(path) || !catchesUp(path, before == null), Kind.CHANGED, path);
+                hasOtherRights || isInRebuilt || fixed.containsKey(path) || !catchesUp(path, before == null),
+                Kind.CHANGED,
+                path);
     }
 
     /** A name that neither view has need not be remembered, since its next use is like a first one. */
@@ -97,7 +98,10 @@ final class Names {
             seenBytes = seen.keySet().stream()
                     .mapToLong(name -> NAME_BYTES + name.length())
                     .sum();
-            met.meetIf(seenBytes > MOST_BYTES * 9 / 10, Kind.TOO_MANY, MOST_BYTES / (NAME_BYTES + USUAL_PATH_BYTES) / 1000 + ",000");
+            met.meetIf(
+                    seenBytes > MOST_BYTES * 9 / 10,
+                    Kind.TOO_MANY,
+                    MOST_BYTES / (NAME_BYTES + USUAL_PATH_BYTES) / 1000 + ",000");
         }
         return !met.include(Kind.TOO_MANY);
     }

@@ -8,7 +8,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Tells a task's own processes from the site's, which it cannot see. */
-record Processes(OwnNumbers numbers, boolean isProcReadOnly, Views views, Tracees tracees, Inside inside, Encounters met) {
+record Processes(
+        OwnNumbers numbers, boolean isProcReadOnly, Views views, Tracees tracees, Inside inside, Encounters met) {
     private static final Pattern FOLDER = Pattern.compile("/proc/(\\d{1,9})");
     private static final Pattern TABLE = Pattern.compile("/proc/(locks|sysvipc/.*|(.*/)?net/(tcp|udp|unix)6?)");
     private static final Pattern THREADS_NAME =
@@ -44,7 +45,8 @@ record Processes(OwnNumbers numbers, boolean isProcReadOnly, Views views, Tracee
     /** A streaming command's guard searches for what the command has left, and has no part in the answer. */
     void noteSearch(Tracee thread, String what) {
         Matcher session = SESSION.matcher(MACHINE.content(thread.file("stat")));
-        if (session.lookingAt() && !MACHINE.content("/proc/" + session.group(1) + "/cmdline").endsWith("\0quorate-guard\0")) {
+        if (session.lookingAt()
+                && !MACHINE.content("/proc/" + session.group(1) + "/cmdline").endsWith("\0quorate-guard\0")) {
             met.meet(Kind.SEARCH, what);
         }
     }

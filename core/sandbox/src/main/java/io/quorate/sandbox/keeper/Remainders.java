@@ -145,7 +145,8 @@ record Remainders(Tracee thread, Registers ended, Encounters met) {
             return isMemory(source) ? rest : source.is(Type.CHARACTER_DEVICE) ? cannotGoOn() : Optional.empty();
         }
         int type = option(SO_TYPE);
-        if (type != 0 && (type != Sockets.SOCK_STREAM || ((flags & MSG_WAITALL) == 0 && done() >= option(SO_RCVLOWAT)))) {
+        if (type != 0
+                && (type != Sockets.SOCK_STREAM || ((flags & MSG_WAITALL) == 0 && done() >= option(SO_RCVLOWAT)))) {
             return Optional.empty();
         }
         return type != 0 && (flags & (MSG_WAITALL | MSG_PEEK)) == MSG_WAITALL
@@ -162,7 +163,9 @@ record Remainders(Tracee thread, Registers ended, Encounters met) {
     }
 
     private int option(int name) {
-        return thread.socketOption((int) ended.get(FIRST), name).map(ByteBuffer::getInt).orElse(0);
+        return thread.socketOption((int) ended.get(FIRST), name)
+                .map(ByteBuffer::getInt)
+                .orElse(0);
     }
 
     private Optional<Registers> cannotGoOn() {

@@ -64,7 +64,8 @@ final class SignalReaders {
         for (int index = 0; index < messages.length && !mayBeShared && isHeldBy(thread); index++) {
             ByteBuffer header = thread.struct(messages[index], 48);
             long length = header.getLong(40);
-            IntBuffer words = thread.memory(header.getLong(32), length > 0 && length <= MOST_CONTROL_BYTES ? (int) length : 0)
+            IntBuffer words = thread.memory(
+                            header.getLong(32), length > 0 && length <= MOST_CONTROL_BYTES ? (int) length : 0)
                     .asIntBuffer();
             if (IntStream.range(0, words.limit()).anyMatch(word -> isReader(thread, words.get(word)))) {
                 share();

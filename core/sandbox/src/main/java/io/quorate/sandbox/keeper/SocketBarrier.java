@@ -44,7 +44,12 @@ final class SocketBarrier {
         long file = process.call("openat", Linux.AT_FDCWD, path, Linux.O_PATH);
         // The site may have deleted a socket since.
         if (file >= 0) {
-            process.require("landlock_add_rule", rules, RULE_FOR_A_PATH, Linux.struct(12).putLong(rights).putInt((int) file), 0);
+            process.require(
+                    "landlock_add_rule",
+                    rules,
+                    RULE_FOR_A_PATH,
+                    Linux.struct(12).putLong(rights).putInt((int) file),
+                    0);
             process.call("close", file);
         }
     }

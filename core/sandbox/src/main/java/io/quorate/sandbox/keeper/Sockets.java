@@ -33,7 +33,8 @@ final class Sockets {
         static Address of(ByteBuffer bytes) {
             return bytes.limit() <= Short.BYTES
                     ? new Address(0, "")
-                    : new Address(bytes.getShort(0), Linux.text(bytes, bytes.limit()).substring(Short.BYTES));
+                    : new Address(
+                            bytes.getShort(0), Linux.text(bytes, bytes.limit()).substring(Short.BYTES));
         }
 
         static Address at(Tracee thread, long address, int length) {
@@ -54,7 +55,9 @@ final class Sockets {
 
         /** Linux prints a zero byte as an at sign. */
         boolean isAbstractOfTheSite() {
-            return family == AF_UNIX && !isFile() && MACHINE.content("/proc/net/unix").contains(" " + name.replace('\0', '@') + "\n");
+            return family == AF_UNIX
+                    && !isFile()
+                    && MACHINE.content("/proc/net/unix").contains(" " + name.replace('\0', '@') + "\n");
         }
 
         Place place(Tracee thread) {
@@ -136,7 +139,9 @@ final class Sockets {
         try (Descriptor probe = new Descriptor(Linux.call("socket", AF_UNIX, SOCK_DGRAM | Linux.O_CLOEXEC, 0));
                 Descriptor file = MACHINE.open(path, Linux.O_PATH)) {
             byte[] name = ("/proc/self/fd/" + file.number()).getBytes(ISO_8859_1);
-            ByteBuffer address = Linux.struct(Short.BYTES + name.length).putShort((short) AF_UNIX).put(name);
+            ByteBuffer address = Linux.struct(Short.BYTES + name.length)
+                    .putShort((short) AF_UNIX)
+                    .put(name);
             long result = probe.required("socket").call("connect", address, address.capacity());
             return result == 0 || result == EPROTOTYPE;
         }

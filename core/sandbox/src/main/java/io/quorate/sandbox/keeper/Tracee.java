@@ -53,7 +53,9 @@ final class Tracee {
     /** Without a tracer Linux drops such a signal as it is sent, so that not even a wait for it sees it. */
     boolean wouldDrop(int signal) {
         ThreadStatus own = status();
-        return own.ignores(signal) && !own.blocks(signal) && !ThreadStatus.of(process()).blocks(signal);
+        return own.ignores(signal)
+                && !own.blocks(signal)
+                && !ThreadStatus.of(process()).blocks(signal);
     }
 
     /** A file in its folder of {@code /proc}. */
@@ -139,7 +141,13 @@ final class Tracee {
     Optional<ByteBuffer> socketOption(int descriptor, int option) {
         ByteBuffer value = Linux.struct(16);
         try (Descriptor socket = copyOfSocket(descriptor)) {
-            return socket.call("getsockopt", SOL_SOCKET, option, value, Linux.struct(4).putInt(0, 16)) == 0
+            return socket.call(
+                                    "getsockopt",
+                                    SOL_SOCKET,
+                                    option,
+                                    value,
+                                    Linux.struct(4).putInt(0, 16))
+                            == 0
                     ? Optional.of(value)
                     : Optional.empty();
         }

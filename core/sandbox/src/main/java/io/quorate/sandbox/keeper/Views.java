@@ -116,7 +116,8 @@ final class Views implements AutoCloseable {
                     .filter(line -> line.contains(" /"))
                     .map(line -> line.substring(line.indexOf(" /") + 1));
             return Stream.concat(
-                    Stream.concat(Stream.of("/cwd"), open).flatMap(link -> task.readLink(process + link).stream()), mapped);
+                    Stream.concat(Stream.of("/cwd"), open).flatMap(link -> task.readLink(process + link).stream()),
+                    mapped);
         });
     }
 

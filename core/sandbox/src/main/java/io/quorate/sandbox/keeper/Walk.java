@@ -29,7 +29,9 @@ record Walk(Views views, Names names, Copies copies, Processes processes, Hadoop
     /** Returns the path without links, or nothing for a descriptor that has none. */
     String follow(Place place, int flags) {
         String name = place.name();
-        String whole = name.startsWith("/") ? name : place.thread().pathOf(place.folder()) + (name.isEmpty() ? "" : "/" + name);
+        String whole = name.startsWith("/")
+                ? name
+                : place.thread().pathOf(place.folder()) + (name.isEmpty() ? "" : "/" + name);
         if (!whole.startsWith("/")) {
             return "";
         }
@@ -37,7 +39,8 @@ record Walk(Views views, Names names, Copies copies, Processes processes, Hadoop
         String top = views.topOf(whole);
         String own = views.isOwn(top) ? top : "";
         String path = own;
-        Deque<String> ahead = new ArrayDeque<>(NAMES.splitToList(whole.substring(own.length()) + (whole.endsWith("/") ? "." : "")));
+        Deque<String> ahead =
+                new ArrayDeque<>(NAMES.splitToList(whole.substring(own.length()) + (whole.endsWith("/") ? "." : "")));
         for (int links = 0; !ahead.isEmpty(); ) {
             String next = ahead.pop();
             if (next.equals(".")) {

@@ -38,17 +38,18 @@ public final class Arguments {
 
     private static byte[] contentOf(Object value) {
         if (value instanceof ByteBuffer buffer) {
-            return buffer.array();
+            return Linux.bytesOf(buffer);
         }
         if (value instanceof Vector vector) {
-            return vector.buffer().array();
+            return Linux.bytesOf(vector.buffer());
         }
         String text = value instanceof Strings strings ? String.join("\0", strings.all()) : (String) value;
         return (text + "\0").getBytes(ISO_8859_1);
     }
 
     private static int headerBytes(Object value) {
-        return Long.BYTES * (value instanceof Strings strings ? strings.all().size() + 1 : value instanceof Vector ? 2 : 0);
+        return Long.BYTES
+                * (value instanceof Strings strings ? strings.all().size() + 1 : value instanceof Vector ? 2 : 0);
     }
 
     /** How much memory they need. */

@@ -14,7 +14,8 @@ import java.util.Optional;
 
 /** The files below a root, by their absolute paths. Any other path names nothing. */
 public final class FileTree implements AutoCloseable {
-    public static final FileTree MACHINE = new FileTree(new Descriptor(Linux.call("openat", AT_FDCWD, "/", O_PATH | O_CLOEXEC)), 0);
+    public static final FileTree MACHINE =
+            new FileTree(new Descriptor(Linux.call("openat", AT_FDCWD, "/", O_PATH | O_CLOEXEC)), 0);
 
     private static final int AT_NO_AUTOMOUNT = 0x800;
     private static final int RESOLVE_IN_ROOT = 0x10;
@@ -34,7 +35,8 @@ public final class FileTree implements AutoCloseable {
 
     /** As that process sees them. {@link #status} and {@link #readLink} need paths with no link before their last name. */
     public static FileTree of(long pid) {
-        return new FileTree(MACHINE.open("/proc/" + pid + "/root", O_PATH).required("a look at a process's root"), RESOLVE_IN_ROOT);
+        return new FileTree(
+                MACHINE.open("/proc/" + pid + "/root", O_PATH).required("a look at a process's root"), RESOLVE_IN_ROOT);
     }
 
     private static String relative(String path) {

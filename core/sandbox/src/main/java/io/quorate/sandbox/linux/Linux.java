@@ -42,14 +42,16 @@ public final class Linux {
             return new Block(owner, owner.getByteBuffer(0, bytes).order(ByteOrder.nativeOrder()));
         }
 
-        static native long syscall(long number, long first, long second, long third, long fourth, long fifth, long sixth);
+        static native long syscall(
+                long number, long first, long second, long third, long fourth, long fifth, long sixth);
     }
 
     private Linux() {}
 
     /** Throws unless this JVM can make such calls. */
     public static void require() throws IOException {
-        if (!System.getProperty("os.name").equals("Linux") || SystemCalls.HERE.all().isEmpty()) {
+        if (!System.getProperty("os.name").equals("Linux")
+                || SystemCalls.HERE.all().isEmpty()) {
             throw new IOException("the sandbox does not know the system calls of %s on %s"
                     .formatted(System.getProperty("os.name"), SystemCalls.HERE.processor()));
         }
@@ -72,8 +74,8 @@ public final class Linux {
         }
         Block block = BLOCK.get();
         long[] words = arguments.write(block.memory(), Pointer.nativeValue(block.owner()));
-        long result =
-                Library.syscall(SystemCalls.HERE.number(name), words[0], words[1], words[2], words[3], words[4], words[5]);
+        long result = Library.syscall(
+                SystemCalls.HERE.number(name), words[0], words[1], words[2], words[3], words[4], words[5]);
         arguments.read(block.memory());
         return result == -1 ? lastError() : result;
     }
@@ -96,8 +98,14 @@ public final class Linux {
         return ByteBuffer.allocate(bytes).order(ByteOrder.nativeOrder());
     }
 
+    /** Of a {@link #struct}, and no copy. */
+    @SuppressWarnings("ByteBufferBackingArray")
+    public static byte[] bytesOf(ByteBuffer struct) {
+        return struct.array();
+    }
+
     public static String text(ByteBuffer buffer, long length) {
-        return new String(buffer.array(), 0, (int) length, ISO_8859_1);
+        return new String(bytesOf(buffer), 0, (int) length, ISO_8859_1);
     }
 
     /** Up to the first zero byte. */

@@ -2,7 +2,6 @@ package io.quorate.sandbox.linux;
 
 import com.google.common.collect.ImmutableList;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.Map;
 
 /** A copy of a thread's general registers. */
@@ -22,7 +21,8 @@ public final class Registers {
         NUMBER,
         RESULT;
 
-        public static final ImmutableList<Word> ARGUMENTS = ImmutableList.of(FIRST, SECOND, THIRD, FOURTH, FIFTH, SIXTH);
+        public static final ImmutableList<Word> ARGUMENTS =
+                ImmutableList.of(FIRST, SECOND, THIRD, FOURTH, FIFTH, SIXTH);
 
         private final String row = name() + "_WORD";
     }
@@ -46,7 +46,7 @@ public final class Registers {
 
     public Registers with(Map<Word, Long> values) {
         Registers copy = new Registers(table);
-        copy.words.put(0, words.array());
+        copy.words.put(0, words, 0, words.capacity());
         values.forEach((word, value) -> copy.words.putLong(placeOf(word), value));
         return copy;
     }
@@ -61,7 +61,7 @@ public final class Registers {
     }
 
     public boolean equalTo(Registers other) {
-        return Arrays.equals(words.array(), other.words.array());
+        return words.equals(other.words);
     }
 
     ByteBuffer buffer() {

@@ -43,7 +43,8 @@ class SocketBarrierTest {
         public static void main(String[] arguments) throws IOException {
             Path here = Path.of("").toAbsolutePath();
             ProcessBuilder builder = new ProcessBuilder("sh", "-c", TASK).directory(here.toFile());
-            try (ConfinedProcess child = ChildSandbox.WHOLE.start(builder, here.resolve("control"), List.of(), List.of());
+            try (ConfinedProcess child =
+                            ChildSandbox.WHOLE.start(builder, here.resolve("control"), List.of(), List.of());
                     ServerSocketChannel service = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
                 child.process().inputReader().readLine();
                 service.bind(UnixDomainSocketAddress.of("/mnt/late"));
@@ -64,7 +65,8 @@ class SocketBarrierTest {
         Stage.requireRootAndASandbox();
         Prerequisites.require(SocketBarrier.isPossible(), "a test that needs Landlock 9");
 
-        assertThat(Files.readAllLines(Stage.run(folder, STAGE, CallsALateSocket.class).resolve("said")))
+        assertThat(Files.readAllLines(
+                        Stage.run(folder, STAGE, CallsALateSocket.class).resolve("said")))
                 .containsExactly("Permission denied", "Permission denied");
     }
 }

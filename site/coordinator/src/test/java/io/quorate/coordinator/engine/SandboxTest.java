@@ -149,8 +149,13 @@ class SandboxTest {
         ChildSandbox.Best best = ChildSandbox.ofThisHost();
         Prerequisites.require(
                 best.sandbox() == ChildSandbox.WHOLE, "a test of both sandboxes, since " + best.obstacle());
-        List<String> engine =
-                List.of(JAVA_HOME + "/bin/java", "--enable-native-access=ALL-UNNAMED", "-cp", CLASSPATH, EngineOfOneTask.class.getName(), command);
+        List<String> engine = List.of(
+                JAVA_HOME + "/bin/java",
+                "--enable-native-access=ALL-UNNAMED",
+                "-cp",
+                CLASSPATH,
+                EngineOfOneTask.class.getName(),
+                command);
         assertThat(trouble(sandboxOf(site).around(engine))).isEmpty();
         return Files.readString(site.resolve("said"));
     }
