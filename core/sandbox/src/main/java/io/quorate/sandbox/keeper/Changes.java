@@ -14,7 +14,7 @@ import static io.quorate.sandbox.linux.Linux.O_WRONLY;
 import io.quorate.sandbox.keeper.Encounter.Kind;
 import io.quorate.sandbox.keeper.Walk.Place;
 import io.quorate.sandbox.linux.FileStatus;
-import io.quorate.sandbox.linux.FileStatus.Type;
+import io.quorate.sandbox.linux.FileStatus.FileType;
 import io.quorate.sandbox.linux.Linux;
 import io.quorate.sandbox.linux.SystemCalls;
 
@@ -58,7 +58,7 @@ record Changes(
         if ((flags & O_PATH) != 0 || !views.isShown(path)) {
             return Reply.PASS;
         }
-        if (views.isCutOff(path, Type.PIPE)) {
+        if (views.isCutOff(path, FileType.PIPE)) {
             met.meet(Kind.PIPE, path);
             return new Reply.Answer(ENXIO);
         }

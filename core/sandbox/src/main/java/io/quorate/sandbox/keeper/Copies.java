@@ -5,7 +5,7 @@ import static io.quorate.sandbox.linux.FileTree.MACHINE;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.quorate.sandbox.keeper.Encounter.Kind;
 import io.quorate.sandbox.linux.FileStatus;
-import io.quorate.sandbox.linux.FileStatus.Type;
+import io.quorate.sandbox.linux.FileStatus.FileType;
 import io.quorate.sandbox.linux.FileStatus.Version;
 import java.time.Duration;
 import java.util.HashMap;
@@ -71,7 +71,7 @@ final class Copies {
     /** To be called before a call that may make an overlay copy the file. Returns what to do once that has succeeded. */
     Runnable foresee(String path) {
         FileStatus original = MACHINE.status(path);
-        if (!original.is(Type.REGULAR) || met.include(Kind.TOO_MANY)) {
+        if (!original.is(FileType.REGULAR) || met.include(Kind.TOO_MANY)) {
             return () -> {};
         }
         Optional<Looks> looks = original.names() > 1

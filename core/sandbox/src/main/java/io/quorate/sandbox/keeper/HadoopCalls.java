@@ -1,7 +1,7 @@
 package io.quorate.sandbox.keeper;
 
 import io.quorate.sandbox.keeper.Encounter.Kind;
-import io.quorate.sandbox.linux.FileStatus.Type;
+import io.quorate.sandbox.linux.FileStatus.FileType;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -49,7 +49,7 @@ final class HadoopCalls {
     void noteExecution(String name, String path) {
         boolean isElsewhere = isProgram("", name)
                 && (views.isShown(path)
-                        || !views.task().target(Paths.parentOf(path)).is(Type.FOLDER));
+                        || !views.task().target(Paths.parentOf(path)).is(FileType.FOLDER));
         met.meetIf(isElsewhere || isMissing(name, path) || isMissing(path, path), Kind.HADOOP, name);
     }
 

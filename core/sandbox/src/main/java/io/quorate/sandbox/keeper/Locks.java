@@ -9,7 +9,7 @@ import static io.quorate.sandbox.linux.Linux.O_WRONLY;
 
 import io.quorate.sandbox.linux.Descriptor;
 import io.quorate.sandbox.linux.FileStatus;
-import io.quorate.sandbox.linux.FileStatus.Type;
+import io.quorate.sandbox.linux.FileStatus.FileType;
 import io.quorate.sandbox.linux.Linux;
 import io.quorate.sandbox.linux.SystemCalls;
 import java.nio.ByteBuffer;
@@ -77,7 +77,7 @@ record Locks(Views views) {
 
     private Reply askOriginal(Tracee thread, int descriptor, Function<Descriptor, Reply> question) {
         String path = thread.pathOf(descriptor);
-        if (!views.isCutOff(path, Type.REGULAR, Type.FOLDER)) {
+        if (!views.isCutOff(path, FileType.REGULAR, FileType.FOLDER)) {
             return Reply.PASS;
         }
         if (!LOCKED_HERE.contains(MACHINE.status(path).inode())) {

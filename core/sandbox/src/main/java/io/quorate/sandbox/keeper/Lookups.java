@@ -7,7 +7,7 @@ import static io.quorate.sandbox.linux.Linux.O_RDONLY;
 import io.quorate.sandbox.keeper.Walk.Place;
 import io.quorate.sandbox.linux.Descriptor;
 import io.quorate.sandbox.linux.FileStatus;
-import io.quorate.sandbox.linux.FileStatus.Type;
+import io.quorate.sandbox.linux.FileStatus.FileType;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -51,7 +51,7 @@ record Lookups(Walk walk, Views views, Names names, Copies copies, Processes pro
 
     private Optional<String> interpreterOf(String path) {
         FileStatus program = views.task().target(path);
-        if (!program.is(Type.REGULAR) || (program.rights().mode() & ANYONE_EXECUTES) == 0) {
+        if (!program.is(FileType.REGULAR) || (program.rights().mode() & ANYONE_EXECUTES) == 0) {
             return Optional.empty();
         }
         try (Descriptor file = views.task().open(path, O_RDONLY | O_NONBLOCK)) {
@@ -71,7 +71,7 @@ record Lookups(Walk walk, Views views, Names names, Copies copies, Processes pro
 
     /** An overlay reports only the task's own changes. */
     void watch(Place place) {
-        if (views.isCutOff(walk.follow(place, 0), Type.REGULAR, Type.FOLDER)) {
+        if (views.isCutOff(walk.follow(place, 0), FileType.REGULAR, FileType.FOLDER)) {
             place.thread().cannotBeFollowed();
         }
     }

@@ -13,7 +13,7 @@ import static io.quorate.sandbox.linux.Linux.AT_SYMLINK_NOFOLLOW;
 import io.quorate.sandbox.keeper.Encounter.Kind;
 import io.quorate.sandbox.keeper.Walk.Place;
 import io.quorate.sandbox.linux.FileStatus;
-import io.quorate.sandbox.linux.FileStatus.Type;
+import io.quorate.sandbox.linux.FileStatus.FileType;
 
 /** Links and renames. An overlay renames no folder of the site's, and nothing into another overlay. Then {@code mv} does it. */
 record Moves(Walk walk, Views views, Copies copies, Inside inside, Encounters met) {
@@ -80,10 +80,10 @@ record Moves(Walk walk, Views views, Copies copies, Inside inside, Encounters me
             return EEXIST;
         }
         if (target.exists() && flags == 0) {
-            if (source.is(Type.FOLDER) != target.is(Type.FOLDER)) {
-                return source.is(Type.FOLDER) ? ENOTDIR : EISDIR;
+            if (source.is(FileType.FOLDER) != target.is(FileType.FOLDER)) {
+                return source.is(FileType.FOLDER) ? ENOTDIR : EISDIR;
             }
-            if (source.is(Type.FOLDER) && !views.task().entries(to).isEmpty()) {
+            if (source.is(FileType.FOLDER) && !views.task().entries(to).isEmpty()) {
                 return ENOTEMPTY;
             }
         }

@@ -5,7 +5,7 @@ import static io.quorate.sandbox.linux.FileTree.MACHINE;
 
 import io.quorate.sandbox.keeper.Encounter.Kind;
 import io.quorate.sandbox.linux.FileStatus;
-import io.quorate.sandbox.linux.FileStatus.Type;
+import io.quorate.sandbox.linux.FileStatus.FileType;
 import io.quorate.sandbox.linux.FileStatus.Version;
 import java.util.HashMap;
 import java.util.Map;
@@ -127,7 +127,7 @@ final class Names {
 
     /** An overlay keeps a file's birth, but not its device, nor the upper half of its number, nor any of a folder's. */
     private static long markOf(FileStatus file) {
-        if (file.is(Type.FOLDER)) {
+        if (file.is(FileType.FOLDER)) {
             return file.birthNanos() == 0 ? file.version().changedNanos() : 0;
         }
         return (int) file.inode().number();

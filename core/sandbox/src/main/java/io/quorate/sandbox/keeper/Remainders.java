@@ -15,7 +15,7 @@ import static io.quorate.sandbox.linux.Registers.Word.THIRD;
 import io.quorate.sandbox.keeper.Encounter.Kind;
 import io.quorate.sandbox.linux.Errno;
 import io.quorate.sandbox.linux.FileStatus;
-import io.quorate.sandbox.linux.FileStatus.Type;
+import io.quorate.sandbox.linux.FileStatus.FileType;
 import io.quorate.sandbox.linux.Registers;
 import io.quorate.sandbox.linux.Registers.Word;
 import io.quorate.sandbox.linux.SystemCalls;
@@ -71,7 +71,7 @@ record Remainders(Tracee thread, Registers ended, Encounters met) {
             case "copy_file_range" -> lessened(FIFTH);
             case "splice" ->
                 lessened(FIFTH)
-                        .filter(rest -> isMemory(source()) || source().is(Type.PIPE))
+                        .filter(rest -> isMemory(source()) || source().is(FileType.PIPE))
                         .map(rest -> rest.with(SIXTH, SPLICE_F_NONBLOCK));
             case "io_getevents", "io_pgetevents" -> lessened(SECOND).flatMap(rest -> cannotGoOn());
             default -> Optional.empty();
@@ -141,8 +141,8 @@ record Remainders(Tracee thread, Registers ended, Encounters met) {
             return rest;
         }
         FileStatus source = source();
-        if (!source.is(Type.SOCKET)) {
-            return isMemory(source) ? rest : source.is(Type.CHARACTER_DEVICE) ? cannotGoOn() : Optional.empty();
+        if (!source.is(FileType.SOCKET)) {
+            return isMemory(source) ? rest : source.is(FileType.CHARACTER_DEVICE) ? cannotGoOn() : Optional.empty();
         }
         int type = option(SO_TYPE);
         if (type != 0
@@ -159,7 +159,7 @@ record Remainders(Tracee thread, Registers ended, Encounters met) {
     }
 
     private static boolean isMemory(FileStatus file) {
-        return file.is(Type.CHARACTER_DEVICE) && file.driver() == MEMORY_DRIVER;
+        return file.is(FileType.CHARACTER_DEVICE) && file.driver() == MEMORY_DRIVER;
     }
 
     private int option(int name) {

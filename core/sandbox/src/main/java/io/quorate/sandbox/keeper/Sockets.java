@@ -11,7 +11,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.quorate.sandbox.keeper.Encounter.Kind;
 import io.quorate.sandbox.keeper.Walk.Place;
 import io.quorate.sandbox.linux.Descriptor;
-import io.quorate.sandbox.linux.FileStatus.Type;
+import io.quorate.sandbox.linux.FileStatus.FileType;
 import io.quorate.sandbox.linux.Linux;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
@@ -125,13 +125,13 @@ final class Sockets {
 
     private boolean isOffLimits(String path) {
         return walk.views().isShown(path)
-                && MACHINE.target(path).is(Type.SOCKET)
+                && MACHINE.target(path).is(FileType.SOCKET)
                 && !(reachable.contains(path) && isStillMounted(path));
     }
 
     /** The {@link SocketBarrier} opens only the inode that was mounted there at the start. */
     private boolean isStillMounted(String socket) {
-        return walk.views().task().status(socket).isMounted() && !walk.views().isCutOff(socket, Type.SOCKET);
+        return walk.views().task().status(socket).isMounted() && !walk.views().isCutOff(socket, FileType.SOCKET);
     }
 
     /** The service notices nothing of this, whatever its type. */

@@ -75,7 +75,7 @@ final class Views implements AutoCloseable {
     }
 
     /** Whether the machine has a file of such a type there, and the task another inode or none. */
-    boolean isCutOff(String path, FileStatus.Type... types) {
+    boolean isCutOff(String path, FileStatus.FileType... types) {
         FileStatus original = MACHINE.status(path);
         return Stream.of(types).anyMatch(original::is)
                 && isShown(path)

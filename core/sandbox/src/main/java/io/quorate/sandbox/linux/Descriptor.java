@@ -11,7 +11,7 @@ public final class Descriptor implements AutoCloseable {
 
     private long number;
 
-    /** @param result of the call that was to open it */
+    /** From the result of the call that was to open it. */
     public Descriptor(long result) {
         number = result;
     }

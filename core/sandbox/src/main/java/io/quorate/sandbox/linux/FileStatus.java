@@ -24,7 +24,7 @@ public record FileStatus(
 
     public static final FileStatus NONE = parse(Linux.struct(BYTES));
 
-    public enum Type {
+    public enum FileType {
         PIPE(1),
         CHARACTER_DEVICE(2),
         FOLDER(4),
@@ -34,7 +34,7 @@ public record FileStatus(
 
         private final int code;
 
-        Type(int code) {
+        FileType(int code) {
             this.code = code;
         }
     }
@@ -72,7 +72,7 @@ public record FileStatus(
         return !inode.equals(NONE.inode);
     }
 
-    public boolean is(Type type) {
+    public boolean is(FileType type) {
         return rights.mode() >> 12 == type.code;
     }
 }

@@ -39,7 +39,12 @@ public final class Ptrace {
         private final ByteBuffer info = Linux.struct(CALL_INFO_BYTES);
 
         public Moment moment() {
-            return Moment.values()[info.get(0)];
+            return switch (info.get(0)) {
+                case 1 -> Moment.ENTRY;
+                case 2 -> Moment.EXIT;
+                case 3 -> Moment.SECCOMP;
+                default -> Moment.OUTSIDE_A_CALL;
+            };
         }
 
         /** As {@code AUDIT_ARCH} names it. */
@@ -80,7 +85,7 @@ public final class Ptrace {
         return request(INTERRUPT, 0, 0) == 0;
     }
 
-    /** @param signal the one at which it has stopped, if it is to get that, or else 0 */
+    /** The signal is the one at which it has stopped, if it is to get that, or else 0. */
     public void resume(boolean stopsAtCalls, int signal) {
         request(stopsAtCalls ? SYSCALL : CONT, 0, signal);
     }

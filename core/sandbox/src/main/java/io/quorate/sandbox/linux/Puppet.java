@@ -19,7 +19,7 @@ public final class Puppet {
     private final Ptrace.CallInfo ownCall;
     private final Registers own;
 
-    /** @param pid of a tracee that has stopped before a call */
+    /** Of a tracee that has stopped before a call. */
     public Puppet(int pid) {
         this(pid, new Ptrace(pid).callInfo(), new Ptrace(pid).registers());
     }

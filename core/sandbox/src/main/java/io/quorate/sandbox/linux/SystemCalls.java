@@ -19,7 +19,7 @@ public final class SystemCalls {
     /** Empty if the table lacks this machine's processor. */
     public static final SystemCalls HERE = new SystemCalls(System.getProperty("os.arch"));
 
-    /** @param handler empty if the keeper only makes or names the call */
+    /** Its handler is empty if the keeper only makes or names it. */
     public record Call(String name, long number, String handler, List<String> places) {}
 
     private final String processor;
