@@ -6,7 +6,7 @@ import static io.quorate.sandbox.linux.Errno.ENXIO;
 import static io.quorate.sandbox.linux.Errno.EOVERFLOW;
 import static io.quorate.sandbox.linux.Errno.EROFS;
 import static io.quorate.sandbox.linux.Errno.EXDEV;
-import static io.quorate.sandbox.linux.FileTree.MACHINE;
+import static io.quorate.sandbox.linux.FileView.MACHINE;
 import static io.quorate.sandbox.linux.Linux.AT_SYMLINK_NOFOLLOW;
 import static io.quorate.sandbox.linux.Linux.O_PATH;
 import static io.quorate.sandbox.linux.Linux.O_WRONLY;
@@ -20,7 +20,7 @@ import io.quorate.sandbox.linux.SystemCalls;
 
 /** The calls that may change a file. The keeper sees how each ends, and fails a task that is refused what the machine would allow. */
 record Changes(
-        Walk walk, Views views, Names names, Copies copies, Processes processes, HadoopCalls hadoop, Encounters met) {
+        Walk walk, Views views, UsedNames names, CopiedFiles copies, Processes processes, HadoopCalls hadoop, Encounters met) {
     private static final int O_ACCMODE = 3;
     private static final int O_CREAT = 0x40;
     private static final int O_TRUNC = 0x200;
@@ -47,7 +47,7 @@ record Changes(
         return mayWrite(parentOf(path)) && !MACHINE.status(path).isMounted();
     }
 
-    Reply open(Place place, long flags) {
+    Handling open(Place place, long flags) {
         String path = walk.follow(place, (flags & O_NOFOLLOW) != 0 ? AT_SYMLINK_NOFOLLOW : 0);
         if ((flags & (O_ACCMODE | O_CREAT | O_DIRECTORY | O_PATH)) == 0) {
             hadoop.noteRead(place.name(), path);
@@ -56,26 +56,26 @@ record Changes(
             return processes.open(place.thread(), path, (flags & O_ACCMODE) != 0);
         }
         if ((flags & O_PATH) != 0 || !views.isShown(path)) {
-            return Reply.PASS;
+            return Handling.PASS;
         }
         if (views.isCutOff(path, FileType.PIPE)) {
             met.meet(Kind.PIPE, path);
-            return new Reply.Answer(ENXIO);
+            return new Handling.Answer(ENXIO);
         }
         names.forgetListing(path);
         if ((flags & O_ACCMODE) != O_WRONLY) {
             copies.noteRead(path);
         }
-        return (flags & (O_ACCMODE | O_CREAT | O_TRUNC)) != 0 ? write(path, false) : Reply.PASS;
+        return (flags & (O_ACCMODE | O_CREAT | O_TRUNC)) != 0 ? write(path, false) : Handling.PASS;
     }
 
     /** @param isOwner whether the machine allows the change even without the right to write */
-    Reply write(String path, boolean isOwner) {
+    Handling write(String path, boolean isOwner) {
         if (!views.isShown(path)) {
-            return Reply.PASS;
+            return Handling.PASS;
         }
         Runnable noteCopy = copies.foresee(path);
-        return Reply.watch(result -> {
+        return Handling.watch(result -> {
             if (result >= 0) {
                 noteCopy.run();
             }
@@ -83,26 +83,26 @@ record Changes(
         });
     }
 
-    Reply askForRights(Place place, int rights, int flags) {
+    Handling askForRights(Place place, int rights, int flags) {
         String path = walk.follow(place, flags);
         return (rights & W_OK) != 0 && views.isShown(path)
-                ? Reply.watch(result -> met.meetIf(result == EROFS && mayWrite(path), Kind.WRITE, path))
-                : Reply.PASS;
+                ? Handling.watch(result -> met.meetIf(result == EROFS && mayWrite(path), Kind.WRITE, path))
+                : Handling.PASS;
     }
 
-    Reply changeFile(Place place, int flags) {
+    Handling changeFile(Place place, int flags) {
         String path = walk.follow(place, flags);
         FileStatus original = MACHINE.target(path);
         return write(path, original.exists() && original.rights().user() == USER && mayChangeEntry(path));
     }
 
-    Reply changeEntry(Place place) {
+    Handling changeEntry(Place place) {
         String path = walk.toEntry(place);
         if (!views.isShown(path)) {
-            return Reply.PASS;
+            return Handling.PASS;
         }
         copies.checkLinks(path);
-        return Reply.watch(result -> {
+        return Handling.watch(result -> {
             if (result >= 0) {
                 copies.noteParted(path);
             }

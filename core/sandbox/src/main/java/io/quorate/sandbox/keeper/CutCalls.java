@@ -106,8 +106,8 @@ final class CutCalls {
     }
 
     /** A wait for a signal must not see one that Linux would have dropped. */
-    Reply waitForSignal(Tracee thread) {
-        return new Reply.Amend(linuxs -> {
+    Handling waitForSignal(Tracee thread) {
+        return new Handling.Amend(linuxs -> {
             long result = resultWithoutATracer(thread);
             if (result == EINTR) {
                 thread.ptrace.interrupt();

@@ -14,7 +14,7 @@ record Handlers(
         Lookups lookups,
         Changes changes,
         Moves moves,
-        Locks locks,
+        SiteLocks locks,
         Processes processes,
         Sockets sockets,
         SharedObjects objects,
@@ -50,22 +50,22 @@ record Handlers(
     }
 
     /** For a thread that the filter has stopped. */
-    Reply handle(Tracee thread, Ptrace.CallInfo info) {
+    Handling handle(Tracee thread, Ptrace.CallInfo info) {
         Optional<SystemCalls.Call> call = SystemCalls.HERE.call(info.number());
         if (info.processor() != SystemCalls.HERE.number("AUDIT_ARCH")
                 || call.isEmpty()
                 || call.get().handler().isEmpty()) {
             met.meet(Kind.FOREIGN, "");
-            return Reply.PASS;
+            return Handling.PASS;
         }
         thread.begins(call.get().name());
-        return reply(
+        return handling(
                 call.get().handler(),
                 thread,
                 new Picked(thread, info, call.get().places()));
     }
 
-    private Reply reply(String handler, Tracee thread, Picked given) {
+    private Handling handling(String handler, Tracee thread, Picked given) {
         return switch (handler) {
             case "open_file" -> changes.open(given.place(0), given.integer(2));
             case "open_as_told" ->
@@ -90,7 +90,7 @@ record Handlers(
             case "make_signal_reader" -> readers.make(thread);
             default -> {
                 note(handler, thread, given);
-                yield Reply.PASS;
+                yield Handling.PASS;
             }
         };
     }

@@ -37,8 +37,8 @@ public final class Keeper implements Closeable {
     private final Encounters met = new Encounters();
     private final Tracees tracees = new Tracees(met);
     private final Views views;
-    private final Names names;
-    private final Copies copies;
+    private final UsedNames names;
+    private final CopiedFiles copies;
     private final HadoopCalls hadoop;
     private final CompletableFuture<Void> traced = new CompletableFuture<>();
 
@@ -62,8 +62,8 @@ public final class Keeper implements Closeable {
         this.mountsProc = mountsProc;
         numbers = OwnNumbers.besideThisHost();
         views = new Views(layout);
-        names = new Names(layout, views, met);
-        copies = new Copies(layout, views, names, met);
+        names = new UsedNames(layout, views, met);
+        copies = new CopiedFiles(layout, views, names, met);
         hadoop = new HadoopCalls(views, met);
     }
 
@@ -124,7 +124,7 @@ public final class Keeper implements Closeable {
                 new Lookups(walk, views, names, copies, processes, hadoop),
                 changes,
                 new Moves(walk, views, copies, inside, met),
-                new Locks(views),
+                new SiteLocks(views),
                 processes,
                 new Sockets(layout, walk, changes, met),
                 new SharedObjects(met),

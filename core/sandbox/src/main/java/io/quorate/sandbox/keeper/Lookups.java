@@ -13,7 +13,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The calls that name a file and change none. */
-record Lookups(Walk walk, Views views, Names names, Copies copies, Processes processes, HadoopCalls hadoop) {
+record Lookups(Walk walk, Views views, UsedNames names, CopiedFiles copies, Processes processes, HadoopCalls hadoop) {
     private static final int MOST_INTERPRETERS = 3;
     private static final int ANYONE_EXECUTES = 0111;
     private static final Pattern INTERPRETER = Pattern.compile("#!\\s*([^\\s\\x00]+)");

@@ -7,7 +7,7 @@ import static io.quorate.sandbox.linux.Errno.EINVAL;
 import static io.quorate.sandbox.linux.Errno.EISDIR;
 import static io.quorate.sandbox.linux.Errno.ENOTDIR;
 import static io.quorate.sandbox.linux.Errno.ENOTEMPTY;
-import static io.quorate.sandbox.linux.FileTree.MACHINE;
+import static io.quorate.sandbox.linux.FileView.MACHINE;
 import static io.quorate.sandbox.linux.Linux.AT_SYMLINK_NOFOLLOW;
 
 import io.quorate.sandbox.keeper.Encounter.Kind;
@@ -16,19 +16,19 @@ import io.quorate.sandbox.linux.FileStatus;
 import io.quorate.sandbox.linux.FileStatus.FileType;
 
 /** Links and renames. An overlay renames no folder of the site's, and nothing into another overlay. Then {@code mv} does it. */
-record Moves(Walk walk, Views views, Copies copies, Inside inside, Encounters met) {
+record Moves(Walk walk, Views views, CopiedFiles copies, Inside inside, Encounters met) {
     private static final int AT_SYMLINK_FOLLOW = 0x400;
     private static final int RENAME_NOREPLACE = 1;
 
-    Reply link(Place source, Place target, int flags) {
+    Handling link(Place source, Place target, int flags) {
         String from = walk.follow(source, (flags & AT_SYMLINK_FOLLOW) != 0 ? 0 : AT_SYMLINK_NOFOLLOW);
         String to = walk.toEntry(target);
         if (!views.isShown(from)) {
-            return Reply.PASS;
+            return Handling.PASS;
         }
         Runnable noteCopy = copies.foresee(from);
         copies.noteRead(from);
-        return Reply.watch(result -> {
+        return Handling.watch(result -> {
             if (result >= 0) {
                 noteCopy.run();
             }
@@ -36,17 +36,17 @@ record Moves(Walk walk, Views views, Copies copies, Inside inside, Encounters me
         });
     }
 
-    Reply rename(Place source, Place target, int flags) {
+    Handling rename(Place source, Place target, int flags) {
         String from = walk.toEntry(source);
         String to = walk.toEntry(target);
         if (!views.isShown(from)) {
-            return Reply.PASS;
+            return Handling.PASS;
         }
         Runnable noteCopy = copies.foresee(from);
         copies.noteRead(from);
         copies.checkLinks(from);
         copies.checkLinks(to);
-        return new Reply.Amend(linuxs -> {
+        return new Handling.Amend(linuxs -> {
             long result = isRefusal(linuxs) && mayConnect(from, to) && mayChangeEntry(from)
                     ? move(from, to, flags, linuxs)
                     : linuxs;

@@ -1,6 +1,6 @@
 package io.quorate.sandbox.keeper;
 
-import io.quorate.sandbox.linux.FileTree;
+import io.quorate.sandbox.linux.FileView;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,7 +20,7 @@ record OwnNumbers(int first, int last) {
                 ? MOST
                 : Integer.parseInt(
                         Files.readAllLines(Path.of("/proc/sys/kernel/pid_max")).get(0));
-        IntStream taken = FileTree.MACHINE.entries("/proc").stream()
+        IntStream taken = FileView.MACHINE.entries("/proc").stream()
                 .filter(name -> Character.isDigit(name.charAt(0)))
                 .mapToInt(Integer::parseInt);
         OwnNumbers widest = new OwnNumbers(0, 0);

@@ -1,7 +1,7 @@
 package io.quorate.sandbox.keeper;
 
 import static io.quorate.sandbox.linux.Errno.EROFS;
-import static io.quorate.sandbox.linux.FileTree.MACHINE;
+import static io.quorate.sandbox.linux.FileView.MACHINE;
 
 import io.quorate.sandbox.keeper.Encounter.Kind;
 import java.util.regex.Matcher;
@@ -52,20 +52,20 @@ record Processes(
     }
 
     /** @param path in {@code /proc} */
-    Reply open(Tracee thread, String path, boolean isToWrite) {
+    Handling open(Tracee thread, String path, boolean isToWrite) {
         if (TABLE.matcher(path).matches()) {
             noteSearch(thread, "locks, sockets or shared memory");
-            return Reply.PASS;
+            return Handling.PASS;
         }
         // Every JVM tries to choose what its core dump holds, and goes on alike without.
         if (!isProcReadOnly || !isToWrite || path.endsWith("/coredump_filter")) {
-            return Reply.PASS;
+            return Handling.PASS;
         }
         Matcher name = THREADS_NAME.matcher(path);
         if (name.matches()) {
             letItName(thread, name.group(1), name.group(2));
         }
-        return Reply.watch(result -> met.meetIf(result == EROFS, Kind.WRITE, path));
+        return Handling.watch(result -> met.meetIf(result == EROFS, Kind.WRITE, path));
     }
 
     /**

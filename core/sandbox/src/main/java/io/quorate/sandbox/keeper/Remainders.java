@@ -1,6 +1,6 @@
 package io.quorate.sandbox.keeper;
 
-import static io.quorate.sandbox.linux.FileTree.MACHINE;
+import static io.quorate.sandbox.linux.FileView.MACHINE;
 import static io.quorate.sandbox.linux.Registers.Word.FIFTH;
 import static io.quorate.sandbox.linux.Registers.Word.FIRST;
 import static io.quorate.sandbox.linux.Registers.Word.FOURTH;

@@ -25,9 +25,9 @@ final class SharedObjects {
         return call.substring(0, 3) + number;
     }
 
-    Reply seekByKey(String call, int key) {
+    Handling seekByKey(String call, int key) {
         met.meetIf(key != 0 && Linux.call(call, key, 0, 0) >= 0, Kind.IPC, call);
-        return Reply.watch(number -> {
+        return Handling.watch(number -> {
             if (number >= 0 && own.add(objectOf(call, number)) && own.size() > MOST_OWN) {
                 own.remove(own.iterator().next());
             }

@@ -1,6 +1,6 @@
 package io.quorate.sandbox.keeper;
 
-import static io.quorate.sandbox.linux.FileTree.MACHINE;
+import static io.quorate.sandbox.linux.FileView.MACHINE;
 
 import io.quorate.sandbox.keeper.Encounter.Kind;
 import io.quorate.sandbox.linux.Registers;
@@ -41,9 +41,9 @@ final class SignalReaders {
         held.remove(process);
     }
 
-    Reply make(Tracee thread) {
+    Handling make(Tracee thread) {
         anyWasMade = true;
-        return Reply.watch(descriptor -> {
+        return Handling.watch(descriptor -> {
             if (descriptor >= 0) {
                 held.put(thread.process(), (int) descriptor);
                 tracees.stop(List.of(thread.process()));

@@ -3,7 +3,7 @@ package io.quorate.sandbox.keeper;
 import static io.quorate.sandbox.linux.Errno.EADDRINUSE;
 import static io.quorate.sandbox.linux.Errno.ECONNREFUSED;
 import static io.quorate.sandbox.linux.Errno.EPROTOTYPE;
-import static io.quorate.sandbox.linux.FileTree.MACHINE;
+import static io.quorate.sandbox.linux.FileView.MACHINE;
 import static io.quorate.sandbox.linux.Linux.AT_FDCWD;
 import static io.quorate.sandbox.linux.Linux.AT_SYMLINK_NOFOLLOW;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -79,14 +79,14 @@ final class Sockets {
         this.met = met;
     }
 
-    Reply bind(Tracee thread, int descriptor, Address address) {
+    Handling bind(Tracee thread, int descriptor, Address address) {
         if (address.isInternet() && address.port() == 0) {
-            return Reply.watch(result -> noteRandomPort(thread, descriptor));
+            return Handling.watch(result -> noteRandomPort(thread, descriptor));
         }
         if (address.isFile()) {
             return changes.write(walk.follow(address.place(thread), AT_SYMLINK_NOFOLLOW), false);
         }
-        return address.isAbstractOfTheSite() ? new Reply.Answer(EADDRINUSE) : Reply.PASS;
+        return address.isAbstractOfTheSite() ? new Handling.Answer(EADDRINUSE) : Handling.PASS;
     }
 
     private void noteRandomPort(Tracee thread, int descriptor) {
@@ -98,29 +98,29 @@ final class Sockets {
         }
     }
 
-    Reply call(Tracee thread, Address address) {
+    Handling call(Tracee thread, Address address) {
         if (address.isInternet()) {
             met.meetIf(!randomPorts.get(address.port()), Kind.PORT, address.port());
         } else if (address.isFile()) {
             String path = walk.follow(address.place(thread), 0);
             if (isOffLimits(path) && isServed(path)) {
                 met.meet(Kind.SOCKET, path);
-                return new Reply.Answer(ECONNREFUSED);
+                return new Handling.Answer(ECONNREFUSED);
             }
         } else {
             met.meetIf(address.isAbstractOfTheSite(), Kind.SOCKET, "");
         }
-        return Reply.PASS;
+        return Handling.PASS;
     }
 
-    Reply send(Tracee thread, long[] messages) {
+    Handling send(Tracee thread, long[] messages) {
         for (long message : messages) {
             ByteBuffer header = thread.struct(message, 12);
-            if (call(thread, Address.at(thread, header.getLong(0), header.getInt(8))) instanceof Reply.Answer refusal) {
+            if (call(thread, Address.at(thread, header.getLong(0), header.getInt(8))) instanceof Handling.Answer refusal) {
                 return refusal;
             }
         }
-        return Reply.PASS;
+        return Handling.PASS;
     }
 
     private boolean isOffLimits(String path) {

@@ -1,6 +1,6 @@
 package io.quorate.sandbox.keeper;
 
-import static io.quorate.sandbox.linux.FileTree.MACHINE;
+import static io.quorate.sandbox.linux.FileView.MACHINE;
 
 /** A thread's {@code /proc/N/status}, at one moment. All its numbers are 0 once the thread is gone. */
 record ThreadStatus(String text) {

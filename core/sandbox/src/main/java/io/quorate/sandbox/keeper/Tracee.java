@@ -3,7 +3,7 @@ package io.quorate.sandbox.keeper;
 import static io.quorate.sandbox.linux.Errno.EACCES;
 import static io.quorate.sandbox.linux.Errno.ENAMETOOLONG;
 import static io.quorate.sandbox.linux.Errno.EPERM;
-import static io.quorate.sandbox.linux.FileTree.MACHINE;
+import static io.quorate.sandbox.linux.FileView.MACHINE;
 
 import io.quorate.sandbox.keeper.Encounter.Kind;
 import io.quorate.sandbox.linux.Descriptor;

@@ -1,6 +1,6 @@
 package io.quorate.sandbox.keeper;
 
-import static io.quorate.sandbox.linux.FileTree.MACHINE;
+import static io.quorate.sandbox.linux.FileView.MACHINE;
 
 import io.quorate.sandbox.linux.Ptrace;
 import java.util.Collection;

@@ -91,14 +91,14 @@ final class Tracer {
 
     private void beginCall(Tracee thread) {
         Ptrace.CallInfo call = thread.ptrace.callInfo();
-        Reply reply = call.moment() == Ptrace.Moment.SECCOMP ? handlers.handle(thread, call) : Reply.PASS;
-        if (reply instanceof Reply.Amend amend) {
+        Handling handling = call.moment() == Ptrace.Moment.SECCOMP ? handlers.handle(thread, call) : Handling.PASS;
+        if (handling instanceof Handling.Amend amend) {
             endings.put(thread.id, amend.ending());
-        } else if (!(reply instanceof Reply.Pass)) {
+        } else if (!(handling instanceof Handling.Pass)) {
             thread.ptrace.setCall(-1);
             endings.put(thread.id, skipped -> {
                 thread.ptrace.setCall(call.number());
-                return reply instanceof Reply.Answer answer ? answer.result() : hold(thread);
+                return handling instanceof Handling.Answer answer ? answer.result() : hold(thread);
             });
         }
     }

@@ -1,10 +1,10 @@
 package io.quorate.sandbox.keeper;
 
-import static io.quorate.sandbox.linux.FileTree.MACHINE;
+import static io.quorate.sandbox.linux.FileView.MACHINE;
 
 import io.quorate.sandbox.linux.Descriptor;
 import io.quorate.sandbox.linux.FileStatus;
-import io.quorate.sandbox.linux.FileTree;
+import io.quorate.sandbox.linux.FileView;
 import io.quorate.sandbox.linux.Linux;
 import java.util.HashMap;
 import java.util.List;
@@ -23,7 +23,7 @@ final class Views implements AutoCloseable {
     private final Map<String, Descriptor> overlays = new HashMap<>();
 
     /** These are null until it is open. */
-    private FileTree task;
+    private FileView task;
 
     private Descriptor namespace;
     private String upperLayers;
@@ -37,7 +37,7 @@ final class Views implements AutoCloseable {
     /** @param command a process in the finished sandbox */
     void open(long outerPid, Tracee command, Inside inside) {
         namespace = MACHINE.open(command.file("ns/mnt"), Linux.O_RDONLY).required("a look at a namespace");
-        task = FileTree.of(command.id);
+        task = FileView.of(command.id);
         upperLayers = "/proc/" + outerPid + "/root" + Paths.of(layout.upperLayers());
         network = MACHINE.readLink(command.file("ns/net"));
         for (String top : Paths.of(layout.tops())) {
@@ -53,7 +53,7 @@ final class Views implements AutoCloseable {
         return task != null;
     }
 
-    FileTree task() {
+    FileView task() {
         return task;
     }
 
@@ -124,7 +124,7 @@ final class Views implements AutoCloseable {
     @Override
     public void close() {
         overlays.values().forEach(Descriptor::close);
-        Optional.ofNullable(task).ifPresent(FileTree::close);
+        Optional.ofNullable(task).ifPresent(FileView::close);
         Optional.ofNullable(namespace).ifPresent(Descriptor::close);
     }
 }

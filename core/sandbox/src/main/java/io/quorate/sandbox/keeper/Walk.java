@@ -1,6 +1,6 @@
 package io.quorate.sandbox.keeper;
 
-import static io.quorate.sandbox.linux.FileTree.MACHINE;
+import static io.quorate.sandbox.linux.FileView.MACHINE;
 import static io.quorate.sandbox.linux.Linux.AT_SYMLINK_NOFOLLOW;
 
 import com.google.common.base.CharMatcher;
@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** Follows a path before Linux does, and has every name on the way checked. */
-record Walk(Views views, Names names, Copies copies, Processes processes, HadoopCalls hadoop) {
+record Walk(Views views, UsedNames names, CopiedFiles copies, Processes processes, HadoopCalls hadoop) {
     private static final int MOST_LINKS = 40;
     private static final Splitter NAMES = Splitter.on('/').omitEmptyStrings();
     private static final List<String> SELVES = List.of("/proc/self", "/proc/thread-self");

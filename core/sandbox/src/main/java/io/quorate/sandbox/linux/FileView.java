@@ -13,9 +13,9 @@ import java.util.List;
 import java.util.Optional;
 
 /** The files below a root, by their absolute paths. Any other path names nothing. */
-public final class FileTree implements AutoCloseable {
-    public static final FileTree MACHINE =
-            new FileTree(new Descriptor(Linux.call("openat", AT_FDCWD, "/", O_PATH | O_CLOEXEC)), 0);
+public final class FileView implements AutoCloseable {
+    public static final FileView MACHINE =
+            new FileView(new Descriptor(Linux.call("openat", AT_FDCWD, "/", O_PATH | O_CLOEXEC)), 0);
 
     private static final int AT_NO_AUTOMOUNT = 0x800;
     private static final int RESOLVE_IN_ROOT = 0x10;
@@ -28,14 +28,14 @@ public final class FileTree implements AutoCloseable {
     private final Descriptor root;
     private final int resolution;
 
-    private FileTree(Descriptor root, int resolution) {
+    private FileView(Descriptor root, int resolution) {
         this.root = root;
         this.resolution = resolution;
     }
 
     /** As that process sees them. {@link #status} and {@link #readLink} need paths with no link before their last name. */
-    public static FileTree of(long pid) {
-        return new FileTree(
+    public static FileView of(long pid) {
+        return new FileView(
                 MACHINE.open("/proc/" + pid + "/root", O_PATH).required("a look at a process's root"), RESOLVE_IN_ROOT);
     }
 

@@ -2,7 +2,7 @@ package io.quorate.sandbox.keeper;
 
 import static io.quorate.sandbox.linux.Errno.EAGAIN;
 import static io.quorate.sandbox.linux.Errno.EBADF;
-import static io.quorate.sandbox.linux.FileTree.MACHINE;
+import static io.quorate.sandbox.linux.FileView.MACHINE;
 import static io.quorate.sandbox.linux.Linux.O_NONBLOCK;
 import static io.quorate.sandbox.linux.Linux.O_RDONLY;
 import static io.quorate.sandbox.linux.Linux.O_WRONLY;
@@ -19,7 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
 /** A file in an overlay has locks of its own, so the machine's file is asked first. */
-record Locks(Views views) {
+record SiteLocks(Views views) {
     private static final int LOCK_NB = 4;
     private static final int LOCK_UN = 8;
     private static final int F_GETLK = 5;
@@ -39,58 +39,58 @@ record Locks(Views views) {
     private static final Set<FileStatus.Inode> LOCKED_HERE = ConcurrentHashMap.newKeySet();
 
     /** Linux cannot be asked about such a lock, so the keeper takes it for a moment. NFS makes it one of fcntl. */
-    Reply lockFile(Tracee thread, int descriptor, int how) {
+    Handling lockFile(Tracee thread, int descriptor, int how) {
         if ((how & LOCK_UN) != 0) {
-            return Reply.PASS;
+            return Handling.PASS;
         }
         return askOriginal(thread, descriptor, original -> {
             long result = original.call("flock", how | LOCK_NB);
             // A process that the JVM is just starting may share the descriptor, so closing it is not enough.
             original.call("flock", LOCK_UN);
             if (result != EAGAIN && (result != EBADF || anyLock(original).isEmpty())) {
-                return Reply.PASS;
+                return Handling.PASS;
             }
-            return (how & LOCK_NB) != 0 ? new Reply.Answer(EAGAIN) : Reply.WAIT;
+            return (how & LOCK_NB) != 0 ? new Handling.Answer(EAGAIN) : Handling.WAIT;
         });
     }
 
-    Reply lockRecord(Tracee thread, int descriptor, int command, long address) {
+    Handling lockRecord(Tracee thread, int descriptor, int command, long address) {
         return askOriginal(thread, descriptor, original -> {
             ByteBuffer wanted = thread.memory(address, LOCK_BYTES);
             if (wanted.limit() < LOCK_BYTES || wanted.getShort(0) == F_UNLCK) {
-                return Reply.PASS;
+                return Handling.PASS;
             }
             if (wanted.getShort(2) != 0) {
                 original.call("lseek", thread.positionOf(descriptor), 0);
             }
             Optional<ByteBuffer> held = lockInTheWay(original, wanted);
             if (held.isEmpty()) {
-                return Reply.PASS;
+                return Handling.PASS;
             }
             if (command == F_GETLK || command == F_OFD_GETLK) {
                 thread.write(address, held.get());
-                return new Reply.Answer(0);
+                return new Handling.Answer(0);
             }
-            return command == F_SETLKW || command == F_OFD_SETLKW ? Reply.WAIT : new Reply.Answer(EAGAIN);
+            return command == F_SETLKW || command == F_OFD_SETLKW ? Handling.WAIT : new Handling.Answer(EAGAIN);
         });
     }
 
-    private Reply askOriginal(Tracee thread, int descriptor, Function<Descriptor, Reply> question) {
+    private Handling askOriginal(Tracee thread, int descriptor, Function<Descriptor, Handling> question) {
         String path = thread.pathOf(descriptor);
         if (!views.isCutOff(path, FileType.REGULAR, FileType.FOLDER)) {
-            return Reply.PASS;
+            return Handling.PASS;
         }
         if (!LOCKED_HERE.contains(MACHINE.status(path).inode())) {
             Descriptor original = open(path);
-            if (anyLock(original).filter(Locks::isOfThisJvm).isEmpty()) {
+            if (anyLock(original).filter(SiteLocks::isOfThisJvm).isEmpty()) {
                 try (original) {
-                    return original.isOpen() ? question.apply(original) : Reply.PASS;
+                    return original.isOpen() ? question.apply(original) : Handling.PASS;
                 }
             }
             LOCKED_HERE.add(original.status().inode());
         }
         thread.cannotBeFollowed();
-        return Reply.PASS;
+        return Handling.PASS;
     }
 
     private static Descriptor open(String path) {

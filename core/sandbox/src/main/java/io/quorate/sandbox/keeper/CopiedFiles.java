@@ -1,6 +1,6 @@
 package io.quorate.sandbox.keeper;
 
-import static io.quorate.sandbox.linux.FileTree.MACHINE;
+import static io.quorate.sandbox.linux.FileView.MACHINE;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.quorate.sandbox.keeper.Encounter.Kind;
@@ -15,7 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 
 /** The site's files of which the sandbox has a copy. A copy follows neither the original nor that file's other hard links. */
-final class Copies {
+final class CopiedFiles {
     private static final Duration CLOCK_TICK = Duration.ofMillis(10);
     private static final long RECENT_MILLIS = 2_000;
 
@@ -26,7 +26,7 @@ final class Copies {
     }
 
     private final Views views;
-    private final Names names;
+    private final UsedNames names;
     private final Encounters met;
     /** The machine's version of a file when it was copied. */
     private final Map<String, Version> copied = new HashMap<>();
@@ -36,7 +36,7 @@ final class Copies {
     private final Set<String> read = new HashSet<>();
 
     /** To be made before the sandbox is built. */
-    Copies(Layout layout, Views views, Names names, Encounters met) {
+    CopiedFiles(Layout layout, Views views, UsedNames names, Encounters met) {
         this.views = views;
         this.names = names;
         this.met = met;

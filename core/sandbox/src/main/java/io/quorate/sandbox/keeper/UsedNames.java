@@ -1,7 +1,7 @@
 package io.quorate.sandbox.keeper;
 
 import static io.quorate.sandbox.keeper.Paths.parentOf;
-import static io.quorate.sandbox.linux.FileTree.MACHINE;
+import static io.quorate.sandbox.linux.FileView.MACHINE;
 
 import io.quorate.sandbox.keeper.Encounter.Kind;
 import io.quorate.sandbox.linux.FileStatus;
@@ -13,7 +13,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /** Compares each name that a task uses with the machine's, and has the sandbox catch up where it can. */
-final class Names {
+final class UsedNames {
     private static final int LOOKS = 3;
 
     /** Of the executor's heap, for each task. */
@@ -47,7 +47,7 @@ final class Names {
     private long seenBytes;
 
     /** To be made before the sandbox is built. */
-    Names(Layout layout, Views views, Encounters met) {
+    UsedNames(Layout layout, Views views, Encounters met) {
         this.views = views;
         this.met = met;
         this.rebuilt = Paths.of(layout.rebuiltFolders());
