@@ -38,6 +38,7 @@ import io.quorate.protocol.core.Level;
 import io.quorate.protocol.core.Outbox;
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.custody.Custody;
+import io.quorate.protocol.model.Close;
 import io.quorate.protocol.model.Levels;
 import io.quorate.protocol.model.SignatureVerifier;
 import io.quorate.protocol.model.Signer;
@@ -53,6 +54,7 @@ import io.quorate.transport.FederationFile;
 import io.quorate.transport.Members;
 import io.quorate.transport.Servers;
 import io.quorate.transport.Versions;
+import io.quorate.transport.wire.BankServiceGrpc.BankServiceImplBase;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -141,7 +143,11 @@ final class Coordinator implements CoreShell {
                 metrics);
         Store files = site.openStore();
         HeapBudget heap = site.queue().heap();
-        NightNames nights = new NightNames(fileHost::decision, fileHost::hasDatasetUnder);
+        NightNames nights = new NightNames(
+                fileHost::decision,
+                prefix -> loop.readIfCaughtUp(CoreLoop.OWN_CALLS, core -> core.decidedNames(prefix)),
+                fileHost::hasDatasetUnder,
+                () -> context.level().isAtLeast(Close.LEVEL_OF_PAYMENTS));
         NightCounts sealCounts = new NightCounts(files, nights, members::file, site.identity(), site::peers);
         epochs = new EpochWatch(site, loop, sealCounts, members::file, handlers, this::enter);
         sealWatch = new SealWatch(
@@ -167,13 +173,18 @@ final class Coordinator implements CoreShell {
                 chronicle,
                 InstantSource.system(),
                 handlers);
+        BankServiceImplBase desk = new BankDesk(
+                files, site.reserveBytes(), signer, members::file, site.deliveries(), nights, sealWatch::note);
+        for (CoordinatorHook hook : hooks) {
+            desk = hook.wrap(desk, files, signer);
+        }
         ServerBuilder<?> services = Servers.builder(
                         site.identity(), members, site.listen(), heap.callBytes(), accesses::record)
                 .executor(handlers)
                 .intercept(Servers.within(context.level()::permits))
                 .intercept(EpochHeader.telling(site.federation().federation().epoch()))
                 .addService(peers.service())
-                .addService(Servers.forClients(new EpochDesk(site.federation())))
+                .addService(Servers.forClients(new EpochDesk(site.federation(), loop)))
                 .addService(Servers.forClients(watched))
                 .addService(Servers.forClients(new DoctorService(site, new StoreProbe(files, handlers), members)))
                 .addService(Servers.forClients(new ClientService(
@@ -183,14 +194,7 @@ final class Coordinator implements CoreShell {
                         jobPhases(),
                         (client, machine) -> chronicle.recordRelease(client, machine, context.outbox()))))
                 .addService(Servers.forClients(new SiteFiles(store, signer, fileHost, site.reserveBytes())))
-                .addService(Servers.forClients(new BankDesk(
-                        files,
-                        site.reserveBytes(),
-                        signer,
-                        members::file,
-                        site.deliveries(),
-                        nights,
-                        sealWatch::note)));
+                .addService(Servers.forClients(desk));
         if (site.deliveries().isOneMachine()) {
             services.addService(Servers.forClients(new Receiver(files, site.reserveBytes(), members::file)));
         }

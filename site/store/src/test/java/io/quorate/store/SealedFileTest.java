@@ -27,6 +27,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -131,6 +132,38 @@ class SealedFileTest {
         try (InputFile file = store.inputs().open(ROOT, lineOf(SEAL))) {
             assertThat(file.isIntact(0)).isFalse();
         }
+    }
+
+    @Test
+    void aFileOfOnePartIsCheckedAgainstItsManifestWithoutAnIndex() throws IOException {
+        byte[] content = Arrays.copyOf(CONTENT, PART_BYTES);
+        BankSeal seal = sealOf(content, 1);
+        deliver(store, seal, content);
+        try (InputStream in = store.inputs().stream(ROOT, lineOf(seal))) {
+            assertThat(in.readAllBytes()).isEqualTo(content);
+        }
+        assertThat(folder.resolve(StorePaths.index(seal.content().getDigest()))).doesNotExist();
+        try (InputFile other = store.inputs().open(ROOT, lineOf(sealOf(randomBytes(PART_BYTES, 4), 1)))) {
+            assertThat(other.isIntact(0)).isFalse();
+        }
+    }
+
+    @Test
+    void aListingSeesWhatHasHappenedSinceTheLast() throws IOException {
+        deliver(store, SEAL, CONTENT);
+        assertThat(store.inputs().list(ROOT))
+                .extracting(StoredFile::lengthBytes)
+                .containsExactly((long) CONTENT.length);
+        Files.delete(folder.resolve(SealPaths.part(SEAL, 1)));
+        assertThat(store.inputs().list(ROOT))
+                .extracting(StoredFile::lengthBytes)
+                .containsExactly(0L);
+        store.seals().deleteNight("night", seal -> false);
+        byte[] rival = randomBytes(10, 5);
+        deliver(store, sealOf(rival, 1), rival);
+        assertThat(store.inputs().list(ROOT))
+                .extracting(StoredFile::lengthBytes)
+                .containsExactly(10L);
     }
 
     @Test
@@ -249,7 +282,7 @@ class SealedFileTest {
             }
             return method.invoke(local, arguments);
         });
-        return new Store(DeliveredNights.over(silent), Fixtures.KEY);
+        return new Store(DeliveredNights.over(silent, new HeldFiles(silent)), Fixtures.KEY);
     }
 
     @Test
@@ -279,7 +312,7 @@ class SealedFileTest {
             Store store = Store.open(Path.of(arguments[0], "store").toString(), Map.of(), Fixtures.KEY);
             deliver(store, SMALL, new byte[100]);
             PowerCuts.acknowledge("held");
-            store.seals().markClosing("night", "AAAADEFF");
+            store.seals().markClosing("night", "AAAADEFF", Set.of(1L));
             PowerCuts.acknowledge("closing");
         }
     }

@@ -8,6 +8,7 @@ import io.quorate.protocol.wire.Counter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +20,10 @@ final class CounterNames {
     private static final int MAX_BYTES = 4 * Limits.MAX_COUNTER_BYTES;
 
     private final Map<String, Integer> numbers = new HashMap<>();
-    private final List<String> names = new ArrayList<>();
+
+    /** Any thread may unpack. */
+    private final List<String> names = Collections.synchronizedList(new ArrayList<>());
+
     private int bytes;
 
     /** Two varints for each counter: its name's number and its value. Empty if there is no room for a new name. */
