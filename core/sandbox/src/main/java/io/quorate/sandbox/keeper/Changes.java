@@ -20,7 +20,13 @@ import io.quorate.sandbox.linux.SystemCalls;
 
 /** The calls that may change a file. The keeper sees how each ends, and fails a task that is refused what the machine would allow. */
 record Changes(
-        Walk walk, Views views, UsedNames names, CopiedFiles copies, Processes processes, HadoopCalls hadoop, Encounters met) {
+        Walk walk,
+        Views views,
+        UsedNames names,
+        CopiedFiles copies,
+        Processes processes,
+        HadoopCalls hadoop,
+        Encounters met) {
     private static final int O_ACCMODE = 3;
     private static final int O_CREAT = 0x40;
     private static final int O_TRUNC = 0x200;

@@ -116,7 +116,8 @@ final class Sockets {
     Handling send(Tracee thread, long[] messages) {
         for (long message : messages) {
             ByteBuffer header = thread.struct(message, 12);
-            if (call(thread, Address.at(thread, header.getLong(0), header.getInt(8))) instanceof Handling.Answer refusal) {
+            if (call(thread, Address.at(thread, header.getLong(0), header.getInt(8)))
+                    instanceof Handling.Answer refusal) {
                 return refusal;
             }
         }
