@@ -8,6 +8,7 @@ import io.quorate.protocol.evidence.JobOutput;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.job.BoundStripe;
 import io.quorate.protocol.job.FailureDetector;
+import io.quorate.protocol.job.FailureDetector.Haste;
 import io.quorate.protocol.job.FailureTexts;
 import io.quorate.protocol.job.History;
 import io.quorate.protocol.job.JobHost;
@@ -40,6 +41,7 @@ import io.quorate.protocol.wire.Suspension;
 import io.quorate.protocol.wire.VotingMessage;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -403,8 +405,11 @@ public final class JobManager {
         return open.values().stream().anyMatch(RunningJob::hasUrgentProgress);
     }
 
-    public boolean needQuickHeartbeats() {
-        return open.values().stream().anyMatch(RunningJob::needsQuickHeartbeats);
+    public Haste heartbeatHaste() {
+        return open.values().stream()
+                .map(RunningJob::heartbeatHaste)
+                .max(Comparator.naturalOrder())
+                .orElse(Haste.NONE);
     }
 
     public List<Deferral> deferrals() {
