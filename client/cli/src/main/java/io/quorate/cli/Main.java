@@ -2,6 +2,7 @@ package io.quorate.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Ticker;
 import io.quorate.client.Client;
 import io.quorate.client.DeliveryClient;
 import io.quorate.client.PlanExitedException;
@@ -170,12 +171,22 @@ public final class Main {
 
     /** Every command is safe to repeat, so one that fails while the sites change starts over with the new ones. */
     private int acrossEpochs(ParseResult parsed) {
+        NewEpochWait wait = new NewEpochWait(parsed, Ticker.systemTicker());
         while (true) {
             try {
                 return new RunLast().execute(parsed);
             } catch (ExecutionException failure) {
-                followed = Optional.of(newerFile.get().orElseThrow(() -> failure));
+                Optional<FederationFile> newer = newerFile.get();
                 newerFile = Optional::empty;
+                if (newer.isPresent()) {
+                    followed = newer;
+                } else if (failure.getCause() instanceof QuorateException known
+                        && known.meetsNewEpoch()
+                        && wait.hasTimeLeft()) {
+                    terminal().note("the sites are catching up; starting over");
+                } else {
+                    throw failure;
+                }
             }
         }
     }

@@ -34,10 +34,21 @@ public final class QuorateException extends RuntimeException {
     }
 
     private final Kind kind;
+    private final boolean meetsNewEpoch;
 
     public QuorateException(Kind kind, String message) {
+        this(kind, message, false);
+    }
+
+    QuorateException(Kind kind, String message, boolean meetsNewEpoch) {
         super(message);
         this.kind = kind;
+        this.meetsNewEpoch = meetsNewEpoch;
+    }
+
+    /** Whether the sites have changed at some time, and one says that it is catching up, as all do then. A repeat may soon succeed. */
+    public boolean meetsNewEpoch() {
+        return meetsNewEpoch;
     }
 
     public Kind kind() {

@@ -104,9 +104,11 @@ record Replies<T>(
 
     /** The same, but never a refusal. */
     QuorateException unproven(String subject, int needed, Federation federation, SortedMap<String, String> reasons) {
-        return QuorateException.noAnswer("no proven answer on " + subject + ": it takes " + needed + " of the "
-                + federation.size() + " sites (" + Claims.attributed(reasons)
-                + "). " + remedy(federation));
+        return new QuorateException(
+                QuorateException.Kind.NO_ANSWER,
+                "no proven answer on " + subject + ": it takes " + needed + " of the " + federation.size() + " sites ("
+                        + Claims.attributed(reasons) + "). " + remedy(federation),
+                federation.epoch() > 0 && troubles.values().stream().anyMatch(SiteFailure::isCatchingUp));
     }
 
     private String remedy(Federation federation) {

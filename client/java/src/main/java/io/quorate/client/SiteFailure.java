@@ -90,6 +90,11 @@ public record SiteFailure(Kind kind, String words) {
         return new TreeMap<>(Maps.transformValues(bySite, SiteFailure::words));
     }
 
+    /** On its own word, so it may decide only how long to wait. */
+    boolean isCatchingUp() {
+        return kind == Kind.OTHER && words.contains("is catching up");
+    }
+
     /** Whether no call has reached the site. */
     boolean isOutOfReach() {
         return kind == Kind.UNREACHABLE || kind == Kind.OTHER_KEY || kind == Kind.HANDSHAKE_REFUSED;

@@ -141,9 +141,23 @@ class ChangeOfSitesIT {
         assertThat(lab.result("open")).isEqualTo("or not\t\nto be\t\nto be\t\n");
         assertThat(site("run", "e", "").expect(2).err()).contains("has left the federation");
         assertThat(site("init", "a", "").expect(2).err()).contains("is not new");
+        outwaitSitesThatCatchUp();
         lab.run("lab wipe a").expect(0);
         lab.run("dataset refill a").expect(0);
         lab.run("doctor --wait 120s").expect(0);
+    }
+
+    /** As after a change in which some sites are slow to start. */
+    private void outwaitSitesThatCatchUp() {
+        List<String> slow = List.of("b:coordinator", "c:coordinator", "d:coordinator");
+        slow.forEach(target -> lab.run("lab kill " + target).expect(0));
+        lab.run("lab restart " + slow.get(0)).expect(0);
+        Command early = lab.start("dataset put early " + lab.write("early", WORDS));
+        Lab.awaitUntil(
+                "the command has started over, or ended",
+                () -> early.err().contains("starting over") || !early.process().isAlive());
+        slow.subList(1, 3).forEach(target -> lab.run("lab restart " + target).expect(0));
+        early.await().expect(0);
     }
 
     private Finished site(String verb, String name, String options) {

@@ -17,6 +17,8 @@ import io.quorate.check.record.Event.ChangeKind;
 import io.quorate.check.record.Event.Ending;
 import io.quorate.check.record.Event.Followed;
 import io.quorate.check.record.Event.Upgraded;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -179,12 +181,23 @@ final class ChangeDrill {
         List<String> sites = Splitter.fixedLength(1).splitToList(letters);
         List<String> newcomers =
                 sites.stream().filter(site -> !session.sites().contains(site)).toList();
-        session.sites().retainAll(sites);
+        if (session.sites().retainAll(sites)) {
+            recordAllBut(sites);
+        }
         if (!change(ChangeKind.MADE, command, letters, faults, meanwhile)) {
             return false;
         }
         session.sites().addAll(newcomers);
         return newcomers.stream().allMatch(this::refill);
+    }
+
+    /** The lab forgets a retired site's tap and lies. */
+    private void recordAllBut(List<String> staying) {
+        try {
+            lab.recordTapsAndInjections(site -> !staying.contains(site));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private boolean change(ChangeKind kind, String command, String letters, int faults, Runnable meanwhile) {

@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -305,8 +306,14 @@ final class Lab {
     }
 
     void recordTapsAndInjections() throws IOException {
+        recordTapsAndInjections(site -> true);
+    }
+
+    void recordTapsAndInjections(Predicate<String> isWanted) throws IOException {
         Map<String, Integer> counts = new TreeMap<>();
-        for (JsonObject site : each(status(), "sites").toList()) {
+        for (JsonObject site : each(status(), "sites")
+                .filter(each -> isWanted.test(text(each, "name")))
+                .toList()) {
             session.recorder().add(TapSearch.search(text(site, "name"), Path.of(text(site, "tap"))));
             each(site, "injections").forEach(injection -> counts.merge(text(injection, "kind"), 1, Integer::sum));
         }

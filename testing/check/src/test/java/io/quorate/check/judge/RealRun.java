@@ -52,6 +52,11 @@ final class RealRun {
         return read("/sealed.jsonl.gz");
     }
 
+    /** Of {@code lab check --seed 1 --clients 1 --upgrade-from}, with a build of level 9, on three cores. */
+    static List<String> changesOfTheSites() {
+        return read("/changes.jsonl.gz");
+    }
+
     private static List<String> read(String resource) {
         try (InputStream in = new GZIPInputStream(RealRun.class.getResourceAsStream(resource))) {
             return new String(in.readAllBytes(), UTF_8).lines().toList();
