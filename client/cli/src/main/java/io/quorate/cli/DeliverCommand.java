@@ -125,7 +125,7 @@ final class DeliverCommand implements Runnable {
         }
         missed.forEach((site, reasons) -> terminal.warn("site " + site + " has missed "
                 + Units.count(reasons.size(), "file") + " (" + reasons.get(0)
-                + "). The others have acknowledged them; a repeat of this command tries it again"));
+                + "). The other sites suffice, and a repeat of this command tries it again"));
         delivered.stream()
                 .limit(1)
                 .forEach(any -> lines.add(

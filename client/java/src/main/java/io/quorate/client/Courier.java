@@ -139,7 +139,7 @@ final class Courier implements AutoCloseable {
                 receivers,
                 true,
                 channel -> ReceiverServiceGrpc.newBlockingStub(channel)
-                        .withDeadline(Patience.after(site.patience().answer()))
+                        .withDeadline(Patience.after(site.patience().decision()))
                         .receiveFiles(files.build()));
         List<Signed> statements = site.banks().acknowledgeSeals(seals).getSignedList();
         for (int index = 0; index < batch.size(); index++) {
