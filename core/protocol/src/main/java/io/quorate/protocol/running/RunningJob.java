@@ -6,6 +6,7 @@ import io.quorate.protocol.core.Invariant;
 import io.quorate.protocol.core.Recovered;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.job.BoundStripe;
+import io.quorate.protocol.job.FailureDetector.Haste;
 import io.quorate.protocol.job.JobClock;
 import io.quorate.protocol.job.TaskId;
 import io.quorate.protocol.job.VotingContext;
@@ -491,8 +492,8 @@ public final class RunningJob {
         return claims.stream().anyMatch(each -> each.areUrgent(whole));
     }
 
-    public boolean needsQuickHeartbeats() {
-        return !clock.isPaused() && takeovers.needQuickHeartbeats();
+    public Haste heartbeatHaste() {
+        return clock.isPaused() ? Haste.NONE : takeovers.heartbeatHaste();
     }
 
     public void blameTheSilent() {
