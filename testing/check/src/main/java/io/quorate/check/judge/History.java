@@ -5,6 +5,7 @@ import io.quorate.check.record.Event;
 import io.quorate.check.record.Event.Aim;
 import io.quorate.check.record.Event.Amended;
 import io.quorate.check.record.Event.Call;
+import io.quorate.check.record.Event.Change;
 import io.quorate.check.record.Event.Drill;
 import io.quorate.check.record.Event.FolderAnswer;
 import io.quorate.check.record.Event.Setup;
@@ -49,6 +50,9 @@ final class History {
         federations.put(Long.MIN_VALUE, federation);
         all(Amended.class)
                 .forEach(amended -> federations.put(amended.millis(), Federation.parse(amended.federation())));
+        // The new epoch may begin at any time in the step, and its file proves all that the one before does.
+        all(Change.class)
+                .forEach(change -> federations.put(change.startMillis(), Federation.parse(change.federation())));
         stretches = all(Stretch.class);
         calls = all(Call.class).stream()
                 .sorted(Comparator.comparingLong(Call::startMillis))
@@ -83,6 +87,10 @@ final class History {
 
     Specification specification(Call submit) {
         return specifications.get(submit.specification());
+    }
+
+    Federation federationAt(long millis) {
+        return federations.floorEntry(millis).getValue();
     }
 
     /** @throws Receipt.Rejected if it proves nothing */

@@ -3,7 +3,6 @@ package io.quorate.check.judge;
 import com.google.common.base.Splitter;
 import io.quorate.check.record.Event;
 import io.quorate.check.record.Event.Call;
-import io.quorate.check.record.Event.Drill;
 import io.quorate.check.record.Event.End;
 import io.quorate.check.record.Event.Ending;
 import io.quorate.check.record.Event.Metered;
@@ -30,7 +29,7 @@ public final class Judgement {
     public Judgement(List<Event> events) {
         history = new History(events);
         for (Promise promise : Promise.values()) {
-            if (promise.needsDrills() && history.all(Drill.class).isEmpty()) {
+            if (history.all(promise.shownBy()).isEmpty()) {
                 continue;
             }
             Verdict verdict = new Verdict();
@@ -66,6 +65,9 @@ public final class Judgement {
             case QUERIES -> DrillRules::queries;
             case REBUILT -> DrillRules::rebuilt;
             case SEALED -> SealRules::sealed;
+            case CHANGED -> ChangeRules::changed;
+            case OUTLIVED -> ChangeRules::outlived;
+            case UPGRADED -> ChangeRules::upgraded;
         };
     }
 
