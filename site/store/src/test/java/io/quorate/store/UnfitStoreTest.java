@@ -2,6 +2,7 @@ package io.quorate.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -51,6 +52,19 @@ class UnfitStoreTest {
         try (Store store = open("other://" + folder, WholeObjects.class, Map.of())) {
             store.probe();
             assertThat(store.inputs().listDelivered("night")).hasSize(1);
+        }
+    }
+
+    @Test
+    void aListingOfLengthsRefusesWhatAFullOneDoes() throws IOException {
+        try (Store store = open("other://" + folder, WholeObjects.class, Map.of())) {
+            assertThat(store.inputs().listLengths("night", Long.MAX_VALUE))
+                    .map(file -> file.path() + " " + file.lengthBytes())
+                    .containsExactly("bank 5");
+            assertThatThrownBy(() -> store.inputs().listLengths("night", 1)).isInstanceOf(TooManyFilesException.class);
+        }
+        try (Store store = open("other://" + folder, LaggingLengths.class, Map.of())) {
+            assertThatIOException().isThrownBy(() -> store.inputs().listLengths("night", Long.MAX_VALUE));
         }
     }
 
