@@ -36,6 +36,9 @@ final class BatchRun implements TaskStreams {
     /** A message to the driver costs as much as a tiny map, so maps that end within this time share one. */
     private static final long REPORT_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+    /** They do for so many times as long as the driver's latest answer took, too. A slow driver then slows no machine by more than that part. */
+    private static final int WORK_FOR_A_WAIT = 16;
+
     /** Bounds the index of an output, and the sample from which slices are cut. */
     private static final int MOST_SLICES_IN_ALL_PARTITIONS = 1 << 17;
 
@@ -54,7 +57,7 @@ final class BatchRun implements TaskStreams {
     private final Object lock = new Object();
 
     private final List<TaskReport> unsent = new ArrayList<>();
-    private long sentNanos = System.nanoTime() - REPORT_EVERY_NANOS;
+    private long reportDueNanos = System.nanoTime();
     private int endedTasks;
 
     /** Once this is set, the job's thread reports and writes nothing more. */
@@ -253,28 +256,36 @@ final class BatchRun implements TaskStreams {
     /** A takeover's maps are so quick that a wait for the driver would double their time. The watching thread reports them. */
     private boolean mayPutReportOff() {
         return batch.setAside().sources().containsKey(batch.tasks().get(endedTasks))
-                || System.nanoTime() - sentNanos < REPORT_EVERY_NANOS;
+                || System.nanoTime() - reportDueNanos < 0;
     }
 
     /** Returns whether the run goes on. */
     private boolean sendReports() throws IOException {
         synchronized (sending) {
             List<TaskReport> reports;
+            boolean areLast;
             synchronized (lock) {
                 if (stopped || unsent.isEmpty()) {
                     return !stopped;
                 }
                 reports = List.copyOf(unsent);
                 unsent.clear();
+                areLast = endedTasks == batch.tasks().size();
             }
+            Messages.TasksEnded ended = new Messages.TasksEnded(job, assignment.id(), reports);
+            long startNanos = System.nanoTime();
             boolean goesOn = false;
             try {
-                goesOn = services.ask(new Messages.TasksEnded(job, assignment.id(), reports))
-                        == JobStages.Next.RUN_NEXT_TASK;
+                if (areLast) {
+                    services.tell(new Messages.LastTasksEnded(ended));
+                } else {
+                    goesOn = services.ask(ended) == JobStages.Next.RUN_NEXT_TASK;
+                }
             } finally {
                 synchronized (lock) {
                     stopped |= !goesOn;
-                    sentNanos = System.nanoTime();
+                    long nowNanos = System.nanoTime();
+                    reportDueNanos = nowNanos + Math.max(REPORT_EVERY_NANOS, WORK_FOR_A_WAIT * (nowNanos - startNanos));
                 }
             }
             return goesOn;

@@ -101,6 +101,10 @@ final class DriverEndpoint extends SparkListener implements DriverPlugin {
                     : new Messages.NotYet();
         }
         Object message = times.unwrap(timed);
+        if (message instanceof Messages.LastTasksEnded last) {
+            owner.tell(planner -> answer(planner, last.ended()));
+            return null;
+        }
         if (message == null) {
             return null;
         }

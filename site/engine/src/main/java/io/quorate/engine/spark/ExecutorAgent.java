@@ -98,6 +98,10 @@ final class ExecutorAgent implements ExecutorPlugin {
             }
         }
 
+        void tell(Object message) throws IOException {
+            driver.send(taskRunner.clock().attachTo(message, machine));
+        }
+
         Object ask(Object message) throws IOException {
             try {
                 return driver.ask(taskRunner.clock().attachTo(message, machine));

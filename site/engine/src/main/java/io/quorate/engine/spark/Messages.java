@@ -11,6 +11,7 @@ import io.quorate.exchange.OutputId;
 import java.io.Serializable;
 import java.util.List;
 import java.util.Map;
+import io.quorate.engine.plan.SlotReport;
 import java.util.Set;
 
 /** What executors say to the driver besides their heartbeats and slots' reports, through Spark's channel for plugins. A job is named by its serial. */
@@ -55,6 +56,9 @@ final class Messages {
 
     /** Answered with {@link JobStages.Next}. */
     record TasksEnded(int job, long run, List<TaskReport> reports) implements Serializable {}
+
+    /** Not answered, since the run has no further task. It arrives before the {@link SlotReport} that follows it. */
+    record LastTasksEnded(TasksEnded ended) implements Serializable {}
 
     /** Answered with a {@link SampleAnswer}, or with {@link Refused}. */
     record SampleWanted(int job, String sample, String machine) implements Serializable {}
