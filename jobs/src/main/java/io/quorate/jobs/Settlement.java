@@ -13,7 +13,6 @@ import io.quorate.api.LineTally;
 import io.quorate.api.PairForm;
 import io.quorate.api.PairWidth;
 import io.quorate.api.Parameters;
-import io.quorate.api.Partitioner;
 import io.quorate.api.Plan;
 import io.quorate.api.Reducer;
 import io.quorate.api.RejectLimit;
@@ -74,7 +73,7 @@ public final class Settlement implements Job {
                         .judgingFiles()
                         .packedAs(paymentForm())
                         .stripedBy(new StripeKey.Within(SET_OFFSET, SET_OFFSET + stripeWords * Long.BYTES))
-                        .partitionedBy((Partitioner.Spreading) Settlement::partition)
+                        .partitionedBy(new PaymentSpreader(parameters.seed()))
                         .combinedBy(() -> Settlement::mergeReports))
                 .writtenAs(Format.KEY_LINES);
     }
@@ -82,11 +81,6 @@ public final class Settlement implements Job {
     private static Bytes setOfLine(Bytes line, BytesBuilder set) {
         ReportParser parser = new ReportParser();
         return parser.parse(line) ? set.appendLong(parser.setHigh()).appendLong(parser.setLow()) : set;
-    }
-
-    /** A key's first word already depends on all the others, so one more product spreads it as well as a hash. */
-    private static int partition(Bytes key, int partitions) {
-        return (int) ((((key.longAt(0) * ODD_MULTIPLIER) >>> 32) * partitions) >>> 32);
     }
 
     /** However often a line was sent again, a map hands on one record for it. A split's tally has its key to itself, and never comes here. */
@@ -123,16 +117,22 @@ public final class Settlement implements Job {
         public void mapBatch(Bytes text, int[] starts, int count, boolean[] left, Context context) {
             long[] words = batch.parse(text, starts, count);
             long bank = sealer(context);
+            for (int line = 0; bank != SealedFiles.UNSEALED && line < count; line++) {
+                if (words[WORDS * line + 4] != ReportBatch.REJECTED
+                        && SealedFiles.isForeign(bank, text, starts[line])) {
+                    words[WORDS * line + 4] = ReportBatch.REJECTED;
+                }
+            }
             int end = 0;
-            for (int line = 0, at = 0; line < count; line++, at += WORDS) {
-                if (words[at + 4] == ReportBatch.REJECTED || SealedFiles.isForeign(bank, text, starts[line])) {
-                    left[line] = true;
-                    continue;
+            for (int line = 0, rejected; line < count; line = rejected + 1) {
+                rejected = ReportBatch.nextRejected(words, line, count);
+                if (end < WORDS * line) {
+                    System.arraycopy(words, WORDS * line, words, end, WORDS * (rejected - line));
                 }
-                if (end < at) {
-                    System.arraycopy(words, at, words, end, WORDS);
+                end += WORDS * (rejected - line);
+                if (rejected < count) {
+                    left[rejected] = true;
                 }
-                end += WORDS;
             }
             scrambleAll(words, end);
             context.emitAll(paymentWidth(), words, end / WORDS);

@@ -13,6 +13,7 @@ import io.quorate.transport.SealCount;
 import io.quorate.transport.SealCount.Holders;
 import io.quorate.transport.SealCount.Listed;
 import io.quorate.transport.SealLists;
+import io.quorate.transport.wire.SealsHeld;
 import io.quorate.transport.wire.SealsWanted;
 import java.util.Collection;
 import java.util.Comparator;
@@ -24,6 +25,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 
 /**
@@ -40,6 +42,7 @@ final class SealCensus {
     private final SealLists lists;
     private final ListMultimap<String, Holders> byName =
             MultimapBuilder.treeKeys().arrayListValues().build();
+    private final Set<String> takingPayments = ConcurrentHashMap.newKeySet();
     private SealCount count;
     private Replies<List<Listed>> replies;
 
@@ -93,6 +96,11 @@ final class SealCensus {
 
     Set<String> answering() {
         return replies.answers().keySet();
+    }
+
+    /** Whether a correct site says that a close may list its payments. */
+    boolean takesPayments() {
+        return takingPayments.size() >= sites.federation().witnesses();
     }
 
     int silentSites() {
@@ -196,7 +204,16 @@ final class SealCensus {
     }
 
     private List<Listed> list(SiteConnection site, SealsWanted wanted, Runnable onPage) {
-        return lists.seals(page -> site.banks().listSeals(page), wanted, onPage);
+        return lists.seals(
+                next -> {
+                    SealsHeld page = site.banks().listSeals(next);
+                    if (page.getTakesPayments()) {
+                        takingPayments.add(site.name());
+                    }
+                    return page;
+                },
+                wanted,
+                onPage);
     }
 
     private void count() {
