@@ -169,6 +169,9 @@ final class ExecutorAgent implements ExecutorPlugin {
         List<Path> disks = disks(driver);
         disks.forEach(ExecutorFolders::pinSparksFolders);
         Path scratch = folders.createOn(disks.get(0)).resolve("tasks");
+        if (!driver.executorID().equals("driver")) {
+            CompilerDirectives.add(scratch.getParent());
+        }
         folders.orphans().forEach(ExecutorFolders::delete);
         Object answer = driver.ask(new Messages.Hello(driver.executorID()));
         for (int polls = 0; answer instanceof Messages.Refused; polls++) {
