@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
 final class CompilerDirectives {
     private static final Logger LOG = LoggerFactory.getLogger(CompilerDirectives.class);
 
+    /** A method follows the first directive that matches it. */
     private static final String FILE = "compiler-directives.json";
 
     private CompilerDirectives() {}
