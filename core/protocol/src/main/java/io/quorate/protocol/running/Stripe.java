@@ -438,7 +438,7 @@ final class Stripe {
         parts.takeAnswer().ifPresent(this::onPartsChecked);
         rangeVoter.resume();
         if (progress.isStuck()) {
-            rangeVoter.giveUp(retries::dispute);
+            rangeVoter.giveUp(progress.millisWithoutProgress(), retries::dispute);
         }
         do {
             followTally();

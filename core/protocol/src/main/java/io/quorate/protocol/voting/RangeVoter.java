@@ -35,6 +35,15 @@ import java.util.function.IntConsumer;
  * So a site pledges one result for a range, and a peer has one guess at it.
  */
 public final class RangeVoter {
+    /** Voting on each of so many takes a coordinator about a second. */
+    private static final int FEW_TASKS = 1_024;
+
+    /** Until it is settled, a range that is given up counts as a peer's miss, and eight of those split all others. */
+    private static final int FIRST_GIVEN_UP = 2;
+
+    /** Without progress, so that ranges which cannot be settled hold no others up for good. */
+    private static final long MILLIS_FOR_ANOTHER = 30_000;
+
     /** This site's attempts at all tasks of a range, with the result that they add up to. */
     private record Computed(List<Attempt> attempts, List<String> machines, TaskResult result) {
         List<TaskResult> results() {
@@ -58,6 +67,7 @@ public final class RangeVoter {
 
     private final BitSet postponed = new BitSet();
     private final BitSet recomputed = new BitSet();
+    private final BitSet givenUp = new BitSet();
     /** The ranges with a pledge that is compared with no other, and those with a pledge and no vote. */
     private final BitSet uncompared = new BitSet();
 
@@ -235,13 +245,23 @@ public final class RangeVoter {
     /**
      * The stripe is stuck, so a range that enough sites have computed is left to its tasks. If no peer says which task of an agreed
      * range is wrong here, each must be run again.
+     *
+     * <p>The cause may be a peer that is only slow, and a task costs both sites as much as a range. So a large stripe gives up few at
+     * first, and twice as many each time that those have been settled.
      */
-    public void giveUp(IntConsumer runAgain) {
+    public void giveUp(long stillMillis, IntConsumer runAgain) {
+        long open = givenUp.stream().filter(range -> !tally.knowsResultsOf(range)).count();
+        long room = job.layout().tasks() <= FEW_TASKS
+                ? Long.MAX_VALUE
+                : FIRST_GIVEN_UP + stillMillis / MILLIS_FOR_ANOTHER + givenUp.cardinality() - 2 * open;
         for (int range : pledged.keySet()) {
-            if (!tally.isSplit(range)
+            if (room > 0
+                    && !tally.isSplit(range)
                     && tally.ballot(range).participants().size()
                             >= context.federation().witnesses()) {
                 split(range);
+                givenUp.set(range);
+                room--;
             }
         }
         for (int range = job.layout().tasks(); range < ranges.subjectsInStripe(); range++) {

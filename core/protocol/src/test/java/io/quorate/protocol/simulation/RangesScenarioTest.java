@@ -164,6 +164,28 @@ class RangesScenarioTest {
         scenario.awaitCommit(job);
     }
 
+    /** Site a has b's pledges, but for half a minute b answers none of a's, as a coordinator does that is short of processor time. */
+    @Test
+    void aPartnerThatIsSlowToAnswerSplitsOnlyAFewRanges() {
+        int maps = 6_400;
+        Scenario large = new Scenario(World.Shape.of(1, 3), maps);
+        FakeJob night = large.job("night").taking(1);
+        Set<Integer> pledgedSingly = new HashSet<>();
+        large.world.oracle().onPledging = (node, pledges) ->
+                pledges.stream().map(Pledge::task).filter(task -> task < maps).forEach(pledgedSingly::add);
+        List.of("c", "d").forEach(site -> large.engine(site).pacePercent = 100_000_000);
+        large.world.network().drops =
+                (from, message) -> from.site().equals("a") && message.hasVoting();
+        large.submit(night);
+        large.awaitAttempts("b", maps);
+        large.pass(30_000);
+
+        large.world.network().drops = (from, message) -> false;
+        large.awaitCommit(night);
+
+        assertThat(pledgedSingly.size()).isBetween(1, 4 * 80);
+    }
+
     /** Commit 21b7c9c4 wrote these entries, when site a had pledged nine maps and eight were agreed. */
     @Test
     void aJobWhoseJournalsHoldVotesFromBeforeThereWereRangesGoesOn() throws IOException {
