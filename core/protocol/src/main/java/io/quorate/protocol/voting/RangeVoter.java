@@ -250,7 +250,8 @@ public final class RangeVoter {
      * first, and twice as many each time that those have been settled.
      */
     public void giveUp(long stillMillis, IntConsumer runAgain) {
-        long open = givenUp.stream().filter(range -> !tally.knowsResultsOf(range)).count();
+        long open =
+                givenUp.stream().filter(range -> !tally.knowsResultsOf(range)).count();
         long room = job.layout().tasks() <= FEW_TASKS
                 ? Long.MAX_VALUE
                 : FIRST_GIVEN_UP + stillMillis / MILLIS_FOR_ANOTHER + givenUp.cardinality() - 2 * open;

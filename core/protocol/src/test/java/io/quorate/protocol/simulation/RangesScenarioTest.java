@@ -174,8 +174,7 @@ class RangesScenarioTest {
         large.world.oracle().onPledging = (node, pledges) ->
                 pledges.stream().map(Pledge::task).filter(task -> task < maps).forEach(pledgedSingly::add);
         List.of("c", "d").forEach(site -> large.engine(site).pacePercent = 100_000_000);
-        large.world.network().drops =
-                (from, message) -> from.site().equals("a") && message.hasVoting();
+        large.world.network().drops = (from, message) -> from.site().equals("a") && message.hasVoting();
         large.submit(night);
         large.awaitAttempts("b", maps);
         large.pass(30_000);

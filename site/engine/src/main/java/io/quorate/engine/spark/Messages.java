@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.quorate.engine.model.MachineInfo;
 import io.quorate.engine.model.SampleAnswer;
 import io.quorate.engine.plan.JobStages;
+import io.quorate.engine.plan.SlotReport;
 import io.quorate.engine.plan.TaskReport;
 import io.quorate.engine.task.KeyProbe;
 import io.quorate.engine.task.MachineSettings;
@@ -11,7 +12,6 @@ import io.quorate.exchange.OutputId;
 import java.io.Serializable;
 import java.util.List;
 import java.util.Map;
-import io.quorate.engine.plan.SlotReport;
 import java.util.Set;
 
 /** What executors say to the driver besides their heartbeats and slots' reports, through Spark's channel for plugins. A job is named by its serial. */
