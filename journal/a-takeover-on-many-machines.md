@@ -1,7 +1,7 @@
 # Why does a takeover leave half of the cores idle?
 
 Date: 2027-01-10
-Status: Stands. It changes what [one-scan](one-scan.md) left for a slow holder.
+Status: Stands, but [opening a batch slowed its holder](a-takeover-without-a-tail.md). It changes what [one-scan](one-scan.md) left for a slow holder.
 Problem: [At full size](the-exchange-on-many-machines.md#four-sites-the-night-ends-in-207-times-the-limit) a takeover's 90,330 maps took 13 to 34 s, for about 5 s of work on each worker.
 Options: Fewer messages; move a late holder's records; let others read its input; share a stripe between standbys; begin beside the site's own work.
 Result: The first and the third. On paper, a holder at a third of its speed costs under 10 s for 16.5.
