@@ -2,8 +2,10 @@ package io.quorate.transport;
 
 import io.grpc.ManagedChannel;
 import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
+import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
 import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.WriteBufferWaterMark;
 import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
 import io.grpc.netty.shaded.io.netty.util.ReferenceCountUtil;
@@ -28,6 +30,9 @@ public final class Dialer implements AutoCloseable {
      * A download whose disk is slower than its link holds this much memory.
      */
     private static final int WINDOW_BYTES = 16 << 20;
+
+    /** With Netty's 64 KiB, an upload goes through the whole pipeline and to the kernel for every few records of TLS. */
+    private static final WriteBufferWaterMark UNSENT_BYTES = new WriteBufferWaterMark(256 << 10, 512 << 10);
 
     /**
      * If a caller is interrupted before its channel has found the address, gRPC cancels the call, still tries to send it,
@@ -68,6 +73,7 @@ public final class Dialer implements AutoCloseable {
         ManagedChannel channel = Channels.builder(self, site)
                 .intercept(EpochHeader.hearing(claimedEpoch))
                 .flowControlWindow(WINDOW_BYTES)
+                .withOption(ChannelOption.WRITE_BUFFER_WATER_MARK, UNSENT_BYTES)
                 .eventLoopGroup(threads)
                 .channelType(NioSocketChannel.class)
                 .build();
