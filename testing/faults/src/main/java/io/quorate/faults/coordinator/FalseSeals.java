@@ -17,6 +17,7 @@ import io.quorate.transport.wire.BankServiceGrpc.BankServiceImplBase;
 import io.quorate.transport.wire.NightsHeld;
 import io.quorate.transport.wire.NightsWanted;
 import io.quorate.transport.wire.Receivers;
+import io.quorate.transport.wire.SealBatch;
 import io.quorate.transport.wire.SealsHeld;
 import io.quorate.transport.wire.SealsOnTrial;
 import io.quorate.transport.wire.SealsTried;
@@ -62,11 +63,29 @@ final class FalseSeals extends BankServiceImplBase {
     @Override
     public void acknowledgeSeal(Signed signed, StreamObserver<Signed> reply) {
         if (lies("signed for a file that it does not keep")) {
-            BankSeal seal = BankSeal.read(signed).orElseThrow();
-            signedFor.put(seal.content().getNight() + "/" + seal.path(), seal);
-            answer(reply, signer.sign(Acknowledgements.statementFor(seal)));
+            answer(reply, signFalsely(signed));
         } else {
             honest.acknowledgeSeal(signed, reply);
+        }
+    }
+
+    @Override
+    public void admitSeals(SealBatch batch, StreamObserver<Receivers> reply) {
+        honest.admitSeals(batch, reply);
+    }
+
+    @Override
+    public void acknowledgeSeals(SealBatch batch, StreamObserver<SealBatch> reply) {
+        if (lies("signed for files that it does not keep")) {
+            answer(
+                    reply,
+                    SealBatch.newBuilder()
+                            .addAllSigned(batch.getSignedList().stream()
+                                    .map(this::signFalsely)
+                                    .toList())
+                            .build());
+        } else {
+            honest.acknowledgeSeals(batch, reply);
         }
     }
 
@@ -108,6 +127,12 @@ final class FalseSeals extends BankServiceImplBase {
     @Override
     public void listNights(NightsWanted wanted, StreamObserver<NightsHeld> reply) {
         honest.listNights(wanted, reply);
+    }
+
+    private Signed signFalsely(Signed signed) {
+        BankSeal seal = BankSeal.read(signed).orElseThrow();
+        signedFor.put(seal.content().getNight() + "/" + seal.path(), seal);
+        return signer.sign(Acknowledgements.statementFor(seal));
     }
 
     private boolean lies(String detail) {
