@@ -158,11 +158,13 @@ public final class ConfinedProcess implements Closeable {
     public void kill() {
         List<ProcessHandle> descendants = process.descendants().toList();
         // The JDK finds those by the number alone, which may be a stranger's once the process has ended.
-        if (process.toHandle().isAlive()) {
+        boolean areItsOwn = process.toHandle().isAlive();
+        // First, or the keeper would take the end of its processes for a failure.
+        keeper.ifPresent(Keeper::close);
+        if (areItsOwn) {
             descendants.stream().filter(each -> !isGuard(each)).forEach(ProcessHandle::destroyForcibly);
         }
         process.destroyForcibly();
-        keeper.ifPresent(Keeper::close);
     }
 
     /** A streaming command's guard ends the command's whole session, and then itself, once its JVM is gone. */

@@ -71,8 +71,11 @@ final class Inside {
 
     /** A handle by which the file system there can be reconfigured. The owner of its namespace may use that from outside. */
     Descriptor pick(String top) {
-        long picked = deputy.call("fspick", AT_FDCWD, top, 0);
-        return picked < 0 ? new Descriptor(picked) : Descriptor.copyOf(deputy.pid(), picked);
+        return copy(deputy.call("fspick", AT_FDCWD, top, 0));
+    }
+
+    private Descriptor copy(long opened) {
+        return opened < 0 ? new Descriptor(opened) : Descriptor.copyOf(deputy.pid(), opened);
     }
 
     /** For TCP and UDP, in the task's network. */
@@ -89,7 +92,10 @@ final class Inside {
     private long bind(int family, int type, int port) {
         ByteBuffer anyAddress = Linux.struct(28).putShort((short) family);
         anyAddress.order(ByteOrder.BIG_ENDIAN).putShort((short) port);
-        return deputy.call("bind", deputy.call("socket", family, type, 0), anyAddress, anyAddress.capacity());
+        // Each call of the deputy's costs two stops, and only this one must be its.
+        try (Descriptor socket = copy(deputy.call("socket", family, type, 0))) {
+            return socket.call("bind", anyAddress, anyAddress.capacity());
+        }
     }
 
     /** Shows a file of the outer layer's at a place of the task's, if both still exist. */
