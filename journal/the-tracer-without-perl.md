@@ -29,7 +29,7 @@ The owner of a user namespace has its capabilities from outside, and `/proc/PID/
 - **The JDK's reaper** waits for the JVM's own children, and would take a traced child's stop for its end. So the outer layer's shell stays, untraced, and bubblewrap is its child. The keeper waits with `__WNOTHREAD`. All that it traces descends from the JVM, as Yama's first level asks; the machine had no Yama, so that was not run.
 - **A process with threads enters no namespace.** The first version ran `nsenter` for three steps. But no tool makes `fspick`, which needs the caller inside. So an idle shell of the outer layer is the keeper's puppet: the keeper sets its registers, and it makes the call. Once it could fork, `nsenter` was needless.
 - **Closing any descriptor of a file gives up the process's locks on it.** The keeper opens the machine's file to answer a task's `flock`. If the JVM itself has locked that file, the descriptor stays open and the task fails.
-- **The heap is the executor's.** The names that a task has used may take 64 MiB. Those that neither view has are then forgotten, and beyond that the task fails. Perl had no bound.
+- **The heap is the executor's.** The names that a task has used may take about 64 MiB. Those that neither view has are then forgotten, and beyond that the task fails. Perl had no bound.
 
 One guess was wrong: that bubblewrap reads its filter as it starts, so that the empty pipe would hold it until it is traced. It reads it after its first fork, and some sandboxes started untraced. Those failed at `execve`, since a call that is handed to no tracer gets `ENOSYS`. A line end now comes first.
 
