@@ -38,13 +38,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The code, shipped files, manifests and scratch folders of the jobs that this JVM has worked on. Thread-safe. */
 final class LocalJobs {
-    private static final Logger LOG = LoggerFactory.getLogger(LocalJobs.class);
-
     // The loader of stateless code outlives its job, so that the next job finds that code compiled already.
     private static final int KEPT_LOADERS = 16;
 
@@ -283,10 +279,11 @@ final class LocalJobs {
                     && TaskHooks.INSTALLED
                             .filter(hook -> hook.overridesCodeScan(className))
                             .isEmpty()) {
-                LOG.info(
-                        "Job {} runs in child JVMs of its own: {}",
-                        job.id(),
-                        scan.objection().get());
+                LateLog.of(LocalJobs.class)
+                        .info(
+                                "Job {} runs in child JVMs of its own: {}",
+                                job.id(),
+                                scan.objection().get());
                 runsApart = true;
                 fresh.close();
             } else {
@@ -315,7 +312,7 @@ final class LocalJobs {
                     loader.close();
                 }
             } catch (IOException e) {
-                LOG.debug("A jar of job {} stays open", job.id(), e);
+                LateLog.of(LocalJobs.class).debug("A jar of job {} stays open", job.id(), e);
             }
         }
 
