@@ -45,13 +45,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Calls the kernel on the current thread, and sorts its exceptions into the job's fault and the site's. */
 final class KernelTaskExecutor implements TaskExecutor {
-    private static final Logger LOG = LoggerFactory.getLogger(KernelTaskExecutor.class);
-
     private final TaskStore store;
     private final LocalJobs jobs;
     private final Optional<TaskHook> hook;
@@ -348,12 +344,13 @@ final class KernelTaskExecutor implements TaskExecutor {
 
         private AttemptOutcome success(List<TaskOutcome> outcomes, List<Attempt.Builder> attempts, MapBasis basis) {
             if (progress.spilledBytes() > 0) {
-                LOG.warn(
-                        "{} of job {} spilled {} bytes, with {} bytes of memory. A larger engine.memory would avoid that",
-                        spec.describe(),
-                        spec.job().id(),
-                        progress.spilledBytes(),
-                        spec.memoryBytes());
+                LateLog.of(KernelTaskExecutor.class)
+                        .warn(
+                                "{} of job {} spilled {} bytes, with {} bytes of memory. A larger engine.memory would avoid that",
+                                spec.describe(),
+                                spec.job().id(),
+                                progress.spilledBytes(),
+                                spec.memoryBytes());
             }
             return new AttemptOutcome.Computed(
                     attempts.stream().map(Attempt.Builder::build).toList(), SegmentTable.of(outcomes), basis);
