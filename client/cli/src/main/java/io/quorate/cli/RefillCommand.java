@@ -1,12 +1,16 @@
 package io.quorate.cli;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.quorate.client.Client;
 import io.quorate.client.Dataset;
 import io.quorate.client.DeliveryClient;
 import io.quorate.client.QuorateException;
 import io.quorate.client.Refilled;
 import io.quorate.client.SitesReport;
+import io.quorate.protocol.wire.SiteView;
 import io.quorate.transport.Units;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,6 +32,9 @@ import picocli.CommandLine.Parameters;
                 "Has a site read all its datasets and sealed files, gives it what is missing or damaged from the other sites, and names those that it still lacks.",
         footer = {"%nExamples:", "  quorate dataset refill north"})
 final class RefillCommand extends Subcommand {
+    /** After that, each dataset says what is wrong. A cold engine takes some ten seconds on an idle machine. */
+    private static final Duration LONGEST_START = Duration.ofMinutes(2);
+
     @Parameters(paramLabel = "SITE")
     String site;
 
@@ -50,7 +57,7 @@ final class RefillCommand extends Subcommand {
         requireMember(client);
         client.hashAt(priority.level);
         List<Dataset> datasets = client.neededDatasets();
-        SitesReport before = reportOfSite(client);
+        SitesReport before = reportOnceStarted(client, terminal);
         SortedMap<String, Refilled> nights = refillNights(datasets, terminal);
         // A site learns of damage only when it reads its files, so its word spares no dataset the reading.
         for (Dataset dataset : datasets) {
@@ -134,6 +141,25 @@ final class RefillCommand extends Subcommand {
         if (!known.contains(site)) {
             throw QuorateException.refused("there is no site '" + site + "', only " + String.join(", ", known));
         }
+    }
+
+    /** A site is refilled right after its first start, or its start with a new disk. */
+    private SitesReport reportOnceStarted(Client client, Terminal terminal) {
+        Stopwatch waited = Stopwatch.createStarted();
+        SitesReport report = reportOfSite(client);
+        if (isStarting(report)) {
+            terminal.note("waiting for site " + site + " to start");
+        }
+        while (isStarting(report) && waited.elapsed().compareTo(Comparators.min(timeout, LONGEST_START)) < 0) {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+            report = reportOfSite(client);
+        }
+        return report;
+    }
+
+    private boolean isStarting(SitesReport report) {
+        SiteView view = report.views().get(site);
+        return !view.getCaughtUp() || view.getImpediment().endsWith("it is starting");
     }
 
     private SitesReport reportOfSite(Client client) {
