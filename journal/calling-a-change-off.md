@@ -48,3 +48,27 @@ The site looks at the name just before it renames the synced file. A writer that
 | [Spin](../testing/model/README.md) | `plan.pml` for the file and the operators' words, and `handover.pml` with plans that are called off. Ten more planted bugs are caught |
 | `ChangingRunTest` | Whole sites with drawn changes, withdrawals, rival jobs, a bank, lost disks and a liar |
 | `HandoverChaosTest` | The register alone. In a third of its seeds the operators now withdraw and approve again |
+| Processes, by the guide | Four sites from `site found`, with a bank. With a plan bound and a site that stays down, a delivery waited, and was acknowledged once the plan was called off. The dead site was then replaced, and one refill carried an adopted dataset and a night |
+
+Two bugs that were planted in the core each failed the eight seeds that CI runs: a count from before the announcement failed two, and a plan that is shown only once it is confirmed failed four.
+
+## The check from outside
+
+`lab check --seed 1 --clients 1 --upgrade-from`, with the last build of level 9, took 1,886 s on three cores of a busy host. The level rose to 10, and nine changes followed. The liars told 114 lies.
+It had 69 jobs, 418 calls, 112 downloads and 77 sealed files. No answer was wrong and nothing was lost: `CHANGED`, `OUTLIVED` and `UPGRADED` held.
+
+**`COMPLETES` and `SAVED` were broken.** Four `put`s and two `get`s exited with 4 when an epoch began. All sites start anew then, which took one of them 9 to 17 s until it listened, and 6 to 18 s more to catch up. A client gives up after 15 s.
+
+| Option | Verdict |
+|---|---|
+| Count that time as beyond f | It is, by the letter. But the check would then miss what users see, so it stays as strict |
+| Wait longer in any case | Every command against a federation that is down would take that long to say so |
+| Start over while a site says that it is catching up | Built, for a federation that has changed its sites. Four of the six had such an answer. **The check has not been run again** |
+| Start the sites one after another, so that some always answer | It would cover the other two, in which no site listened. Not built |
+
+On the way, three more faults showed. A job that preferred the leaver was refused once it had waited for the change. A refill right after a site's start gave up on its engine after 4 s. And a newcomer's advice on an adopted dataset did not name the refill.
+
+## Not done
+
+- An acknowledgement still verifies only with a file in which 2f+1 of its signers are sites.
+- Only the author of this change has followed the guide, and the Java client does not start over by itself while sites catch up.
