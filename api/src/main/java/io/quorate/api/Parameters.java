@@ -13,6 +13,9 @@ public final class Parameters {
     /** The name under which the client hands on the {@link #seed}. */
     public static final String SEED = "quorate.seed";
 
+    /** A client adds these by itself. */
+    private static final List<String> ADDED = List.of(SEED, "quorate.incidental");
+
     private final SortedMap<String, String> values;
 
     public Parameters(Map<String, String> values) {
@@ -49,7 +52,7 @@ public final class Parameters {
     /** Refuses the job if it has any other parameter, which may be a misspelt one. */
     public void allowOnly(String... known) {
         for (String name : values.keySet()) {
-            if (!List.of(known).contains(name) && !name.equals(SEED)) {
+            if (!List.of(known).contains(name) && !ADDED.contains(name)) {
                 throw new IllegalArgumentException("the job has no parameter '" + name + "'; it takes "
                         + (known.length == 0 ? "none" : "only " + String.join(", ", known)));
             }

@@ -3,9 +3,11 @@ package io.quorate.client;
 import static io.quorate.client.QuorateException.Kind.NO_ANSWER;
 import static io.quorate.client.QuorateException.Kind.REFUSED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
+import io.quorate.api.Parameters;
 import io.quorate.protocol.evidence.Authority;
 import io.quorate.protocol.evidence.Requests;
 import io.quorate.protocol.model.ClientRole;
@@ -130,6 +132,13 @@ class DestructiveRequestTest extends WithFakeSites {
                         .submit(request("some").incidentalParameter("folder", "tmp-2"))
                         .repeated())
                 .isTrue();
+    }
+
+    @Test
+    void aJobThatRefusesUnknownParametersTakesThatList() {
+        JobRequest request = request("strict").incidentalParameter("folder", "tmp-1");
+
+        assertThatNoException().isThrownBy(() -> new Parameters(request.boundParameters()).allowOnly("folder"));
     }
 
     /** The liar goes on saying that the client may do anything, and has whatever it is offered bound. */

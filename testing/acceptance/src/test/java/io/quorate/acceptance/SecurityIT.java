@@ -506,7 +506,8 @@ class SecurityIT {
         }
         assertThat(Stream.of(sparks, token, signingKey, tlsKey, storeKey))
                 .noneMatch(secret -> shown.stream().anyMatch(text -> text.contains(secret)));
-        assertThat(Lab.commandLine(process("engine")))
+        String properties = Lab.read(folder.resolve("state/engine/engine.properties"));
+        assertThat(Lab.commandLine(process("engine")) + properties.replaceFirst("(?m)^keys\\.file=.*", ""))
                 .doesNotContain(folder.resolve("identity").toString());
     }
 

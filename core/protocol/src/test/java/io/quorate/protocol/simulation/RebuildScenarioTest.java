@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.core.JournalKeys;
 import io.quorate.protocol.core.Timing;
+import io.quorate.protocol.model.Layouts;
 import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Repeats;
 import io.quorate.protocol.site.SiteCore;
@@ -17,6 +18,7 @@ import io.quorate.protocol.wire.Specification;
 import io.quorate.protocol.wire.StoredPart;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
@@ -607,6 +609,15 @@ class RebuildScenarioTest {
     void aCorrectionComesBackIfItsJobWasRepeatedInWhateverLayout(int partitions) {
         returnAfterACorrectedJobIsBoundAnew(
                 () -> new FakeJob("again", "code", scenario.dataset, List.of(4, partitions)));
+
+        assertTheCorrectionIsBack();
+    }
+
+    /** Each preparation draws its own. */
+    @Test
+    void itAlsoComesBackIfTheRepeatHasAnotherSeed() {
+        returnAfterARepeatWith(
+                Layouts.withSeed(Specification.getDefaultInstance(), Optional.of("0123456789abcdef")).toBuilder());
 
         assertTheCorrectionIsBack();
     }

@@ -30,7 +30,7 @@ public final class Repeats {
 
     /** Equal for a job and its very repeat. That may leave the layout open, and is then planned for the sites that are up. */
     public static ByteString identityOf(Specification job) {
-        return Digests.of(job.toBuilder()
+        return Digests.of(Layouts.withSeed(job, Optional.empty()).toBuilder()
                 .clearSplitBytes()
                 .clearSplitsPerMap()
                 .clearMapBytes()
