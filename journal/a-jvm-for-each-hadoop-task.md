@@ -42,3 +42,23 @@ The figures are from a host of 32 cores with a load of 75 or more, so they are r
 
 The NodeManager's scripts, tokens and environment variables are absent. The `classes/` and `lib/` of a job's jar lie in `job.jar/lib` as numbered jars.
 The class path also has the adapter and Quorate's API, and Hadoop's libraries are its shaded client jars. A driver runs under a class loader of its own, as it does with `hadoop jar`.
+
+## Cheaper starts
+
+Processor seconds on JDK 17, outside a sandbox, on a host with a load of about 70. The variants ran in turn, 9 or 11 times each; these are the least, the median and the most.
+
+| A child JVM, until it is ready | Seconds | Verdict |
+|---|---|---|
+| Before | 0.49, 0.56, 0.61 | |
+| Logging is set up at its first use (`LateLog`) | 0.30, 0.33, 0.39 | Chosen |
+| Also without Spark's jars, 32 for 154 | 0.18, 0.21, 0.23 | Not built. The JDK opens every jar in its search for services. But a lab's child would lose its engine's archive of classes, and a list of the jars that it needs could go stale unseen |
+
+| A program that sets Hadoop up as a task's JVM does | Seconds | Verdict |
+|---|---|---|
+| As it is | 0.80, 0.89, 1.15 | |
+| An archive of the JDK's classes | 0.76, 0.86, 0.93 | No gain to speak of |
+| An archive of Hadoop's too | 0.57, 0.66, 0.80 | Not built. It takes 2.3 s to make, for each job on each machine, since the jars come with the job. And no archive is used behind the working directory, with which YARN's class path starts |
+| Only the first compiler | 0.59, 0.71, 0.86 | Only if the executor has no other, as in the engine's tests. A short input does not mean a short task |
+| Later compiling, fewer profiles, huge pages | 0.89 to 0.95 (medians) | Nothing |
+
+The guess that an archive would halve that start was wrong.

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.quorate.engine.model.MachineInfo;
 import io.quorate.engine.model.SampleAnswer;
 import io.quorate.engine.plan.JobStages;
+import io.quorate.engine.plan.SlotReport;
 import io.quorate.engine.plan.TaskReport;
 import io.quorate.engine.task.KeyProbe;
 import io.quorate.engine.task.MachineSettings;
@@ -55,6 +56,9 @@ final class Messages {
 
     /** Answered with {@link JobStages.Next}. */
     record TasksEnded(int job, long run, List<TaskReport> reports) implements Serializable {}
+
+    /** Not answered, since the run has no further task. It arrives before the {@link SlotReport} that follows it. */
+    record LastTasksEnded(TasksEnded ended) implements Serializable {}
 
     /** Answered with a {@link SampleAnswer}, or with {@link Refused}. */
     record SampleWanted(int job, String sample, String machine) implements Serializable {}

@@ -6,10 +6,12 @@ import io.quorate.check.record.Event.Download;
 import io.quorate.check.record.Event.Ending;
 import io.quorate.check.record.Event.Specification;
 import io.quorate.check.record.Event.Verb;
+import io.quorate.check.record.Federation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** A result is voted, right and saved. */
 final class ResultRules {
@@ -117,18 +119,27 @@ final class ResultRules {
         }
         for (Census census : history.all(Census.class)) {
             census.holders().forEach((id, holders) -> {
-                Optional<Receipt> receipt = history.receiptOf(id);
-                boolean enough = receipt.isPresent();
-                for (int part = 0; enough && part < receipt.get().parts().size(); part++) {
-                    String name = part + "-" + receipt.get().parts().get(part).sha256();
-                    enough = holders.getOrDefault(name, List.of()).size() > history.federation.faults();
-                }
                 verdict.expect(
-                        enough,
+                        hasEnoughCopies(history, id, holders, history.federationAt(census.millis())),
                         () -> "at %d, long after healing, %s lacks f+1 copies or a receipt: %s"
                                 .formatted(census.millis(), id, holders));
             });
         }
+    }
+
+    static boolean hasEnoughCopies(
+            History history, String id, Map<String, List<String>> holders, Federation federation) {
+        return history.receiptOf(id)
+                .map(Receipt::parts)
+                .filter(parts -> IntStream.range(0, parts.size())
+                        .mapToObj(part -> holders.getOrDefault(
+                                part + "-" + parts.get(part).sha256(), List.of()))
+                        .allMatch(sites -> countAmong(sites, federation) > federation.faults()))
+                .isPresent();
+    }
+
+    static long countAmong(List<String> sites, Federation federation) {
+        return sites.stream().filter(federation.sites()::containsKey).count();
     }
 
     /** A job fails only if its own code throws. */
