@@ -48,10 +48,10 @@ final class HandoverChaos {
     private final Map<Node, Integer> firstEpochs = new HashMap<>();
     private final int followsOneIn;
     private final int losesOneIn;
-    private final double withdrawals;
+    private final boolean hasWithdrawals;
     private boolean isStormy = true;
 
-    HandoverChaos(int sites, int faults, List<EpochPlan> plans, long seed) {
+    HandoverChaos(int sites, int faults, List<EpochPlan> plans, long seed, boolean hasWithdrawals) {
         this.plans = plans;
         network = new Network(sites, faults, seed * 0x9E3779B97F4A7C15L);
         random = network.random;
@@ -72,7 +72,7 @@ final class HandoverChaos {
         List.copyOf(network.nodes).forEach(this::admit);
         followsOneIn = pick(List.of(2, 20, 100));
         losesOneIn = pick(List.of(10, 40, 200));
-        withdrawals = pick(List.of(0.0, 0.0, 0.4));
+        this.hasWithdrawals = hasWithdrawals;
         double loss = pick(List.of(0.0, 0.05, 0.3));
         int lateOneIn = pick(List.of(3, 10, 100));
         network.crashBeforeSync = pick(List.of(0.0, 0.01));
@@ -184,8 +184,8 @@ final class HandoverChaos {
     }
 
     private void approveAndFollow(Node node) {
-        if (node.epoch() < plans.size() && (!isStormy || random.nextInt(withdrawals > 0 ? 10 : 40) == 0)) {
-            boolean withdraws = isStormy && random.nextDouble() < withdrawals;
+        if (node.epoch() < plans.size() && (!isStormy || random.nextInt(hasWithdrawals ? 10 : 40) == 0)) {
+            boolean withdraws = isStormy && hasWithdrawals && random.nextDouble() < 0.4;
             Optional<EpochPlan> wanted = Optional.of(plans.get(node.epoch())).filter(unused -> !withdraws);
             node.step(register -> register.setWantedPlan(wanted));
         }

@@ -30,10 +30,13 @@ class HandoverChaosTest {
         runSeeds(sites, faults, changes, seeds, HandoverChaos::runOverloaded);
     }
 
+    /** A third as many again have operators who withdraw their approvals. */
     private static void runSeeds(int sites, int faults, String changes, int seeds, Consumer<HandoverChaos> scenario) {
-        LongStream.range(0, (long) seeds * SCALE).parallel().forEach(seed -> {
+        long steady = (long) seeds * SCALE;
+        LongStream.range(0, steady + steady / 3).parallel().forEach(seed -> {
             try {
-                scenario.accept(new HandoverChaos(sites, faults, Plans.parse(changes, faults, Network::keyOf), seed));
+                scenario.accept(new HandoverChaos(
+                        sites, faults, Plans.parse(changes, faults, Network::keyOf), seed, seed >= steady));
             } catch (AssertionError | RuntimeException failure) {
                 throw new AssertionError("seed %d: %s".formatted(seed, failure), failure);
             }
