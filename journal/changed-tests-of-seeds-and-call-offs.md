@@ -1,7 +1,7 @@
 # Are the changed tests as strict as before?
 
 The seeded partitioner, the Java tracer, the call-off of a change of sites and several mended wrong results changed or deleted some 60 existing tests and harnesses.
-A model that had written none of them read every difference from e940d695 to LAST. It ran only what this page says that it ran.
+A model that had written none of them read every difference from e940d695 to e683c638. It ran only what this page says that it ran.
 
 ## Weaker, and restored
 
@@ -20,7 +20,7 @@ A model that had written none of them read every difference from e940d695 to LAS
 | `WritebackTest`, `HashedBlocksTest`, a case of `SiteFilesTest` | Deleted with the wait that they tested. `SyncingDataNodesTest` has both cases that were expected to fail, and they pass |
 | `SealWatchTest`, a file during a change | It wanted one site's word to keep a file. The new rule keeps that state from arising, which `BoundPlansTest`, `ChangingRunTest` and `plan.pml` test |
 | The simulation's `Client` | Once the level has risen it signs removals with moments, as every real client does. `OldRequestScenarioTest` holds that the others are refused |
-| `ChangingRunTest` | New, and cut from 20 seeds to 8 for time. SEEDS |
+| `ChangingRunTest` | New, and cut from 20 seeds to 8 for time. The other twelve were run once more, and pass |
 
 ## As strict
 
@@ -55,7 +55,7 @@ Each of the first two came of two changes that were right alone.
 |---|---|---|
 | A repeat of a prepared night has another seed, so after a rebuild a site took it for another job, and set its correction aside | `RebuildScenarioTest.itAlsoComesBackIfTheRepeatHasAnotherSeed` | The seed is no part of a job's identity |
 | A job that calls `allowOnly` refused the client's new list of incidental parameters | `DestructiveRequestTest.aJobThatRefusesUnknownParametersTakesThatList` | It allows both parameters that a client adds |
-| `submit --from` under a new ID took a dataset of that name and folder as it was, whatever had arrived since | Reading | FROM |
+| `submit --from` under a new ID took a dataset of that name and folder as it was, whatever had arrived since | Reading | It adopts again unless the job is bound |
 
 These were only read:
 
