@@ -45,6 +45,8 @@ The dark site was cut off by a script that waited for it to stall in a last roun
 | It trickles | 4.61, 4.73, 6.15 | 1.01 |
 | It withholds, at normal priority | 7.55, 7.53, 7.89 | 1.62 |
 
+`testing/bench/bad-nights late` now has these cases. With 2.1 GiB on four sites of one core, one run each, a site that withholds, trickles or has half its speed cost 0.99, 0.99 and 1.00 times a site that is dark at its first statement (9.0 s).
+
 ## What failed
 
 - The first run time left out the stripes that had ended, as the backstop's does. At quarter-end the heavy stripe ends early, so its two sites were compared with the light ones: standbys started without a fault in 7 of 16 cases.

@@ -21,6 +21,9 @@ The floor is what the lost machines' share costs if the others take it evenly an
 
 So no time limit or pause stands out. A ratio can be under its floor since the lab was still warming up. It flatters the night in one way: a takeover's maps are delayed like a scan's.
 
+`bad-nights restarts` kills a survivor's coordinator or engine in a prepared night of 2.1 GiB, 30 s after it was prepared. With the dark site alone that took 6.8 s. With the coordinator's restart it took 11.3 s, and every map was still reused.
+With the engine's it took 8.9 s: the other two sites took its stripes over, and had ended before it was back. These are single runs on four cores.
+
 ## In the simulation, at 60 TB
 
 `testing/scripts/simulate-night "4 sites" "dark at"`. Its clock does not count the coordinator's processor time, which the last column gives. Its engine makes no second attempts, and has no early copies, so a machine's death restarts every reduce.

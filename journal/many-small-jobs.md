@@ -35,4 +35,18 @@ and a job beside others ends at the same simulated moment.
 ## What stands in the way
 
 The coordinators are now over half of the cost, and their profile is flat: signatures and the register's two names take about a third of the core thread, and gRPC as much as that whole thread. A job makes about ten calls to each site.
-Binding many jobs under one name, and one call in place of a submission's six questions, would be the next steps. The order of jobs was not changed: the queue already starts the oldest first. The night beside 64 clients was not measured.
+Binding many jobs under one name, and one call in place of a submission's six questions, would be the next steps. The order of jobs was not changed: the queue already starts the oldest first.
+
+## In the benchmark
+
+`RUNS=3 testing/bench/bad-nights crowd --size 300M --cores 1 --workers 1`, later, and again on four cores of a busy host. Each turn has 25 s, and the JVMs were compiling throughout.
+
+| Turn | Jobs an hour | Typical wait, s | Slowest 1%, over that | A night at high priority, alone and beside them, s |
+|---|---|---|---|---|
+| 1 | 18,000 | 11.4 | 1.76 | 3.0, 7.9 |
+| 2 | 22,200 | 9.6 | 1.58 | 2.7, 5.1 |
+| 3 | 36,100 | 5.9 | 1.59 | 2.5, 5.6 |
+
+The goal for the slowest is met, and the night's 1.2 is not. Priority pauses the small jobs' tasks at once, but a coordinator takes each peer's and client's events in the order of their arrival. In traced runs on a still busier host, the night's binding took 2.5 to 7.8 s,
+and its statements came 3 to 8 s after its last task. The core thread's profile is flat: stepping all jobs a quarter, the register a quarter, signatures a tenth, the journal a twelfth.
+So the likely cause is that the night's messages wait behind the others' at a full core thread; their wait was not timed. Lanes by priority would be the next step, if a host with more cores shows the same.
