@@ -76,6 +76,8 @@ The guess was that the second compiler, which takes 30% of the client's CPU for 
 
 ## What stands in the way
 
+[fast-deliveries.md](fast-deliveries.md) has what was done about this later.
+
 - **One client does not fill 10 Gbit/s on four cores.** From the two sizes, a further GB costs it 13 to 15 core-seconds on this host, so 750 MB/s would take about ten cores. It checks a whole file before it sends a byte.
 - A file of up to 256 MiB is one part, so one thread compresses it and one connection carries it. Smaller parts would be spread over machines, and a split of 128 MiB would no longer be local.
 - Small files need calls that take many seals at once, and one sync for all of them.

@@ -76,4 +76,4 @@ By reading, the site's bound on calls would have hung up on half-sent parts in t
 
 - Splits do not follow parts, so a map that spans two reads one of them from another machine.
 - A site notices rot in a part only when a job, a repeated `adopt` or a repeated delivery reads it.
-- Listing a night reads three small things for each file, one after the other.
+- Listing a night read three small things for each file, one after the other, until [fast-deliveries.md](fast-deliveries.md).

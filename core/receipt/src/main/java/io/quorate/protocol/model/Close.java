@@ -37,6 +37,7 @@ public record Close(
                         .build()))
                 .map(Request::getCloseNight)
                 .filter(close -> Nights.isValid(close.getNight()) && BankSeal.isBank(close.getBank()))
+                .filter(close -> close.getPaymentsCount() <= close.getSeals().size() / Digests.BYTES)
                 .flatMap(close -> Optional.of(new Close(
                                 signed,
                                 close.getNight(),
