@@ -184,7 +184,10 @@ class SealsTest {
                         plain.toBuilder().setSeals(low.substring(1)),
                         plain.toBuilder().setSeals(low).setLeftOut(low),
                         plain.toBuilder().addPayments(1),
-                        plain.toBuilder().setSeals(low.concat(digest("high"))).addPayments(2).addPayments(1),
+                        plain.toBuilder()
+                                .setSeals(low.concat(digest("high")))
+                                .addPayments(2)
+                                .addPayments(1),
                         plain.toBuilder().setBank("n.AAAADEFF"),
                         plain.toBuilder().setNight("a/b")))
                 .map(each -> Close.read(papers.sign(
