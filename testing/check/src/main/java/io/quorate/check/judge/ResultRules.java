@@ -139,7 +139,7 @@ final class ResultRules {
     }
 
     static long countAmong(List<String> sites, Federation federation) {
-        return sites.stream().filter(federation.sites()::containsKey).count();
+        return sites.stream().filter(federation.siteNames()::contains).count();
     }
 
     /** A job fails only if its own code throws. */
