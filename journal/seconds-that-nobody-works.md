@@ -54,6 +54,7 @@ With the blocks' places a listing takes 0.5 s cold and 0.2 s warm, and without t
 | A job of high priority takes the sites' word on its role from the first round trip | | 80 ms less, counted |
 
 The one command also cannot give `prepare` other options than the job, and its repeat does not adopt again, which would read every file.
+At first it left the adoption out whenever the dataset was bound. A review found that a new job would then settle the former files, without a word about a late one. Now only a bound job does.
 **None of this was timed on 100 workers.** There the sample is taken by one cold core, in 1 to 2 s, and a client starts in 1 s, so we expect 7 s before the first read, for a limit of 5.
 
 ## The slowest site

@@ -5,6 +5,8 @@ import io.quorate.client.Dataset;
 import io.quorate.client.Holding;
 import io.quorate.client.JobRequest;
 import io.quorate.client.QuorateException;
+import io.quorate.client.Untrusted;
+import io.quorate.protocol.model.Names;
 import io.quorate.protocol.model.Nights;
 import io.quorate.protocol.model.Priority;
 import java.nio.file.Path;
@@ -20,7 +22,7 @@ final class FreshInput {
     @Option(
             names = "--from",
             paramLabel = "PATH",
-            description = "First prepares the files under PATH, and adopts them as the input, unless that is bound.")
+            description = "First prepares the files under PATH, and adopts them as the input, unless ID is bound.")
     Optional<String> path = Optional.empty();
 
     @Option(names = "--expect", paramLabel = "FILE", description = "With --from: as in dataset adopt.")
@@ -49,20 +51,31 @@ final class FreshInput {
         return true;
     }
 
-    /** A repeat reads nothing again: it only sees that the name is bound to this folder or night. */
+    /**
+     * The repeat of a bound job reads nothing again. Any other job has the files adopted even if the name is bound, since they
+     * may have changed, and it must not run on the former ones.
+     */
     void bind(
             Main main,
             Client client,
+            String job,
             String name,
             Optional<JobRequest> toPrepare,
             Priority priority,
             Supplier<Duration> timeLeft) {
         Optional<List<String>> lines = expected.map(DatasetCommand.Adopt::readLines);
-        Optional<Dataset> bound = client.findDataset(name);
-        if (bound.isPresent()) {
-            requireSame(bound.get());
-            lines.ifPresent(each -> client.requireFiles(name, each, timeLeft.get()));
+        if (client.hasJob(job)) {
+            // Without that dataset it is another job, which the submission says.
+            client.findDataset(name).ifPresent(bound -> {
+                requireSame(bound);
+                lines.ifPresent(each -> client.requireFiles(name, each, timeLeft.get()));
+            });
             return;
+        }
+        if (!Names.isValid(name)) {
+            // Not only after the scan.
+            throw QuorateException.refused(
+                    "'" + Untrusted.line(name) + "' cannot be a dataset's name: use " + Names.RULE);
         }
         Terminal terminal = main.terminal();
         toPrepare.ifPresent(request -> prepare(main, client, request, timeLeft));

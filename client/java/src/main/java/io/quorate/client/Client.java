@@ -273,6 +273,11 @@ public final class Client implements AutoCloseable {
         return datasets.show(datasetName(name), soon());
     }
 
+    /** Whether the ID is bound. It finds every binding that was acknowledged. */
+    public boolean hasJob(String id) {
+        return register.lookupOnce(Names.JOB + jobId(id), soon()).isPresent();
+    }
+
     /** What the name is bound to, even if that has been removed. It finds every binding that was acknowledged. */
     public Optional<Dataset> findDataset(String name) {
         return register.lookupOnce(Names.DATASET + datasetName(name), soon()).map(proof -> Dataset.of(proof.value()));

@@ -140,11 +140,12 @@ class PreparedIT {
         assertThat(lab.result("all-in-one")).isEqualTo(expected);
         assertThat(lab.run("explain all-in-one").expect(0).out()).contains("reused maps");
 
-        // Adopting the folder again would find other files.
-        rewrite("all-in-one", files.get(0), new byte[] {'x'});
+        // A late file is in no repeat, and no new job runs without it.
+        rewrite("all-in-one", Path.of("late"), new byte[] {'x'});
+        lab.run("submit all-in-two " + options).expect(3);
         lab.commit("all-in-one", options);
         lab.run("submit all-in-one " + options + " --expect " + list).expect(2);
-        lab.run("submit all-in-two " + options + "/other").expect(3);
+        lab.run("submit all-in-one " + options + "/other").expect(3);
         lab.run("submit all-in-two " + options + " --delivered 2027-01-04").expect(2);
         lab.run("dataset rm all-in-one").expect(0);
     }
