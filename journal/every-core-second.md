@@ -82,6 +82,7 @@ In the real process, held to AVX2 and sampled as above, the tasks' threads went 
 What had not changed shows how alike the sittings were: the reading in Linux took 0.33, 0.34 and 0.35, and the input's NH 0.18, 0.18 and 0.20.
 
 In the standard setting, with the changes down to the eight codes and with other work on takeovers, six traced nights without a fault cost 7.8 to 8.5. The 9.4 was taken in another sitting, so that is no comparison in turn.
+With all of them, three nights cost 7.6 to 8.4, [in turn with the release's 9.9 to 10.4](seconds-that-nobody-works.md#against-the-release).
 
 ## What stands in the way
 

@@ -38,6 +38,21 @@ Together, in three alternating turns of two traced nights each, with every answe
 
 That is within the spread. No standby started without a fault.
 
+### Against the release
+
+These are three alternating turns of `FAULTS=last-statement testing/bench/one-turn` on JDK 25, with every answer right. Most of the gain is [the kernel's](every-core-second.md).
+
+| Seconds, and core-seconds a GB | `e1d4f033` | `e683c638` | Ratio of medians |
+|---|---|---|---|
+| A site dark at its last statement | 8.51, 8.30, 8.34 | 6.79, 6.11, 6.33 | **0.76**, for a goal of 0.6 |
+| No fault | 6.98, 6.71, 6.84 | 5.55, 5.10, 5.24 | 0.77 |
+| Its CPU time | 10.4, 9.97, 9.86 | 8.43, 7.56, 7.80 | 0.78; the goal is 7 |
+| From files, with their hashing | 9.43, 9.84, 9.97 | 8.20, 8.14, 7.98 | 0.83 |
+| The expert's Spark, without votes or fault | 5.09, 5.28, 5.40 | 5.19, 5.10, 5.21 | |
+
+**All three goals are missed.** With a dark site the night takes 1.22 times the expert's Spark, for a goal of 1.0, and without a fault about as long as that.
+The goal of 0.6 is 5.0 s here. With a second of waits, the scan, the reduces and the takeover would have to take a quarter less.
+
 ## A head at full size
 
 The lab is that of the earlier entry: one site on HDFS with 6,142 files in 92,000 maps, on a host with a load of 50 to 95. An agent sampled its threads. Each figure is one run unless it says otherwise.
