@@ -192,12 +192,16 @@ public final class Feeds {
 
     private void add(long id, JobStages job, RoundState round) {
         reseat();
+        // A takeover's maps are tied to their holders, so this is all that a slow one can be spared.
+        Set<MachineInfo> slow = round.round() == 0 ? job.slowMachines() : Set.of();
+        List<MachineInfo> fit = seats.stream().filter(seat -> !slow.contains(seat)).toList();
+        List<MachineInfo> chosen = fit.isEmpty() ? seats : fit;
         Homes.Shape shape = new Homes.Shape(job.job().stripes().layout().size(round.round() + 1), round.stripes());
         Homes homes = feeds.values().stream()
                 .map(feed -> feed.homes)
-                .filter(known -> known.shape.equals(shape) && known.seats.equals(seats))
+                .filter(known -> known.shape.equals(shape) && known.seats.equals(chosen))
                 .findFirst()
-                .orElseGet(() -> new Homes(shape, seats));
+                .orElseGet(() -> new Homes(shape, chosen));
         feeds.put(id, new Feed(job.reuse().owner(), homes, job.job().preparing()));
         if (feeds.size() > MOST_FEEDS) {
             feeds.remove(feeds.keySet().iterator().next());

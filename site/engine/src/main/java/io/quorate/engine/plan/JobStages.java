@@ -141,6 +141,10 @@ public final class JobStages {
         return setAside;
     }
 
+    Set<MachineInfo> slowMachines() {
+        return queue.stealing().slowMachines();
+    }
+
     void ask(RunTasks request) {
         TaskRequest how = new TaskRequest(request.getAgain(), Set.copyOf(request.getAvoidMachinesList()));
         if (how.again()) {

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 
 /**
@@ -19,28 +20,34 @@ record Laggards(Set<MachineInfo> machines, long untilTick) {
     /** At most one in so many is left out. */
     private static final int MACHINES_FOR_ONE = 10;
 
-    /** With fewer for each core, a share of the maps is chance. */
-    private static final int FEWEST_MAPS = 8;
+    /** With fewer for each core, a share of the tasks is chance. */
+    private static final int FEWEST_TASKS = 8;
 
     /** Three seconds, in which every idle machine of the largest site has asked thrice. */
     private static final int PATIENCE_TICKS = 6;
 
     /** Those that have made some of the maps, but fewer than half as many for each core as the usual machine. */
     static Laggards of(RoundState scan, int reduces, ExecutorRegistry executors, long tick) {
-        ToDoubleFunction<MachineInfo> pace = machine -> (double) scan.countAt(machine) / machine.cores();
-        List<MachineInfo> slowestFirst = executors.acceptableToAll().stream()
-                .filter(scan::hasOutputsAt)
-                .sorted(Comparator.comparingDouble(pace))
-                .toList();
-        double usual = slowestFirst.isEmpty() ? 0 : pace.applyAsDouble(slowestFirst.get(slowestFirst.size() / 2));
-        Set<MachineInfo> slow = slowestFirst.stream()
-                .limit(slowestFirst.size() / MACHINES_FOR_ONE)
-                .filter(machine -> usual >= FEWEST_MAPS && 2 * pace.applyAsDouble(machine) < usual)
-                .collect(Collectors.toSet());
+        Set<MachineInfo> slow = slowest(executors, scan::countAt, 0.5, MACHINES_FOR_ONE);
         boolean fit = reduces
                 <= executors.cores()
                         - slow.stream().mapToInt(MachineInfo::cores).sum();
         return fit ? new Laggards(slow, tick + PATIENCE_TICKS) : NONE;
+    }
+
+    /** At most one machine in so many, of those that have done some tasks, but under this share of the usual number for each core. */
+    static Set<MachineInfo> slowest(
+            ExecutorRegistry executors, ToIntFunction<MachineInfo> tasks, double share, int machinesForOne) {
+        ToDoubleFunction<MachineInfo> pace = machine -> (double) tasks.applyAsInt(machine) / machine.cores();
+        List<MachineInfo> slowestFirst = executors.acceptableToAll().stream()
+                .filter(machine -> tasks.applyAsInt(machine) > 0)
+                .sorted(Comparator.comparingDouble(pace))
+                .toList();
+        double usual = slowestFirst.isEmpty() ? 0 : pace.applyAsDouble(slowestFirst.get(slowestFirst.size() / 2));
+        return slowestFirst.stream()
+                .limit(slowestFirst.size() / machinesForOne)
+                .filter(machine -> usual >= FEWEST_TASKS && pace.applyAsDouble(machine) < share * usual)
+                .collect(Collectors.toSet());
     }
 
     boolean excludes(MachineInfo machine, long tick) {

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.Optional;
 
 /** Decides when an idle core takes one of a job's reduces away from its home. There it would read early copies, and elsewhere it must pull. */
@@ -17,6 +18,11 @@ final class Stealing {
 
     /** Two seconds. A home that starts nothing for so long is stuck, or has tasks so long that a pull adds little. */
     private static final int PATIENCE_TICKS = 4;
+
+    /** Copying is about a quarter of a machine's work in a takeover, so one with less of the usual speed has no time for it. */
+    private static final double SLOW_SHARE = 0.85;
+
+    private static final int MACHINES_FOR_A_SLOW_ONE = 4;
 
     private final ExecutorRegistry executors;
     private final Placement placement;
@@ -51,6 +57,11 @@ final class Stealing {
         return queue.homes().elementSet().stream()
                 .filter(home -> mayLose(queue.lastAt(home), thief, home, backlogs.count(home)))
                 .max(Comparator.comparingDouble(home -> (double) backlogs.count(home) / home.cores()));
+    }
+
+    /** Those that have fallen behind in the job's reduces so far. */
+    Set<MachineInfo> slowMachines() {
+        return Laggards.slowest(executors, reduces::count, SLOW_SHARE, MACHINES_FOR_A_SLOW_ONE);
     }
 
     private double wavesOf(MachineInfo machine) {

@@ -78,6 +78,10 @@ final class TaskQueue {
         return locality;
     }
 
+    Stealing stealing() {
+        return stealing;
+    }
+
     Collection<BatchQueue> queues() {
         return queues.values();
     }

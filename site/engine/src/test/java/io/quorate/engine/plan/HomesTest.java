@@ -133,6 +133,38 @@ class HomesTest {
     }
 
     @Test
+    void aMachineThatWasSlowInItsOwnReducesIsNoHomeInATakeover() {
+        int partitions = 40;
+        PaperSite larger = new PaperSite(
+                4,
+                1,
+                Specification.newBuilder().setMaps(MAPS).addPartitions(partitions).setStripes(2));
+        Feeds feeds = larger.planner.feeds();
+        feeds.copy(Feeds.When.ALWAYS);
+        larger.ask(larger.mapsOf(0));
+        larger.finishAll();
+        feeds.review(larger.planner.openJobs(), 0);
+        long own = larger.runs.get(0).feed();
+        larger.machines.forEach(machine -> feeds.copied(machine.executor(), Map.of(own, MAPS)));
+        larger.ask(IntStream.range(MAPS, MAPS + partitions).boxed().toList());
+        PaperSite.Run slow = larger.running.remove();
+        larger.finishAll();
+        larger.running.add(slow);
+        larger.finishAll();
+
+        larger.ask(larger.mapsOf(1));
+        larger.finishNext();
+        feeds.review(larger.planner.openJobs(), 0);
+
+        for (MachineInfo machine : larger.machines) {
+            List<CopyPlan.Feed> plan = feeds.planOf(machine.executor()).feeds();
+            assertThat(plan.get(0).partitions().cardinality()).isEqualTo(10);
+            assertThat(plan.get(1).partitions().cardinality())
+                    .isIn(machine.equals(slow.assignment.machine()) ? List.of(0) : List.of(13, 14));
+        }
+    }
+
+    @Test
     void theExecutorsOfOneHostCopyNothing() {
         for (MachineInfo machine : site.machines.subList(1, 4)) {
             site.lose(machine);
