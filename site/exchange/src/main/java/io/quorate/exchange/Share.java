@@ -36,15 +36,19 @@ public final class Share implements Serializable {
 
     /** @param outputs each with its task's number in the job that reads. Frames are renumbered to that */
     public Share(Map<OutputId, Integer> outputs) {
-        this(outputs.entrySet().stream().sorted(Map.Entry.comparingByKey()).toList());
+        this(sorted(new ArrayList<>(outputs.entrySet())));
     }
 
     /** Each task has an output of its own. */
     public static Share of(Collection<Integer> tasks, IntFunction<OutputId> outputOf) {
         List<Map.Entry<OutputId, Integer>> entries = new ArrayList<>(tasks.size());
         tasks.forEach(task -> entries.add(Map.entry(outputOf.apply(task), task)));
+        return new Share(sorted(entries));
+    }
+
+    private static List<Map.Entry<OutputId, Integer>> sorted(List<Map.Entry<OutputId, Integer>> entries) {
         entries.sort(Map.Entry.comparingByKey());
-        return new Share(entries);
+        return entries;
     }
 
     private Share(List<Map.Entry<OutputId, Integer>> sorted) {
