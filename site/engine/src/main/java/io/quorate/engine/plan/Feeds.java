@@ -194,7 +194,8 @@ public final class Feeds {
         reseat();
         // A takeover's maps are tied to their holders, so this is all that a slow one can be spared.
         Set<MachineInfo> slow = round.round() == 0 ? job.slowMachines() : Set.of();
-        List<MachineInfo> fit = seats.stream().filter(seat -> !slow.contains(seat)).toList();
+        List<MachineInfo> fit =
+                seats.stream().filter(seat -> !slow.contains(seat)).toList();
         List<MachineInfo> chosen = fit.isEmpty() ? seats : fit;
         Homes.Shape shape = new Homes.Shape(job.job().stripes().layout().size(round.round() + 1), round.stripes());
         Homes homes = feeds.values().stream()

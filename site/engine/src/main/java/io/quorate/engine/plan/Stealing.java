@@ -8,8 +8,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.Optional;
+import java.util.Set;
 
 /** Decides when an idle core takes one of a job's reduces away from its home. There it would read early copies, and elsewhere it must pull. */
 final class Stealing {

@@ -138,7 +138,10 @@ class HomesTest {
         PaperSite larger = new PaperSite(
                 4,
                 1,
-                Specification.newBuilder().setMaps(MAPS).addPartitions(partitions).setStripes(2));
+                Specification.newBuilder()
+                        .setMaps(MAPS)
+                        .addPartitions(partitions)
+                        .setStripes(2));
         Feeds feeds = larger.planner.feeds();
         feeds.copy(Feeds.When.ALWAYS);
         larger.ask(larger.mapsOf(0));
