@@ -4,7 +4,7 @@ Date: 2027-01-10
 Status: Stands. The takeover's budget of 11 s is missed.
 Problem: On [4 x 100 workers](the-night-with-early-copies.md) a takeover took 14 to 24 s, and for 6 to 14 of them most workers read input.
 Options: Mend the relief of late holders; spare slow machines their copies; less compiling; fewer waits for the driver; twelve stripes; move set-aside records beforehand.
-Result: The first four. RESULT
+Result: The first four. On 4 x 24 workers a takeover takes 11 to 15 s, and starts within about a second of the end of the standby's own reduces.
 
 ## The questions, each written before its run
 
@@ -68,13 +68,29 @@ Each variant had every third or fourth worker of three sites, in one night of ne
 | 4 x 24, 24 workers each | The third, but for streams, which a job may use | 3.7 | 6.8 |
 | | With `InlineSmallCode=1000` | 2.4 | 7.2 |
 | | And 25 of the kernel's methods not inlined | 2.3 | 7.2 |
-COMPILER
+| The next night, all 72 | The third, and more of the exchange. **This is built** | 2.9 | 7.2 |
 
 The two flags are not set: they gain only in an executor's first night, and may cost in every later one. Thresholds ten times as high changed nothing, on three workers.
 
 ## A slow machine is no home
 
-HOMES
+A takeover's maps are tied to their holders, but its copies and reduces are not. A machine that has done under 85% of the usual number of the job's reduces now gets none of them, which applies to a quarter of the machines at most.
+
+These nights had 4 x 24 workers with the full size's 8 GB each, 42,903 maps and about 1,450 partitions, so a cell had 21 records for the full size's 15. The limit is 127 s. Each row is one run, and every answer was right.
+The last two have this change and the last directives, which came in together.
+
+| Executors | Site a is cut off at its | `prepare` | `adopt` | `submit` | Own reduces | A takeover's maps | All of it |
+|---|---|---|---|---|---|---|---|
+| New | last statement | 146 | 2.2 | 27.5 | 7.2 to 8.3 | 12.6 | 15.2 |
+| Used, but not for a takeover | last | 140 | 2.1 | 22.5 | 5.6 to 5.7 | 10.7 | 12.9 |
+| New, with the compiler's variants | first | 148 | 2.7 | 25.3 | 6.9 to 7.4 | 10.8, 11.2, 11.4 | 12.7, 13.8, 14.1 |
+| New | first | 147 | 2.4 | 26.3 | 7.2 to 7.9 | 9.0, 9.0, 11.6 | 11.7, 11.8, 14.7 |
+| Used | last | 140 | 2.1 | 21.0 | 4.9 to 5.7 | 9.1 | 11.3 |
+
+So two sites gained 1 and 2 s, and the third lost 1, which made that night slower. There one machine had kept up in its reduces, stayed a home, and then gave its maps a sixth of its time while its copies came in.
+Pausing a late holder's copies might mend that, and was not tried.
+
+**No moment is clearly the worst.** A standby runs its own stripes first, and has found a site out by the time that they end. A loss at the first statement has three standbys, of which the slowest counts, so that is the one to measure.
 
 ## A stripe that stands still
 
@@ -88,7 +104,7 @@ A first mend split 1,024 tasks at a time, and still gave 3,920. A range that is 
 
 | Option | Why not |
 |---|---|
-| Twelve stripes by default | The last statement's takeover took 7 s on 4 x 12, and `submit` 20. But a loss before the first statement costs as much as with six, and that moment is then the worst. The heads have twice the tasks: 512,000 kept maps took them 7.5 s |
+| Twelve stripes by default | The last statement's takeover took 7 s on 4 x 12, and `submit` 20. But a loss at the first statement costs as much as with six: those takeovers took 14 s and more. The heads have twice the tasks: 512,000 kept maps took them 7.5 s |
 | Moving set-aside records to their homes during the scan | The three stripes that a site may have to take over are equally likely, and their 0.8 GB do not fit beside its own copies. From a disk, one stripe takes 4.5 s, which is what the network takes. And it is most of a third replica's work |
 | Reduces beside the maps | A reduce needs every map. The copies already run beside them, and the cores are full |
 | Shorter headers on the network | They are 20 of a cell's 470 bytes |
@@ -96,4 +112,4 @@ A first mend split 1,024 tasks at a time, and still gave 3,920. A range that is 
 ## What stands in the way
 
 A takeover is bound by the workers' cores. A usual one spends 2.6 s on its maps, 3.7 on sending and receiving them (with the tunnel, and the host's share of it), and 1.5 on its reduces. Its first takeover adds the compiler's time.
-A fifth of the machines have two thirds of the speed, and a helper's disk relieves one of a fifteenth of its work. So the slow machines end 2 to 3 s after the usual ones.
+Up to a fifth of the machines have two thirds of the speed, and a helper's disk gives it only a fifteenth of a usual holder's pace. So the last machine ends 0.4 to 2 s after half have.

@@ -63,7 +63,7 @@ The script that cuts waits for the console's count of open reduces, which went f
 
 1. **The takeover, 14 to 24 s.** Its maps take 11 to 21 s. For the first 8 the cores are full, two fifths with the tunnel, since 0.3 GB a worker can only move then.
    Then the workers read 20 to 43 MiB/s through their DataNodes for 6 s, and at site c in the fourth night for 14, with up to half of the cores idle. So many maps read their input again, where their set-aside records should do.
-   The likely cause is that too many holders count as late. That is not traced, and is the first thing to try.
+   The likely cause is that too many holders count as late. That is not traced, and is the first thing to try. ([It was the smaller part](a-takeover-without-a-tail.md).)
 2. **Without a fault the night is 1.27.** The scan's start and end cost 10 to 15 s, `adopt` and the binding 5, and the reduces 10.
 3. **A head is a single point of delay.** Reporting 271,000 reused maps took 2 to 5 s, and 8 and 16 s on heads that were short of processor time. No reduce is voted on before that.
 4. **`prepare` waits for the slowest site**, though three would do.
