@@ -18,7 +18,7 @@ Does a slow machine end its maps sooner without a home, and does the compiler do
 
 ## The trace
 
-The workers' samples of the worst night, at site c, show ten machines that used a tenth of their core for 12 s, and were the last to send. Half of the others read their disks for them all that time. Their head had five of its eight cores stolen.
+The workers' samples of the worst night, at site c, show ten machines among 70 that used a tenth of their core for 12 s, and were the last to send. Half of the others read their disks for them all that time. Their head had five of its eight cores stolen.
 The guess had been that too many holders count as late. That was the smaller part: **being late slowed a holder down.**
 
 | Cause | Mend |
@@ -35,7 +35,7 @@ The guess had been that too many holders count as late. That was the smaller par
 |---|---|---|
 | One at a third of the speed, with the only copy of its input; the driver takes 0.1 s. Alone it needs 17 | 65.5 | 18 |
 | Machines of 5 to 14 ms a map; the driver takes 0.3 s | 76.5, and 1,797 maps read | 16, and 141 |
-| One at a third of the speed; the driver takes no time | 8.5 | 8 |
+| One at a third of the speed; the driver takes no time | 9.5 | 10 |
 
 The former test had only the last row, and so had missed it.
 
@@ -49,7 +49,7 @@ A prepared job's machines waited while the driver entered and reported 271,000 k
 | From the job's opening to every machine's first reduce | 1,310, 2,560 | 420, 380 |
 | Queueing a takeover | 770, 1,000 | 320, 370 |
 
-Digests of ranges that are worked out during `prepare` were not built. The coordinator still takes each map in, at about 15 µs, but it does so beside the reduces: 1 to 2.7 s for 129,000 maps on the cluster, where the reduces take 6 to 8.
+Digests of ranges that are worked out during `prepare` were not built. The coordinator still takes each map in, at about 15 µs, but it does so beside the reduces: 0.6 to 2.6 s for 129,000 maps on the cluster, where the reduces take 5 to 8.
 
 Two waits for the driver went too, and neither was timed alone. A run's last report needs no answer, which leaves one round trip between two reduces. And a scan's maps waited for an answer each: at a site whose head was starved, that was 42% of
 the scan, which took 189 s for the others' 148. They now go on while the driver is slow. The slots also stay for 6 s, where they ended just before a silent site was found out.
