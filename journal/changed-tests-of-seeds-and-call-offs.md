@@ -1,7 +1,7 @@
 # Are the changed tests as strict as before?
 
 The seeded partitioner, the Java tracer, the call-off of a change of sites and several mended wrong results changed or deleted some 60 existing tests and harnesses.
-A model that had written none of them read every difference from e940d695 to e683c638. It ran only what this page says that it ran.
+A model that had written none of them read every difference from e940d695 to eb6bd26a. It ran only what this page says that it ran.
 
 ## Weaker, and restored
 
@@ -55,7 +55,7 @@ Each of the first two came of two changes that were right alone.
 |---|---|---|
 | A repeat of a prepared night has another seed, so after a rebuild a site took it for another job, and set its correction aside | `RebuildScenarioTest.itAlsoComesBackIfTheRepeatHasAnotherSeed` | The seed is no part of a job's identity |
 | A job that calls `allowOnly` refused the client's new list of incidental parameters | `DestructiveRequestTest.aJobThatRefusesUnknownParametersTakesThatList` | It allows both parameters that a client adds |
-| `submit --from` under a new ID took a dataset of that name and folder as it was, whatever had arrived since | Reading | It adopts again unless the job is bound |
+| `submit --from` under a new ID took a dataset of that name and folder as it was, whatever had arrived since | Reading, and now a late file in `PreparedIT` | It adopts again unless the job is bound |
 
 These were only read:
 
@@ -64,3 +64,4 @@ These were only read:
 - A joined map runs only once its further files have digests, and is kept under all of them. Windows of ranges and one-way reports only delay or speed up what is voted on. The sized loops and the parser compute what the former did.
 - A keeper that throws notes that before its thread ends, and only then does Linux kill the sandbox. No result counts without the keeper's verdict. The task is then one that a signal ended, as with the Perl.
 - Decisions are opened by their votes alone, so those of e940d695 with a change of sites or a close still open. But a site that is frozen in the first attempt of a change would thaw with this build, since its plan was bound only once. A change must end before that upgrade.
+- A refill now carries a bound dataset's adopted files back into their folder. If that serves the next night too, and one site still has them, they come back beside the new files. An adoption still takes 2f+1 sites that agree.
