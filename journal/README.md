@@ -21,6 +21,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [guessing-an-error](bugs/guessing-an-error.md) | How is a liar kept from seconding a peer's wrong result, and at what price? |
 | [trust](trust.md) | Is a lost vote held against the machine, or against the site? |
 | [what-a-client-believes](what-a-client-believes.md) | On how many sites' word does each answer rest? |
+| [calling-a-change-off](calling-a-change-off.md) | How does a delivery outlast a change of the sites, and how is a change called off? |
 
 ## Recovering
 
@@ -41,6 +42,8 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [when-a-site-is-ready](when-a-site-is-ready.md) | When is it safe to take the next site down? |
 | [a-late-digest](a-late-digest.md) | When does a late digest count as missing? |
 | [a-takeover-on-many-machines](a-takeover-on-many-machines.md) | Why did a takeover leave half of the cores idle? |
+| [a-takeover-without-a-tail](a-takeover-without-a-tail.md) | Why did a takeover read its input again? |
+| [a-machine-that-spoils-every-range](a-machine-that-spoils-every-range.md) | What do slow, dying and corrupting machines cost beside a dark site? |
 
 ## Keeping data
 
@@ -60,6 +63,8 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [checksums-of-deliveries](checksums-of-deliveries.md) | How is a bank's plain SHA-256 checked, when a manifest's digests are of chunks? |
 | [files-that-stop-a-night](files-that-stop-a-night.md) | Where are whole files judged, and how is the refusal kept from liars? |
 | [keeping-sealed-files](keeping-sealed-files.md) | Who counts and restores a sealed file, how does a night go, and what does a delivery cost? |
+| [settling-bytes-once](settling-bytes-once.md) | Why do closes list their payments in the register? |
+| [deliveries-that-hdfs-has-synced](deliveries-that-hdfs-has-synced.md) | Why did a refusal replace the wait for HDFS? |
 
 ## Speed
 
@@ -91,6 +96,11 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [small-segments](small-segments.md) | What does a segment of 15 records cost, and why is the kernel no faster? |
 | [many-small-jobs](many-small-jobs.md) | What does a tiny job cost, and what halved that? |
 | [prepared-maps-that-last](prepared-maps-that-last.md) | How do prepared maps survive a restart? |
+| [every-core-second](every-core-second.md) | Where does the CPU time of all processes go, on one host? |
+| [seconds-that-nobody-works](seconds-that-nobody-works.md) | For whom do the machines of a night wait? |
+| [many-small-files](many-small-files.md) | What do 100,000 files cost? |
+| [one-full-reduce](one-full-reduce.md) | How is a bank kept from filling one reduce? |
+| [fast-deliveries](fast-deliveries.md) | What does a delivery cost, and a night of frames? |
 
 ## Scale
 
@@ -116,6 +126,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [early-copies](early-copies.md) | How do records move before the last map has ended? |
 | [the-gaps-around-a-scan](the-gaps-around-a-scan.md) | Why did all workers idle before and after a scan? |
 | [the-night-with-early-copies](the-night-with-early-copies.md) | How near to its limit is the night on 400 machines, and what stands in the way? |
+| [the-night-after-the-takeovers-tail](the-night-after-the-takeovers-tail.md) | What does the full-size night take now, with bad machines, and from compressed frames? |
 | [a-thousand-machines](a-thousand-machines.md) | What breaks first between 250 and 1,000 machines a site? |
 
 ## Operating
@@ -224,8 +235,9 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [unexplained-failures](unexplained-failures.md) | Which failures have no proven cause? |
 | [changed-tests-of-early-copies](changed-tests-of-early-copies.md) | Are the changed tests as strict, and can the new caches give a wrong answer? An outside model's verdicts |
 | [less-cpu-time-a-test](less-cpu-time-a-test.md) | Where did the tests' CPU time go, and what did each change to the JVMs' starts gain? |
-| [wrong-results-that-stay](wrong-results-that-stay.md) | Which known wrong results have a proof, and what would mend the others? |
-| [the-tracer-without-perl](the-tracer-without-perl.md) | What would it take to replace the sandbox's Perl? |
+| [changed-tests-of-seeds-and-call-offs](changed-tests-of-seeds-and-call-offs.md) | Are the changed tests as strict, and were the known issues really mended? |
+| [wrong-results-that-stay](wrong-results-that-stay.md) | Which wrong results cannot be mended, and why? |
+| [the-tracer-without-perl](the-tracer-without-perl.md) | How does Java trace a task's sandbox, and what keeps a task from the site's sockets? |
 
 ## Bugs
 
