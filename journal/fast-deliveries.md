@@ -44,6 +44,20 @@ zstd at level 1, in turn on the same frames of 100 MiB:
 
 Skipping ahead after a miss halves the time, but zstd then stores its literals raw, and the ratio falls to 1.3. One context for many frames gained nothing. All this is on made-up payments; real ones repeat more, and may lose by the small table.
 
+## On an idle host
+
+Then the build before all this and the one with it took turns, on 32 idle cores and JDK 25. The four sites, their links and their one disk were on that host too.
+
+| Seconds, and the client's CPU seconds | Limit | Before | After |
+|---|---|---|---|
+| 1 GB | 1.3 | 7.8, 7.4, 7.8; CPU 29, 25, 27 | 7.7, 7.7, 7.5; CPU 31, 31, 29 |
+| 4 GB | 5.4 | 25.5, 19.7, 16.1; CPU 77, 65, 72 | 14.1, 18.6, 17.6; CPU 75, 70, 72 |
+| 1,000 files of 75 KB | 0.5 | over the run's limit, 21.9, 23.1 | 10.5, 10.9, 11.3 |
+
+**For a large file nothing was gained, and the link is not filled:** 4 GB went at 2.9 to 3.8 Gbit/s, and a further GB cost 14 core-seconds, not 5.5. The gain on three starved cores was the compiler's share there.
+The compiler's options cost CPU here, as far as three runs show, and were taken out again; commit `0ad030eee` has them. The rest was not timed without them.
+A later profile on JDK 25, on a busy host, has 39% of the client's time in Java code, 14% in zstd, and 12% in the compilers. Whether the windows, the sites' disk or the client set the pace on the idle host is not known.
+
 ## Small files
 
 A file took four calls to each site, and four small writes that each synced every folder above it. Now up to 64 new files of one frame take three calls, their writes go side by side, and each folder is synced once.

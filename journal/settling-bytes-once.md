@@ -25,5 +25,6 @@ The bank's client writes `payments`, and the sites add those of the seals that t
 
 ## What remains
 
-- Two corrections meet only in the quorums of their acknowledgements, and 2f+1 of more than 3f+1 sites need not share a correct one. The client asks n-f sites before it sends, so it takes a race.
+- Two corrections meet only in the quorums of their acknowledgements, and 2f+1 of more than 3f+1 sites need not share a correct one. So both may be acknowledged in a race, but `derive` then asks for a true quorum, which only one can have. That rule has a unit test, and was not tried on a lab of five sites.
+- A removal has room for 200,000 corrections, and is refused beyond that. At first it dropped the rest.
 - The marks are still written. They name the file, and refuse a duplicate before its night is closed.

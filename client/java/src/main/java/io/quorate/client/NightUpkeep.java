@@ -21,9 +21,6 @@ import java.util.function.BiConsumer;
 
 /** Lists, refills and removes the nights that banks have delivered, whether or not a dataset has their files. */
 final class NightUpkeep {
-    /** What a value of the register has room for. Beyond them, only the stores remember a removed night's corrections. */
-    private static final int MAX_PAYMENTS = 200_000;
-
     private final SealedNights nights;
     private final Sites sites;
 
@@ -65,7 +62,7 @@ final class NightUpkeep {
     }
 
     void remove(String night, Signer signer) {
-        RemoveNight.Builder removal = RemoveNight.newBuilder().setNight(night);
+        RemoveNight removal = RemoveNight.newBuilder().setNight(night).build();
         if (!nights.isRemoved(night, soon())) {
             List<String> datasets = nights.datasets().list(soon()).stream()
                     .filter(dataset -> dataset.night().equals(Optional.of(night)))
@@ -80,7 +77,7 @@ final class NightUpkeep {
                 throw QuorateException.refused(
                         "there is no night " + night + "; `quorate deliveries` lists those that exist");
             }
-            addWhatNoCloseHas(removal);
+            removal = removalOf(night);
         }
         Request request = Request.newBuilder().setRemoveNight(removal).build();
         new DestructiveRequest(request, Optional.empty(), "the removal of night " + night)
@@ -88,25 +85,11 @@ final class NightUpkeep {
     }
 
     /** The register then knows all that may have been settled, though every store forgets it. */
-    private void addWhatNoCloseHas(RemoveNight.Builder removal) {
+    private RemoveNight removalOf(String night) {
         Deadline deadline = Patience.after(Client.FOREVER);
-        SortedMap<String, Close> closes = nights.closesOf(removal.getNight(), deadline);
-        SortedMap<String, RemoveNight.Payments.Builder> byBank = new TreeMap<>();
-        nights.census(removal.getNight(), deadline).toKeep(closes).stream()
-                .map(SealCount.Holders::seal)
-                .filter(seal -> {
-                    Close close = closes.get(seal.content().getBank());
-                    return close != null
-                            && seal.payments()
-                                    .filter(each -> !close.payments().contains(each))
-                                    .isPresent();
-                })
-                .limit(MAX_PAYMENTS)
-                .forEach(seal -> byBank.computeIfAbsent(
-                                seal.content().getBank(),
-                                bank -> RemoveNight.Payments.newBuilder().setBank(bank))
-                        .addPayments(seal.payments().orElseThrow()));
-        byBank.values().forEach(removal::addSettled);
+        SortedMap<String, Close> closes = nights.closesOf(night, deadline);
+        List<SealCount.Holders> files = nights.census(night, deadline).toKeep(closes);
+        return SettledOnce.removalOf(night, files.stream().map(SealCount.Holders::seal).toList(), closes, SettledOnce.MAX_PAYMENTS);
     }
 
     private HoleFilling fillingOf(SealCensus census, Map<String, Close> closes, long mostBytes) {

@@ -103,6 +103,10 @@ final class SealCensus {
         return takingPayments.size() >= sites.federation().witnesses();
     }
 
+    int sitesListing(BankSeal seal) {
+        return count.find(seal.digest()).map(file -> file.listing().size()).orElse(0);
+    }
+
     int silentSites() {
         return replies.missing().size();
     }

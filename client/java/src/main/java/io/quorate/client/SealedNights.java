@@ -122,6 +122,9 @@ record SealedNights(
             BankSeal correction = census.correctionAt(path)
                     .orElseThrow(() -> QuorateException.refused("night " + night + " has no acknowledged correction "
                             + Untrusted.line(path) + "; `quorate deliveries " + night + "` lists those that it has"));
+            if (bound.isEmpty()) {
+                SettledOnce.requireQuorum(sites.federation(), correction, census.sitesListing(correction));
+            }
             ManifestFile file = lineOf(correction);
             files.keySet()
                     .removeIf(former -> BankSeal.withoutSerial(former).equals(BankSeal.withoutSerial(file.getPath())));
