@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
@@ -89,7 +88,8 @@ final class NightUpkeep {
         Deadline deadline = Patience.after(Client.FOREVER);
         SortedMap<String, Close> closes = nights.closesOf(night, deadline);
         List<SealCount.Holders> files = nights.census(night, deadline).toKeep(closes);
-        return SettledOnce.removalOf(night, files.stream().map(SealCount.Holders::seal).toList(), closes, SettledOnce.MAX_PAYMENTS);
+        return SettledOnce.removalOf(
+                night, files.stream().map(SealCount.Holders::seal).toList(), closes, SettledOnce.MAX_PAYMENTS);
     }
 
     private HoleFilling fillingOf(SealCensus census, Map<String, Close> closes, long mostBytes) {

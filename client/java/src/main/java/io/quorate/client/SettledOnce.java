@@ -23,9 +23,12 @@ final class SettledOnce {
      * @param holders how many sites list the correction
      */
     static void requireQuorum(Federation federation, BankSeal correction, int holders) {
-        if (correction.hasPayments() && federation.quorum() > federation.correctMajority() && holders < federation.quorum()) {
-            throw QuorateException.refused("only %s sites list the correction %s, and it takes %s to show that no other night has its bytes; have the bank deliver it again"
-                    .formatted(holders, correction.path(), federation.quorum()));
+        if (correction.hasPayments()
+                && federation.quorum() > federation.correctMajority()
+                && holders < federation.quorum()) {
+            throw QuorateException.refused(
+                    "only %s sites list the correction %s, and it takes %s to show that no other night has its bytes; have the bank deliver it again"
+                            .formatted(holders, correction.path(), federation.quorum()));
         }
     }
 
@@ -36,10 +39,15 @@ final class SettledOnce {
             Close close = closes.get(seal.content().getBank());
             seal.payments()
                     .filter(payments -> close != null && !close.payments().contains(payments))
-                    .ifPresent(payments -> byBank.computeIfAbsent(close.bank(), bank -> RemoveNight.Payments.newBuilder().setBank(bank))
+                    .ifPresent(payments -> byBank.computeIfAbsent(
+                                    close.bank(),
+                                    bank -> RemoveNight.Payments.newBuilder().setBank(bank))
                             .addPayments(payments));
         }
-        if (byBank.values().stream().mapToInt(RemoveNight.Payments.Builder::getPaymentsCount).sum() > maxPayments) {
+        if (byBank.values().stream()
+                        .mapToInt(RemoveNight.Payments.Builder::getPaymentsCount)
+                        .sum()
+                > maxPayments) {
             throw QuorateException.refused("night " + night + " cannot be removed: it has more than " + maxPayments
                     + " corrections, and the register must keep each as a duplicate");
         }

@@ -24,7 +24,8 @@ class SettledOnceTest {
     void twoSetsOfSitesThatShareNoCorrectOneCannotBothVouchForACorrection() {
         BankSeal correction = seal(BANK, "late");
         for (int sites : List.of(5, 6)) {
-            assertThatThrownBy(() -> SettledOnce.requireQuorum(federationOf(sites), correction, 3)).hasMessageContaining("it takes 4");
+            assertThatThrownBy(() -> SettledOnce.requireQuorum(federationOf(sites), correction, 3))
+                    .hasMessageContaining("it takes 4");
             SettledOnce.requireQuorum(federationOf(sites), correction, 4);
         }
         SettledOnce.requireQuorum(federationOf(4), correction, 2);
@@ -36,12 +37,22 @@ class SettledOnceTest {
         BankSeal correction = seal(BANK, "late");
         List<BankSeal> files = List.of(closed, correction, seal("BBBBGB2L", "never-closed"));
         Signed close = Signed.newBuilder()
-                .setPayload(Close.requestFor("night", BANK, List.of(closed.digest()), List.of(), Set.of(closed.payments().orElseThrow())).toByteString())
+                .setPayload(Close.requestFor(
+                                "night",
+                                BANK,
+                                List.of(closed.digest()),
+                                List.of(),
+                                Set.of(closed.payments().orElseThrow()))
+                        .toByteString())
                 .build();
         Map<String, Close> closes = Map.of(BANK, Close.read(close).orElseThrow());
         assertThat(SettledOnce.removalOf("night", files, closes, 1).getSettledList())
-                .containsExactly(RemoveNight.Payments.newBuilder().setBank(BANK).addPayments(correction.payments().orElseThrow()).build());
-        assertThatThrownBy(() -> SettledOnce.removalOf("night", files, closes, 0)).hasMessageContaining("cannot be removed");
+                .containsExactly(RemoveNight.Payments.newBuilder()
+                        .setBank(BANK)
+                        .addPayments(correction.payments().orElseThrow())
+                        .build());
+        assertThatThrownBy(() -> SettledOnce.removalOf("night", files, closes, 0))
+                .hasMessageContaining("cannot be removed");
     }
 
     private static Federation federationOf(int sites) {
@@ -54,9 +65,20 @@ class SettledOnceTest {
 
     private static BankSeal seal(String bank, String name) {
         ByteString digest = Digests.sha256(ByteString.copyFromUtf8(name));
-        FileSeal.Builder content = FileSeal.newBuilder().setBank(bank).setNight("night").setName(name).setSerial(1)
-                .setLengthBytes(1).setDigest(digest).setPartBytes(BankSeal.FRAME_BYTES).setPartDigests(digest).setLines(1);
+        FileSeal.Builder content = FileSeal.newBuilder()
+                .setBank(bank)
+                .setNight("night")
+                .setName(name)
+                .setSerial(1)
+                .setLengthBytes(1)
+                .setDigest(digest)
+                .setPartBytes(BankSeal.FRAME_BYTES)
+                .setPartDigests(digest)
+                .setLines(1);
         content.addTotalsBuilder().setCurrency("EUR").setLines(1).setAmount("1");
-        return BankSeal.read(Signed.newBuilder().setPayload(content.build().toByteString()).build()).orElseThrow();
+        return BankSeal.read(Signed.newBuilder()
+                        .setPayload(content.build().toByteString())
+                        .build())
+                .orElseThrow();
     }
 }
