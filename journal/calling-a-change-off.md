@@ -24,6 +24,9 @@ The first binding announces the plan, and holds up nothing. The sites then count
 The first sketch kept the old rule, by which only a site that lacks a file objects. But just one correct site is sure to count after the delivery, and it may be a holder. `plan.pml` has that as a planted bug.
 The price: where just 2f+1 sites stay, a delivery during the change needs them all. No rule can avoid that, since with one fewer the liar may be among them.
 
+A client of level 9 asks nothing, so sites sign for none of its files once level 10 is in force. Refusing only while a plan is bound would leave a leaver that lags and has not heard of the plan.
+What remains is one delivery that lasts from before the level rises until a plan is confirmed, at a site that has heard of neither.
+
 ## Giving way
 
 A put-off could have carried another plan. But a site would then prepare its copies for two plans at once, and a liar could switch between them with old approvals.
@@ -39,6 +42,7 @@ And a site that has just started has not heard its operator, so it signs nothing
 
 A refill now carries them through the client, as it does uploads. The folder belongs to whoever delivers into it, so a site takes only a file of whose name it has nothing.
 It takes the role `operate`, and a dataset that is not removed: otherwise any client could put last week's file back into a folder that is about to be adopted again.
+For the same reason a refill carries nothing into a folder that has other files. One that is empty between two nights cannot be told from a lost one; but the old files come from a site that still has them, and `adopt` binds only what 2f+1 sites have alike.
 The site looks at the name just before it renames the synced file. A writer that takes the same name within that moment loses, since no store but HDFS has a rename that refuses.
 
 ## What is proven

@@ -49,6 +49,7 @@ import io.quorate.protocol.site.SiteCore;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.StoreEvent;
 import io.quorate.store.Store;
+import io.quorate.transport.BanksLevel;
 import io.quorate.transport.EpochHeader;
 import io.quorate.transport.FederationFile;
 import io.quorate.transport.Members;
@@ -182,6 +183,7 @@ final class Coordinator implements CoreShell {
                         site.identity(), members, site.listen(), heap.callBytes(), accesses::record)
                 .executor(handlers)
                 .intercept(Servers.within(context.level()::permits))
+                .intercept(new BanksLevel(context.level()::isAtLeast))
                 .intercept(EpochHeader.telling(site.federation().federation().epoch()))
                 .addService(peers.service())
                 .addService(Servers.forClients(new EpochDesk(site.federation(), loop)))

@@ -23,7 +23,9 @@ import io.quorate.transport.wire.DownloadPiece;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -83,6 +85,13 @@ final class BoundDatasets {
                     absent.set(index, !present.get(root).contains(file.getPath()));
                 }
             }
+            if (!absent.isEmpty()) {
+                manifest.getFilesList()
+                        .forEach(
+                                file -> present.getOrDefault(Manifests.rootOf(file, dataset.getRoot()), new HashSet<>())
+                                        .remove(file.getPath()));
+                present.forEach(BoundDatasets::requireNoOthers);
+            }
             return absent;
         });
     }
@@ -90,7 +99,18 @@ final class BoundDatasets {
     private Set<String> pathsUnder(String root, long maxBytes) throws IOException {
         return worker.store().inputs().list(root, maxBytes).stream()
                 .map(StoredFile::path)
-                .collect(Collectors.toSet());
+                .collect(Collectors.toCollection(HashSet::new));
+    }
+
+    /** The folder may be filling up with another night, which the old files would join. */
+    private static void requireNoOthers(String root, Set<String> others) {
+        Optional<String> other =
+                others.stream().filter(path -> !FileNames.isHidden(path)).min(String::compareTo);
+        checkArgument(
+                other.isEmpty(),
+                "no file is carried into %s, since it has %s, which the dataset lacks",
+                root,
+                other.orElse(""));
     }
 
     private static boolean isAdopted(String root, ManifestFile file) {

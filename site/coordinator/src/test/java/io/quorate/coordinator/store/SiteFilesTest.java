@@ -218,6 +218,9 @@ class SiteFilesTest implements SiteFiles.Host {
         MissingFilesRequest request =
                 MissingFilesRequest.newBuilder().setAdoptedIn("corrected").build();
         assertThat(blocking().missingFiles(request).getFiles().toByteArray()).containsExactly(0b1010);
+        Path next = Files.writeString(inbox.resolve("next-night"), "");
+        assertThatThrownBy(() -> blocking().missingFiles(request)).hasMessageContaining("since it has next-night");
+        Files.delete(next);
 
         role = ClientRole.OPERATE;
         assertFails(() -> upload(List.of(boundPiece(0, ".lock"))), Status.Code.INVALID_ARGUMENT);
