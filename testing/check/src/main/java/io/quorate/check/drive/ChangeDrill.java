@@ -39,6 +39,7 @@ final class ChangeDrill {
     /** A change waits for the open jobs, and then for each site's start. */
     private static final Duration CHANGE_LIMIT = Duration.ofMinutes(11);
 
+    private static final Duration LOOK_PAUSE = Duration.ofSeconds(20);
     private static final Duration DELIVERY_PAUSE = Duration.ofSeconds(5);
     private static final String ENDLESS_PAUSE_MILLIS = "3600000";
 
@@ -204,7 +205,21 @@ final class ChangeDrill {
         List<String> committed =
                 session.ledger().jobs(Job::isCommitted).stream().map(Job::id).toList();
         CommandLine.Result[] result = new CommandLine.Result[1];
-        together(meanwhile, () -> result[0] = run(session, "lab " + command, CHANGE_LIMIT));
+        CountDownLatch over = new CountDownLatch(1);
+        together(
+                () -> {
+                    meanwhile.run();
+                    while (!awaitUninterruptibly(over, LOOK_PAUSE)) {
+                        refillWhatHoldsItUp();
+                    }
+                },
+                () -> {
+                    try {
+                        result[0] = run(session, "lab " + command, CHANGE_LIMIT);
+                    } finally {
+                        over.countDown();
+                    }
+                });
         lab.findStores();
         boolean isMade = result[0].exit() == 0;
         session.recorder()
@@ -220,6 +235,17 @@ final class ChangeDrill {
                         isMade ? Maps.toMap(committed, lab::copies) : Map.of(),
                         isMade ? bank.holders() : Map.of()));
         return isMade;
+    }
+
+    /** As the guide tells the operators to. A site misses what is bound while it is away, and says so when that matters. */
+    private void refillWhatHoldsItUp() {
+        String remarks = sitesAt(session, Object::toString).toString();
+        for (String site : session.sites()) {
+            if (remarks.contains("that stay have; run `quorate dataset refill " + site + "`")
+                    || remarks.contains("run `quorate dataset refill` for the others")) {
+                var unused = run(session, "dataset refill " + site, session.patience());
+            }
+        }
     }
 
     /** By one command, which must carry every kind of input. */
