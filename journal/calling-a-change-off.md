@@ -67,10 +67,18 @@ It had 69 jobs, 418 calls, 112 downloads and 77 sealed files. No answer was wron
 |---|---|
 | Count that time as beyond f | It is, by the letter. But the check would then miss what users see, so it stays as strict |
 | Wait longer in any case | Every command against a federation that is down would take that long to say so |
-| Start over while a site says that it is catching up | Built, for a federation that has changed its sites. Four of the six had such an answer. **The check has not been run again** |
+| Start over while a site says that it is catching up | Built, for a federation that has changed its sites. Four of the six had such an answer. |
 | Start the sites one after another, so that some always answer | It would cover the other two, in which no site listened. Not built |
 
 On the way, three more faults showed. A job that preferred the leaver was refused once it had waited for the change. A refill right after a site's start gave up on its engine after 4 s. And a newcomer's advice on an adopted dataset did not name the refill.
+
+A second run, with seed 2, took 946 s on eight shared cores: 102 jobs and 500 calls. No call went unanswered, though the faster host may be why. Every verdict that it tests held but one:
+
+- **`COMPLETES`: two settlements failed during the upgrade.** The check's client is of the new release, and that release's settlement had by then come to use `Partitioner.Seeded`, which two sites of level 9 lacked. They agreed on the exception, so the jobs failed, and their IDs are spent.
+  Nothing tells a client that its jar needs a newer API than the sites have. A mend would name the API's level in the job, and refuse it until that is in force.
+- The last change waited, rightly, for a site that lacked two datasets. We refilled it by hand, as `quorate sites` said. The check now does that itself, which no run has tried yet.
+
+`ChangingRunTest` passed seeds 0 to 199, with 1,944 changes, 369 call-offs and 5,611 acknowledged files.
 
 ## Not done
 
