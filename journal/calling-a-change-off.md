@@ -75,7 +75,7 @@ On the way, three more faults showed. A job that preferred the leaver was refuse
 A second run, with seed 2, took 946 s on eight shared cores: 102 jobs and 500 calls. No call went unanswered, though the faster host may be why. Every verdict that it tests held but one:
 
 - **`COMPLETES`: two settlements failed during the upgrade.** The check's client is of the new release, and that release's settlement had by then come to use `Partitioner.Seeded`, which two sites of level 9 lacked. They agreed on the exception, so the jobs failed, and their IDs are spent.
-  Nothing tells a client that its jar needs a newer API than the sites have. A mend would name the API's level in the job, and refuse it until that is in force.
+  The guide says to upgrade the clients last, so the check breaks its order: its clients should be the former release's until the level has risen. And nothing tells a client that its jar needs a newer API than the sites have. A mend would name the API's level in the job, and refuse it until that is in force.
 - The last change waited, rightly, for a site that lacked two datasets. We refilled it by hand, as `quorate sites` said. The check now does that itself, which no run has tried yet.
 
 `ChangingRunTest` passed seeds 0 to 199, with 1,944 changes, 369 call-offs and 5,611 acknowledged files.
