@@ -24,6 +24,9 @@ The first binding announces the plan, and holds up nothing. The sites then count
 The first sketch kept the old rule, by which only a site that lacks a file objects. But just one correct site is sure to count after the delivery, and it may be a holder. `plan.pml` has that as a planted bug.
 The price: where just 2f+1 sites stay, a delivery during the change needs them all. No rule can avoid that, since with one fewer the liar may be among them.
 
+A client of level 9 asks nothing, so sites sign for none of its files once level 10 is in force. Refusing only while a plan is bound would leave a leaver that lags and has not heard of the plan.
+What remains is one delivery that lasts from before the level rises until a plan is confirmed, at a site that has heard of neither.
+
 ## Giving way
 
 A put-off could have carried another plan. But a site would then prepare its copies for two plans at once, and a liar could switch between them with old approvals.
@@ -39,6 +42,7 @@ And a site that has just started has not heard its operator, so it signs nothing
 
 A refill now carries them through the client, as it does uploads. The folder belongs to whoever delivers into it, so a site takes only a file of whose name it has nothing.
 It takes the role `operate`, and a dataset that is not removed: otherwise any client could put last week's file back into a folder that is about to be adopted again.
+For the same reason a refill carries nothing into a folder that has other files. One that is empty between two nights cannot be told from a lost one; but the old files come from a site that still has them, and `adopt` binds only what 2f+1 sites have alike.
 The site looks at the name just before it renames the synced file. A writer that takes the same name within that moment loses, since no store but HDFS has a rename that refuses.
 
 ## What is proven
@@ -63,10 +67,18 @@ It had 69 jobs, 418 calls, 112 downloads and 77 sealed files. No answer was wron
 |---|---|
 | Count that time as beyond f | It is, by the letter. But the check would then miss what users see, so it stays as strict |
 | Wait longer in any case | Every command against a federation that is down would take that long to say so |
-| Start over while a site says that it is catching up | Built, for a federation that has changed its sites. Four of the six had such an answer. **The check has not been run again** |
+| Start over while a site says that it is catching up | Built, for a federation that has changed its sites. Four of the six had such an answer. |
 | Start the sites one after another, so that some always answer | It would cover the other two, in which no site listened. Not built |
 
 On the way, three more faults showed. A job that preferred the leaver was refused once it had waited for the change. A refill right after a site's start gave up on its engine after 4 s. And a newcomer's advice on an adopted dataset did not name the refill.
+
+A second run, with seed 2, took 946 s on eight shared cores: 102 jobs and 500 calls. No call went unanswered, though the faster host may be why. Every verdict that it tests held but one:
+
+- **`COMPLETES`: two settlements failed during the upgrade.** The check's client is of the new release, and that release's settlement had by then come to use `Partitioner.Seeded`, which two sites of level 9 lacked. They agreed on the exception, so the jobs failed, and their IDs are spent.
+  The guide says to upgrade the clients last, so the check breaks its order: its clients should be the former release's until the level has risen. And nothing tells a client that its jar needs a newer API than the sites have. A mend would name the API's level in the job, and refuse it until that is in force.
+- The last change waited, rightly, for a site that lacked two datasets. We refilled it by hand, as `quorate sites` said. The check now does that itself, which no run has tried yet.
+
+`ChangingRunTest` passed seeds 0 to 199, with 1,944 changes, 369 call-offs and 5,611 acknowledged files.
 
 ## Not done
 
