@@ -101,6 +101,8 @@ classes already come from an archive. A task's do not, since its class path diff
 | cab7cd58, [with less CPU time](less-cpu-time-a-test.md) | 26 | 34 | Failed: 9 of 7,124 tests, in seven classes, none by a time limit. Other work filled the six other cores |
 | b231917a | 26 | 36 | Failed: 2 of 7,148 tests. A seed no longer showed its known bug, and a seeded run [did not refill one dataset](bugs/pruned-dataset-was-never-refilled.md). Other work filled the six other cores |
 | 722c477b | 32 | 29 | Failed: 2 of 7,150 tests. `EnduranceIT` found the [log of phases](measuring-phases.md) growing with tiny jobs, and `SilentMachineTest` [waited in vain](unexplained-failures.md#a-silent-holders-map-was-not-made-again). Other work ran beside its last three minutes |
+| e940d695 | 32 | 29 | Passed, on another machine |
+| e683c6388 | 24 | 36 | Failed: 1 of 7,307 tests, since the lab quoted a new setting's `true`, and one check of style. The cores worked 44,848 s. Other work filled the eight other cores |
 
 With that mended, `EnduranceIT` failed on its count of threads when it ran beside a whole run. A driver had 209 after 300 jobs and 268 after 1,000, but also 255 after the first 100, so nothing leaked.
 Two of Spark's pools start a thread for each removed broadcast, up to 100, and end it after a minute. A job now has one stage, so they are full only at about 100 jobs a minute, which is this test's pace.

@@ -1,8 +1,8 @@
 package io.quorate.sandbox.keeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.quorate.prerequisites.Prerequisites;
 import io.quorate.sandbox.ChildSandbox;
 import io.quorate.sandbox.ConfinedProcess;
 import io.quorate.sandbox.Stage;
@@ -63,7 +63,7 @@ class SocketBarrierTest {
     @Test
     void neitherATaskNorAnMvOfItsOwnReachesASocketThatNoMountHides(@TempDir Path folder) throws Exception {
         Stage.requireRootAndASandbox();
-        Prerequisites.require(SocketBarrier.isPossible(), "a test that needs Landlock 9");
+        assumeTrue(SocketBarrier.isPossible(), "it needs a kernel with Landlock 9, which no script can install");
 
         assertThat(Files.readAllLines(
                         Stage.run(folder, STAGE, CallsALateSocket.class).resolve("said")))

@@ -35,7 +35,7 @@ public final class SiteFile {
 
     /** Takes a value as the file has it, but a text needs no quotes. */
     public void putText(String key, String text) {
-        putToml(key, text.matches("0|[1-9]\\d{0,17}|\\[.*]|\".*\"") ? text : Json.line(text));
+        putToml(key, text.matches("true|false|0|[1-9]\\d{0,17}|\\[.*]|\".*\"") ? text : Json.line(text));
     }
 
     private void putToml(String key, String value) {
