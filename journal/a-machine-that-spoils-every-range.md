@@ -23,6 +23,7 @@ So no time limit or pause stands out. A ratio can be under its floor since the l
 
 `bad-nights restarts` kills a survivor's coordinator or engine in a prepared night of 2.1 GiB, 30 s after it was prepared. With the dark site alone that took 6.8 s. With the coordinator's restart it took 11.3 s, and every map was still reused.
 With the engine's it took 8.9 s: the other two sites took its stripes over, and had ended before it was back. These are single runs on four cores.
+On 32 cores and 16 GiB, the coordinator's restart added 3.6 s to 4.8, and in the release 3.2 s to 4.3. The engine's night ended a second after the kill, sooner than the dark one, so it shows nothing. The case `machines` did not get to its faults within that turn's 300 s.
 
 ## In the simulation, at 60 TB
 

@@ -16,6 +16,16 @@ Every answer was right.
 | `adopt`, and the job | 2.4 + 5.0 | 49.8 + 25.9 | 35.0 + 28.5, under a profiler |
 | `prepare`, `adopt`, and the job | 5.6 + 0.8 + 2.5 | 151 + 5.4 + 21.7 | 40.8 + 5.0 + 5.4 |
 
+On 32 quiet cores, with 20 GiB, once each:
+
+| Seconds | Plain | Small files | Ratio |
+|---|---|---|---|
+| The release: `adopt`, and the job | 3.9 + 17.3 | 46.1 + 22.9 | 3.26 |
+| `237f19e4`: the same | 3.9 + 14.1 | 17.1 + 19.7 | 2.05 |
+| `237f19e4`: `prepare`, `adopt`, and the job | 18.5 + 3.0 + 2.5 | 32.7 + 2.8 + 6.5 | 1.76 |
+
+The release's prepared nights did not end within the turn's 330 s. The plain night takes about twice what its size would suggest, in both builds, which flatters the ratios and was not traced.
+
 ## What changed
 
 - **The sample.** It took the 256 files with the least hashes of their paths, so all were that bank's. With larger ones it would have cut the stripes by that bank's keys alone. A file's chance now grows with its size.

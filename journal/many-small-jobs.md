@@ -47,6 +47,9 @@ Binding many jobs under one name, and one call in place of a submission's six qu
 | 2 | 22,200 | 9.6 | 1.58 | 2.7, 5.1 |
 | 3 | 36,100 | 5.9 | 1.59 | 2.5, 5.6 |
 
-The goal for the slowest is met, and the night's 1.2 is not. Priority pauses the small jobs' tasks at once, but a coordinator takes each peer's and client's events in the order of their arrival. In traced runs on a still busier host, the night's binding took 2.5 to 7.8 s,
+On 32 quiet cores, in one turn after 25 s of warming up, `237f19e4` ended 115,000 jobs an hour and the release 67,700: **1.7 times, for a goal of 3**. The release's former 11,700 did not recur. The typical waits were 1.89 and 3.25 s,
+and the slowest 1% waited 1.41 and 1.63 times that. The 16 GiB night took 0.99 and 1.02 times as long beside them. What limits the rate there was not profiled.
+
+So the night misses its 1.2 only on a starved host. Priority pauses the small jobs' tasks at once, but a coordinator takes each peer's and client's events in the order of their arrival. In traced runs on a still busier host, the night's binding took 2.5 to 7.8 s,
 and its statements came 3 to 8 s after its last task. The core thread's profile is flat: stepping all jobs a quarter, the register a quarter, signatures a tenth, the journal a twelfth.
-So the likely cause is that the night's messages wait behind the others' at a full core thread; their wait was not timed. Lanes by priority would be the next step, if a host with more cores shows the same.
+So the likely cause is that the night's messages wait behind the others' at a full core thread; their wait was not timed. Lanes by priority would be the next step.

@@ -23,6 +23,19 @@ Seeding the scramble would keep the first word uneven, and so the sort quick, bu
 
 Jobs of under 100 partitions get no seed. A full reduce costs them seconds, and without a seed equal files keep equal maps in any dataset.
 
+## On one host
+
+`testing/bench/bad-nights banks`, once each on 32 quiet cores, with 20 GiB and a bank that has a fifth. It also gives all its keys one first word.
+
+| Seconds of the job | Plain bank | Aimed |
+|---|---|---|
+| The release | 17.3 | 25.1 |
+| `237f19e4` | 14.1 | 25.9 |
+| `237f19e4`, prepared | 2.5 | 7.9 |
+
+**So on one host the seed gained nothing**, and the night from files is 1.66 times the plain one, for a goal of 1.5. That the lines are spread is shown only by `SettlementTest`. The likely cause is that keys which begin alike defeat the sort
+and the slices, which was not profiled. Seeding the scramble as well would mend that, and is the next step. That cost is shared by all machines, where the full reduce's fell on one; no run at full size has shown either.
+
 ## What remains
 
 - A receipt shows the seed, and a correction keeps it in order to reuse the maps. So a bank can aim a correction. Another `--partitions` gives that a new seed, and a whole scan.
