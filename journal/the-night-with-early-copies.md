@@ -36,7 +36,7 @@ The third run showed that all executors fetched the jar and the manifest from th
 ## Four sites of 100
 
 The setting is the former one, with a heap of 700 MiB and up to 2,400 MiB for the exchange, which found about 1,750 to spare. Commit 940022e4, high priority, cold caches, and the slow machines kept.
-**The limit is 127 s**: 8.0 GB over 60 MiB/s. All four answers equalled the generator's. [docs/scale.md](../docs/scale.md#the-full-size) has their totals.
+**The limit is 127 s**: 8.0 GB over 60 MiB/s. All four answers equalled the generator's. They took 200 and 186 s with a site lost, and 161 and 162 without.
 
 This is site b in the first night, in seconds since the call of `prepare`. Times and shares are from `prepare` and `explain`; those of the gaps are from each machine's `/proc`.
 "Processor" is a task that waits for its core, which the tunnel, the DataNode, the compiler or the exchange has, or the host has stolen.
