@@ -105,11 +105,15 @@ final class DeliveriesCommand implements Runnable {
         report.unreachable().forEach((site, why) -> terminal.warn("site " + site + ": " + why));
         boolean isUnused = report.banks().values().stream()
                 .allMatch(bank -> !bank.isClosed() && bank.files().isEmpty());
+        List<String> lines = new ArrayList<>(table.lines());
         if (isUnused) {
+            String from = report.banks().size() == 1
+                    ? " from " + Iterables.getOnlyElement(report.banks().keySet())
+                    : "";
+            lines = new ArrayList<>(List.of("nothing is known of night " + night + from));
             terminal.warn(
                     "no bank that you may see has delivered anything for night " + night + " yet; check its name");
         }
-        List<String> lines = new ArrayList<>(table.lines());
         lines.addAll(notes);
         terminal.result(Json.object("night", night, "banks", banks, "unreachable", report.unreachable()), lines);
     }

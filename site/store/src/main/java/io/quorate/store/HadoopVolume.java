@@ -1,5 +1,10 @@
 package io.quorate.store;
 
+import java.util.Set;
+import org.apache.hadoop.util.functional.RemoteIterators;
+import com.google.common.collect.Maps;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.ArrayListMultimap;
 import static org.apache.hadoop.fs.CommonConfigurationKeysPublic.IO_FILE_BUFFER_SIZE_DEFAULT;
 import static org.apache.hadoop.fs.CommonConfigurationKeysPublic.IO_FILE_BUFFER_SIZE_KEY;
 
@@ -63,6 +68,7 @@ class HadoopVolume implements Volume {
     private final Optional<FileSystem> impatientWithIndexes;
 
     private final URI base;
+    private final BatchedListing batches;
     /** The file system keeps files as replicated blocks, and says what has become of them. */
     private final boolean hasBlocks;
 
@@ -91,6 +97,7 @@ class HadoopVolume implements Volume {
         this.base = MountTable.resolve(location, configuration);
         // An instance of its own: Hadoop's shared ones are closed by whoever closes first.
         this.fileSystem = FileSystem.newInstance(base, configuration);
+        this.batches = new BatchedListing(fileSystem);
         this.hasBlocks = fileSystem.hasPathCapability(resolve("."), CommonPathCapabilities.FS_LIST_CORRUPT_FILE_BLOCKS);
         this.impatient = impatientClient(configuration, ImpatientSource.PATIENCE_MILLIS);
         this.impatientWithIndexes = impatientClient(configuration, ImpatientSource.INDEX_PATIENCE_MILLIS);
@@ -457,25 +464,47 @@ class HadoopVolume implements Volume {
             } else {
                 String name = escaped ? UploadedNames.original(path) : path;
                 limit.addFile(name.length());
-                Optional<Gap> gap = firstGapIn(status, watch);
-                if (isDelivery && gap.isPresent()) {
-                    // Its digest may be remembered, so the site could otherwise sign for it without a read.
-                    throw new IOException("no DataNode serves byte " + gap.get().startBytes() + " of "
-                            + status.getPath() + "; bring its DataNodes back, or deliver it again");
-                }
-                // The site's own files are open only while it writes them, and then nobody asks for their length.
-                long lengthBytes = gap.isPresent()
-                        ? gap.get().startBytes()
-                        : isInput ? readableBytes(status, isDelivery) : status.getLen();
-                found.add(new StoredFile(
-                        name,
-                        lengthBytes,
-                        status.getModificationTime(),
-                        stampOf(status).text(),
-                        isOpen(status),
-                        gap.filter(Gap::isOnlyOutOfReach).isPresent()));
+                found.add(describe(status, name, isInput, isDelivery));
             }
         }
+    }
+
+    private StoredFile describe(FileStatus status, String name, boolean isInput, boolean isDelivery)
+            throws IOException {
+        Optional<Gap> gap = firstGapIn(status, isInput ? dataNodes : Optional.empty());
+        if (isDelivery && gap.isPresent()) {
+            // Its digest may be remembered, so the site could otherwise sign for it without a read.
+            throw new IOException("no DataNode serves byte " + gap.get().startBytes() + " of " + status.getPath()
+                    + "; bring its DataNodes back, or deliver it again");
+        }
+        // The site's own files are open only while it writes them, and then nobody asks for their length.
+        long lengthBytes =
+                gap.isPresent() ? gap.get().startBytes() : isInput ? readableBytes(status, isDelivery) : status.getLen();
+        return new StoredFile(
+                name,
+                lengthBytes,
+                status.getModificationTime(),
+                stampOf(status).text(),
+                isOpen(status),
+                gap.filter(Gap::isOnlyOutOfReach).isPresent());
+    }
+
+    @Override
+    public ListMultimap<String, StoredFile> listTogether(List<String> folders) throws IOException {
+        ListMultimap<String, StoredFile> found = ArrayListMultimap.create();
+        Map<Path, String> byPath = Maps.uniqueIndex(Set.copyOf(folders), this::resolve);
+        ListMultimap<Path, FileStatus> files = batches.filesIn(List.copyOf(byPath.keySet()));
+        RemoteIterator<FileStatus> all = RemoteIterators.remoteIteratorFromIterable(files.values());
+        while (all.hasNext()) {
+            var unused = HdfsReplicas.nextPage(all, dataNodes);
+        }
+        for (Map.Entry<Path, FileStatus> file : files.entries()) {
+            String name = file.getValue().getPath().getName();
+            found.put(
+                    byPath.get(file.getKey()),
+                    describe(file.getValue(), name, /* isInput= */ true, /* isDelivery= */ false));
+        }
+        return found;
     }
 
     private static boolean isUnder(Path path, Path folder) {

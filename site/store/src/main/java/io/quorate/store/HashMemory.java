@@ -1,5 +1,6 @@
 package io.quorate.store;
 
+import java.util.Optional;
 import com.google.common.collect.Lists;
 import io.quorate.protocol.model.Nights;
 import io.quorate.protocol.wire.HashedFile;
@@ -114,7 +115,7 @@ public final class HashMemory {
      */
     public void remember(String root, Manifest manifest, Map<String, String> stamps) throws IOException {
         HashedFiles before = read(StorePaths.hashed(root));
-        if (saysJustThis(before, manifest, stamps)) {
+        if (saysJustThis(before, manifest, stamps) || sealsSayJustThis(root, before, manifest, stamps)) {
             return;
         }
         Map<String, String> current = stampsUnder(root);
@@ -141,6 +142,16 @@ public final class HashMemory {
                 && memory.getFilesList().stream()
                         .allMatch(each ->
                                 each.getStamp().equals(stamps.get(each.getFile().getPath())));
+    }
+
+    private static boolean sealsSayJustThis(
+            String root, HashedFiles memory, Manifest manifest, Map<String, String> stamps) {
+        return memory.equals(HashedFiles.getDefaultInstance())
+                && manifest.getFilesList().stream()
+                        .allMatch(file -> Optional.ofNullable(stamps.get(file.getPath()))
+                                .map(stamp -> new StoredFile(file.getPath(), file.getLengthBytes(), 0, stamp))
+                                .flatMap(listed -> DeliveredNights.asReceived(root, listed))
+                                .equals(Optional.of(file)));
     }
 
     private Map<String, String> stampsUnder(String root) {

@@ -1,5 +1,13 @@
 package io.quorate.store;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.ArrayList;
+import java.math.RoundingMode;
+import com.google.common.primitives.Ints;
+import com.google.common.math.IntMath;
+import com.google.common.collect.Lists;
+import com.google.common.collect.ListMultimap;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
@@ -26,6 +34,18 @@ public final class HeldFiles {
     private static final Duration LIFE = Duration.ofMinutes(30);
 
     private static final int ENTRY_BYTES = 400;
+
+    /** A first look reads two small files for each seal, one after the other, from cold disks of any of the site's machines. */
+    private static final int GROUPS_AT_ONCE = 48;
+
+    /** A thread costs about as much as a look at these. */
+    private static final int LEAST_GROUP_FILES = 4;
+
+    /** A group's folders are listed in one call, and a NameNode takes 100 by default. */
+    private static final int MOST_GROUP_FILES = 50;
+
+    /** That bounds the heap which the listings take. A file of over 1 GiB is worth a call of its own. */
+    private static final int MOST_PARTS_LISTED_TOGETHER = 4;
 
     /** The seal is empty if its file is damaged. */
     public record Held(StoredFile listed, Optional<BankSeal> seal, Presence presence) {
@@ -58,7 +78,12 @@ public final class HeldFiles {
 
     /** For each of the listed files, in their order. */
     public List<Held> examine(String night, List<StoredFile> listing) throws IOException {
-        return SideBySide.map(listing, file -> examine(night, file));
+        int groupFiles = Ints.constrainToRange(
+                IntMath.divide(listing.size(), GROUPS_AT_ONCE, RoundingMode.UP), LEAST_GROUP_FILES, MOST_GROUP_FILES);
+        return SideBySide.map(Lists.partition(listing, groupFiles), GROUPS_AT_ONCE, group -> examineGroup(night, group))
+                .stream()
+                .flatMap(List::stream)
+                .toList();
     }
 
     /** As {@link SealLedger#held}. */
@@ -72,16 +97,31 @@ public final class HeldFiles {
         }
     }
 
-    private Held examine(String night, StoredFile listed) throws IOException {
-        Optional<BankSeal> seal = SealLedger.sealIn(
-                read(SealPaths.held(night, listed.path()), listed, SealLedger.MAX_SEAL_BYTES), night, listed.path());
-        if (seal.isEmpty()) {
-            return new Held(listed, seal, Presence.LACKING);
+    private List<Held> examineGroup(String night, List<StoredFile> group) throws IOException {
+        Map<StoredFile, BankSeal> seals = new HashMap<>();
+        for (StoredFile listed : group) {
+            Optional<ByteString> file = read(SealPaths.held(night, listed.path()), listed, SealLedger.MAX_SEAL_BYTES);
+            SealLedger.sealIn(file, night, listed.path()).ifPresent(seal -> seals.put(listed, seal));
         }
-        SealedParts parts = new SealedParts(volume);
+        ListMultimap<String, StoredFile> together = volume.listTogether(seals.values().stream()
+                .filter(seal -> seal.parts() <= MOST_PARTS_LISTED_TOGETHER)
+                .map(SealPaths::folderOf)
+                .toList());
+        List<Held> found = new ArrayList<>();
+        for (StoredFile listed : group) {
+            Optional<BankSeal> seal = Optional.ofNullable(seals.get(listed));
+            found.add(new Held(listed, seal, seal.isEmpty() ? Presence.LACKING : presenceOf(seal.get(), together)));
+        }
+        return found;
+    }
+
+    private Presence presenceOf(BankSeal seal, ListMultimap<String, StoredFile> together) throws IOException {
+        String folder = SealPaths.folderOf(seal);
+        List<StoredFile> files = together.containsKey(folder) ? together.get(folder) : volume.list(folder);
         // Only the store itself can say that something is missing.
-        boolean isWhole = parts.presenceOf(seal.get(), this::read) == Presence.WHOLE;
-        return new Held(listed, seal, isWhole ? Presence.WHOLE : parts.presenceOf(seal.get()));
+        return SealedParts.presenceOf(seal, files, this::read) == Presence.WHOLE
+                ? Presence.WHOLE
+                : new SealedParts(volume).presenceOf(seal);
     }
 
     private Optional<ByteString> read(String path, StoredFile listed, int maxBytes) throws IOException {
@@ -98,7 +138,7 @@ public final class HeldFiles {
         if (file != null && file.modifiedEpochMillis() == modifiedEpochMillis) {
             return Optional.of(file.bytes());
         }
-        Optional<ByteString> bytes = SealPaths.read(volume, path, maxBytes);
+        Optional<ByteString> bytes = SealPaths.readListed(volume, path, maxBytes);
         bytes.ifPresent(found -> known.put(path, new Known(modifiedEpochMillis, found)));
         return bytes;
     }

@@ -96,10 +96,7 @@ public final class Inputs {
      * Those with repairs are left out, since their own bytes say nothing of what a job would read.
      */
     public List<StoredFile> listInherited(String root, Manifest derived, long maxBytes) throws IOException {
-        Set<ByteString> repaired = repairedFiles(derived);
-        List<ManifestFile> files = derived.getFilesList().stream()
-                .filter(file -> file.getRoot().equals(root) && !repaired.contains(file.getDigest()))
-                .toList();
+        List<ManifestFile> files = withoutRepairs(root, derived);
         Map<String, StoredFile> found = new HashMap<>();
         listBound(root, files, maxBytes, false).forEach(file -> found.put(file.path(), file));
         List<StoredFile> inherited = new ArrayList<>();
@@ -115,6 +112,23 @@ public final class Inputs {
             }
         }
         return inherited;
+    }
+
+    /** Whether {@link #listInherited} has any. The first file usually shows that. */
+    public boolean hasInherited(String root, Manifest derived, long maxBytes) throws IOException {
+        List<ManifestFile> files = withoutRepairs(root, derived);
+        try {
+            return !files.isEmpty() && lookUp(root, files.get(0)).lengthBytes() >= 0;
+        } catch (IOException missing) {
+            return !listInherited(root, derived, maxBytes).isEmpty();
+        }
+    }
+
+    private List<ManifestFile> withoutRepairs(String root, Manifest derived) throws IOException {
+        Set<ByteString> repaired = repairedFiles(derived);
+        return derived.getFilesList().stream()
+                .filter(file -> file.getRoot().equals(root) && !repaired.contains(file.getDigest()))
+                .toList();
     }
 
     private StoredFile lookUp(String root, ManifestFile file) throws IOException {

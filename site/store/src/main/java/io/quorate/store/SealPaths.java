@@ -31,6 +31,9 @@ final class SealPaths {
     static final String ADMITTED = "admitted";
     static final String JOINED = "joined";
 
+    /** More than the seal of a file of 16 GiB in 40 currencies. */
+    private static final int USUAL_BYTES = 4_096;
+
     private SealPaths() {}
 
     static String partsOfBank(String night, String bank) {
@@ -87,8 +90,22 @@ final class SealPaths {
 
     /** At most so many bytes of a small file. Empty if there is none, but never because its machines are silent. */
     static Optional<ByteString> read(Volume volume, String path, int maxBytes) throws IOException {
+        return unlessLost(() -> volume.read(path, 0, (int) Math.min(maxBytes, volume.lengthBytes(path))));
+    }
+
+    /** The same for a file that is known to be there. It usually spares the call for its length. */
+    static Optional<ByteString> readListed(Volume volume, String path, int maxBytes) throws IOException {
+        Optional<ByteString> start = unlessLost(() -> volume.read(path, 0, Math.min(maxBytes, USUAL_BYTES)));
+        return start.isPresent() && start.get().size() == USUAL_BYTES ? read(volume, path, maxBytes) : start;
+    }
+
+    private interface Read {
+        ByteString get() throws IOException;
+    }
+
+    private static Optional<ByteString> unlessLost(Read read) throws IOException {
         try {
-            return Optional.of(volume.read(path, 0, (int) Math.min(maxBytes, volume.lengthBytes(path))));
+            return Optional.of(read.get());
         } catch (Volume.UnreadableException unreadable) {
             unreadable.requireLoss();
             return Optional.empty();

@@ -1,5 +1,6 @@
 package io.quorate.store;
 
+import java.util.HashMap;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Maps;
@@ -147,12 +148,16 @@ public final class SealedParts {
     }
 
     Presence presenceOf(BankSeal seal) throws IOException {
-        return presenceOf(seal, (path, listed, maxBytes) -> SealPaths.read(volume, path, maxBytes));
+        return presenceOf(
+                seal,
+                volume.list(SealPaths.folderOf(seal)),
+                (path, listed, maxBytes) -> SealPaths.read(volume, path, maxBytes));
     }
 
-    Presence presenceOf(BankSeal seal, SmallFiles files) throws IOException {
+    static Presence presenceOf(BankSeal seal, List<StoredFile> ofItsFolder, SmallFiles files) throws IOException {
         String folder = SealPaths.folderOf(seal);
-        Map<String, StoredFile> listed = Maps.uniqueIndex(volume.list(folder), StoredFile::path);
+        Map<String, StoredFile> listed = new HashMap<>();
+        ofItsFolder.forEach(file -> listed.put(file.path(), file));
         StoredFile mark = listed.get(SealPaths.JOINED);
         Optional<ByteString> joined;
         try {

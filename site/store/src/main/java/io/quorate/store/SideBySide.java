@@ -27,13 +27,17 @@ final class SideBySide {
     /** In the items' order. Unless it is interrupted, it throws only once all calls have ended. */
     @CanIgnoreReturnValue
     static <T, R> List<R> map(Collection<T> items, Call<T, R> call) throws IOException {
+        return map(items, THREADS, call);
+    }
+
+    static <T, R> List<R> map(Collection<T> items, int atOnce, Call<T, R> call) throws IOException {
         List<R> results = new ArrayList<>();
         if (items.size() == 1) {
             results.add(call.apply(items.iterator().next()));
             return results;
         }
         ExecutorService threads = Executors.newFixedThreadPool(
-                THREADS,
+                atOnce,
                 new ThreadFactoryBuilder()
                         .setNameFormat("store-calls")
                         .setDaemon(true)

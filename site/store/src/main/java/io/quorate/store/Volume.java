@@ -1,5 +1,7 @@
 package io.quorate.store;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.util.concurrent.Futures;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Manifests;
@@ -110,6 +112,14 @@ interface Volume extends Closeable {
      */
     default List<StoredFile> listLengths(String folder, FileListLimit limit) throws IOException {
         return listWithoutGaps(folder, limit);
+    }
+
+    /**
+     * By folder, the files directly in some small folders of input, if the file system can list them in one call. It may leave out
+     * any file or folder, so it can show only that something is there.
+     */
+    default ListMultimap<String, StoredFile> listTogether(List<String> folders) throws IOException {
+        return ImmutableListMultimap.of();
     }
 
     /** The names directly in the folder, in no order, without a look below them. Empty if there is no folder. */

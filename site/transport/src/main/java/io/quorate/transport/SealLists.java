@@ -63,21 +63,27 @@ public final class SealLists {
         for (boolean hasMore = true; hasMore; ) {
             SealsHeld page = site.apply(wanted.toBuilder().setAfterPath(last).build());
             hasMore = page.getHasMore() && page.getFilesCount() > 0;
-            for (SealsHeld.Held held : page.getFilesList()) {
-                BankSeal seal = Optional.ofNullable(opened.computeIfAbsent(
-                                held.getSeal(),
-                                signed -> BankSeal.open(verifier, signed).orElse(null)))
-                        .orElseThrow(unverifiable);
+            // Other sites' pages have the same seals, so their threads would only wait for each other.
+            List<Optional<BankSeal>> seals = page.getFilesList().parallelStream()
+                    .map(held -> open(held.getSeal()))
+                    .toList();
+            for (int index = 0; index < seals.size(); index++) {
+                BankSeal seal = seals.get(index).orElseThrow(unverifiable);
                 if (!seal.content().getNight().equals(wanted.getNight())
                         || seal.path().compareTo(last) <= 0) {
                     throw nonsense("lists seals of another night, or out of order");
                 }
                 last = seal.path();
-                all.add(new SealCount.Listed(seal, held.getIsWhole()));
+                all.add(new SealCount.Listed(seal, page.getFiles(index).getIsWhole()));
             }
             onPage.run();
         }
         return all;
+    }
+
+    private Optional<BankSeal> open(Signed seal) {
+        return Optional.ofNullable(opened.computeIfAbsent(
+                seal, signed -> BankSeal.open(verifier, signed).orElse(null)));
     }
 
     private static StatusRuntimeException nonsense(String words) {

@@ -210,6 +210,12 @@ class SealedNightIT {
                 .map(JsonElement::getAsString)
                 .isEqualTo(absent);
 
+        String atOnce = "--input small-at-once --job settlement --delivered ";
+        assertRefused(lab.run("submit at-once " + atOnce + "small"), 2, "not closed by " + absent.get(0));
+        lab.commit("at-once", atOnce + "small --without-bank " + String.join(" --without-bank ", absent));
+        assertThat(lab.result("at-once")).isEqualTo(Lab.joinParts(result));
+        assertRefused(lab.run("submit at-once " + atOnce + "another"), 3, "bound to other files");
+
         assertRefused(lab.run("dataset derive slipped --from small --put %s", late.getParent()), 2, "no unsealed file");
         assertRefused(lab.run("dataset adopt slipped quorate-deliveries/small"), 2, "--delivered");
         lab.runAs(home(B), "deliver small %s --correction --replace", late).expect(0);
@@ -319,7 +325,9 @@ class SealedNightIT {
         for (int number = 0; number < 4; number++) {
             files.add(file("quota/" + number + ".csv", ""));
         }
-        assertThat(lab.run("deliveries quota").expect(0).err()).contains("has delivered anything");
+        Finished unknown = lab.run("deliveries quota").expect(0);
+        assertThat(unknown.err()).contains("has delivered anything");
+        assertThat(unknown.out()).isEqualToIgnoringNewLines("nothing is known of night quota");
         deliver(SMALL_BANK, "quota", files.subList(0, 2));
         assertRefused(
                 lab.runAs(home(SMALL_BANK), "deliver quota-2 %s %s", files.get(2), files.get(3)), 2, "quota of 3");

@@ -95,11 +95,10 @@ final class DatasetHashing {
     /** Of a base's root, only the derived dataset's files, and of those only what has changed since it was last hashed. */
     CompletableFuture<SurveyReply> inherited(String root, ByteString derivedManifest, int priority) throws IOException {
         checkRoot(root);
-        if (worker.manifests()
+        if (!worker.manifests()
                 .withRoom(maxBytes -> worker.store()
                         .inputs()
-                        .listInherited(root, worker.manifests().read(derivedManifest, maxBytes), maxBytes)
-                        .isEmpty())) {
+                        .hasInherited(root, worker.manifests().read(derivedManifest, maxBytes), maxBytes))) {
             throw Statuses.notFound(
                     "this site's store has no files under " + root + " that the dataset names; refill the base first");
         }
