@@ -59,10 +59,12 @@ public final class PowerCuts {
     public static void check(Path scratch, Names names, Check check, Class<?> program, String... arguments)
             throws IOException, InterruptedException {
         Path root = Files.createDirectory(scratch.toRealPath().resolve("disk"));
+        Path trace = trace(root, program, arguments);
         SimulatedDisk disk = new SimulatedDisk(root);
         List<String> acknowledged = new ArrayList<>();
         Set<Object> examined = new HashSet<>();
-        for (SystemCall call : SystemCall.readAll(trace(root, program, arguments))) {
+        for (CallOrder order = new CallOrder(SystemCall.readAll(trace), disk); order.hasNext(); ) {
+            SystemCall call = order.next();
             Optional<String> promise = call.printed().filter(line -> line.startsWith(ACKNOWLEDGED));
             promise.ifPresent(line ->
                     acknowledged.add(line.substring(ACKNOWLEDGED.length()).strip()));

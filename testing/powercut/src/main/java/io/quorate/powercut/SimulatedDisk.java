@@ -135,6 +135,18 @@ final class SimulatedDisk {
         return states;
     }
 
+    /** Whether nothing has that path yet, or only an empty folder, which a rename may replace. */
+    boolean isVacant(Path path) {
+        if (!path.startsWith(rootPath) || path.equals(rootPath)) {
+            return false;
+        }
+        if (isVacant(path.getParent())) {
+            return true;
+        }
+        Node node = find(path);
+        return node == null || (node.isFolder && node.entries.isEmpty());
+    }
+
     static byte[] bytesOf(ByteBuffer buffer) {
         byte[] bytes = new byte[buffer.remaining()];
         buffer.get(0, bytes);

@@ -17,8 +17,11 @@ import java.util.regex.Pattern;
 /**
  * One system call that succeeded, as strace prints it with every string in hexadecimal. Decoded, a line reads
  * {@code pwrite64(7</disk/file>, "abc", 3, 4096) = 3}.
+ *
+ * @param firstLine the line of the trace on which it began
+ * @param lastLine the one on which it returned
  */
-record SystemCall(String name, List<String> arguments, long result) {
+record SystemCall(String name, List<String> arguments, long result, int firstLine, int lastLine) {
     /** A call that is not listed goes unseen. Its write then counts as lost, so a test fails rather than passes. */
     static final List<String> TRACER = List.of(
             "strace",
@@ -35,22 +38,30 @@ record SystemCall(String name, List<String> arguments, long result) {
 
     /** In the order in which they returned. */
     static List<SystemCall> readAll(Path trace) throws IOException {
-        Map<String, String> begunByThread = new HashMap<>();
+        record Begun(String text, int line) {}
+        Map<String, Begun> begunByThread = new HashMap<>();
         List<SystemCall> calls = new ArrayList<>();
+        int number = 0;
         for (String each : Files.readAllLines(trace)) {
+            number++;
             Matcher line = LINE.matcher(each);
             if (!line.matches()) {
                 throw new IOException("not a line of strace: " + each);
             }
             if (each.endsWith(UNFINISHED)) {
-                begunByThread.put(line.group(1), line.group(2).replace(UNFINISHED, ""));
+                begunByThread.put(line.group(1), new Begun(line.group(2).replace(UNFINISHED, ""), number));
                 continue;
             }
-            Matcher call = SUCCESS.matcher(
-                    Optional.ofNullable(begunByThread.remove(line.group(1))).orElse("") + line.group(2));
+            Begun begun =
+                    Optional.ofNullable(begunByThread.remove(line.group(1))).orElse(new Begun("", number));
+            Matcher call = SUCCESS.matcher(begun.text() + line.group(2));
             if (call.matches()) {
                 calls.add(new SystemCall(
-                        call.group(1), List.of(call.group(2).split(", ")), Long.parseLong(call.group(3))));
+                        call.group(1),
+                        List.of(call.group(2).split(", ")),
+                        Long.parseLong(call.group(3)),
+                        begun.line(),
+                        number));
             }
         }
         return calls;
@@ -74,6 +85,13 @@ record SystemCall(String name, List<String> arguments, long result) {
             }
         }
         return paths;
+    }
+
+    /** The name that it made, if it is a rename or a new folder. */
+    Optional<Path> newName() {
+        return name.startsWith("rename") || name.startsWith("mkdir")
+                ? Optional.of(paths().get(paths().size() - 1))
+                : Optional.empty();
     }
 
     boolean hasFlag(String flag) {
