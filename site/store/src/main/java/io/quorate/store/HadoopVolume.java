@@ -1,14 +1,12 @@
 package io.quorate.store;
 
-import java.util.Set;
-import org.apache.hadoop.util.functional.RemoteIterators;
-import com.google.common.collect.Maps;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.ArrayListMultimap;
 import static org.apache.hadoop.fs.CommonConfigurationKeysPublic.IO_FILE_BUFFER_SIZE_DEFAULT;
 import static org.apache.hadoop.fs.CommonConfigurationKeysPublic.IO_FILE_BUFFER_SIZE_KEY;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.io.Closer;
 import java.io.EOFException;
 import java.io.FileNotFoundException;
@@ -24,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -52,6 +51,7 @@ import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.ipc.RemoteException;
 import org.apache.hadoop.util.functional.FutureIO;
+import org.apache.hadoop.util.functional.RemoteIterators;
 
 /** A store on HDFS, an object store, or anything else that Hadoop can open. */
 class HadoopVolume implements Volume {
@@ -478,8 +478,9 @@ class HadoopVolume implements Volume {
                     + "; bring its DataNodes back, or deliver it again");
         }
         // The site's own files are open only while it writes them, and then nobody asks for their length.
-        long lengthBytes =
-                gap.isPresent() ? gap.get().startBytes() : isInput ? readableBytes(status, isDelivery) : status.getLen();
+        long lengthBytes = gap.isPresent()
+                ? gap.get().startBytes()
+                : isInput ? readableBytes(status, isDelivery) : status.getLen();
         return new StoredFile(
                 name,
                 lengthBytes,

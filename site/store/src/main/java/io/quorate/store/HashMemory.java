@@ -1,6 +1,5 @@
 package io.quorate.store;
 
-import java.util.Optional;
 import com.google.common.collect.Lists;
 import io.quorate.protocol.model.Nights;
 import io.quorate.protocol.wire.HashedFile;
@@ -13,6 +12,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 

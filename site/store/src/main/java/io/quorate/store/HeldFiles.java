@@ -1,24 +1,24 @@
 package io.quorate.store;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.ArrayList;
-import java.math.RoundingMode;
-import com.google.common.primitives.Ints;
-import com.google.common.math.IntMath;
-import com.google.common.collect.Lists;
-import com.google.common.collect.ListMultimap;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.math.IntMath;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.BankSeal;
 import io.quorate.store.SealedParts.Presence;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.math.RoundingMode;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**

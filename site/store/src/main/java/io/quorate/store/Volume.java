@@ -1,7 +1,7 @@
 package io.quorate.store;
 
-import com.google.common.collect.ListMultimap;
 import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.util.concurrent.Futures;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.Manifests;

@@ -1,8 +1,5 @@
 package io.quorate.check.drive;
 
-import java.nio.file.Files;
-import java.io.UncheckedIOException;
-import java.io.IOException;
 import static io.quorate.check.data.BanksNight.BANKS;
 
 import com.google.common.collect.Maps;
@@ -16,6 +13,9 @@ import io.quorate.check.record.Event.Ending;
 import io.quorate.check.record.Event.Sealing;
 import io.quorate.check.record.Event.SealingStep;
 import io.quorate.check.record.Event.Verb;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
