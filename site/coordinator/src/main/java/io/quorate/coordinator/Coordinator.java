@@ -47,7 +47,9 @@ import io.quorate.protocol.site.Event;
 import io.quorate.protocol.site.Site;
 import io.quorate.protocol.site.SiteCore;
 import io.quorate.protocol.wire.EngineCommand;
+import io.quorate.protocol.wire.KnownFile;
 import io.quorate.protocol.wire.StoreEvent;
+import io.quorate.store.HeldFiles;
 import io.quorate.store.Store;
 import io.quorate.transport.BanksLevel;
 import io.quorate.transport.EpochHeader;
@@ -94,6 +96,7 @@ final class Coordinator implements CoreShell {
     private final Peers peers;
     private final EngineSupervisor engine;
     private final StoreWorker store;
+    private final HeldFiles heldFiles;
     private final StoreWatch storeWatch;
     private final SealWatch sealWatch;
     private final NightSweeper nightSweeper;
@@ -131,7 +134,7 @@ final class Coordinator implements CoreShell {
                 handlers,
                 metrics);
         peers = new Peers(site.identity(), site.federation(), site.peers(), loop::post, metrics);
-        FileHost fileHost = new FileHost(loop, this::command);
+        FileHost fileHost = new FileHost(loop, this::command, this::knownUnder);
         AttemptLog attempts = new AttemptLog();
         engine = new EngineSupervisor(
                 site.engine(),
@@ -143,6 +146,7 @@ final class Coordinator implements CoreShell {
                 },
                 metrics);
         Store files = site.openStore();
+        heldFiles = files.heldFiles();
         HeapBudget heap = site.queue().heap();
         NightNames nights = new NightNames(
                 fileHost::decision,
@@ -338,6 +342,10 @@ final class Coordinator implements CoreShell {
 
     private JobPhases jobPhases() {
         return new JobPhases(phases, chronicle, site.federation().federation(), site.name());
+    }
+
+    private List<KnownFile> knownUnder(String root) {
+        return heldFiles.knownUnder(root);
     }
 
     private boolean command(EngineCommand command) {

@@ -13,6 +13,7 @@ import io.quorate.protocol.wire.Decision;
 import io.quorate.protocol.wire.EngineCommand;
 import io.quorate.protocol.wire.EngineEvent;
 import io.quorate.protocol.wire.Kept;
+import io.quorate.protocol.wire.KnownFile;
 import io.quorate.protocol.wire.PreparationProgress;
 import io.quorate.protocol.wire.Prepared;
 import io.quorate.protocol.wire.StoreEvent;
@@ -26,6 +27,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** What the clients' file service needs of the core and the engine. */
@@ -39,11 +41,13 @@ final class FileHost implements SiteFiles.Host {
 
     private final CoreLoop loop;
     private final Predicate<EngineCommand> engine;
+    private final Function<String, List<KnownFile>> knownUnder;
     private volatile Kept kept = Kept.getDefaultInstance();
     private volatile PreparationProgress preparing = PreparationProgress.getDefaultInstance();
 
     /** @param engine sends a command, and says whether the engine was attached */
-    FileHost(CoreLoop loop, Predicate<EngineCommand> engine) {
+    FileHost(CoreLoop loop, Predicate<EngineCommand> engine, Function<String, List<KnownFile>> knownUnder) {
+        this.knownUnder = knownUnder;
         this.loop = loop;
         this.engine = engine;
     }
@@ -83,6 +87,7 @@ final class FileHost implements SiteFiles.Host {
         surveys.put(number, survey);
         EngineCommand command = EngineCommand.newBuilder()
                 .setSurvey(request.toBuilder().setRequest(number))
+                .addAllKnownFiles(knownUnder.apply(request.getRoot()))
                 .build();
         if (!engine.test(command)) {
             fail(surveys, number, NO_ENGINE);
@@ -94,7 +99,11 @@ final class FileHost implements SiteFiles.Host {
     public CompletableFuture<EngineEvent> ask(long request, EngineCommand command) {
         CompletableFuture<EngineEvent> answer = new CompletableFuture<>();
         preparations.put(request, answer);
-        if (!engine.test(command)) {
+        String listed = command.hasPrepare()
+                ? command.getPrepare().getRoot()
+                : command.getCutStripes().getRoot();
+        if (!engine.test(
+                command.toBuilder().addAllKnownFiles(knownUnder.apply(listed)).build())) {
             fail(preparations, request, NO_ENGINE);
         }
         return command.hasChecksum()

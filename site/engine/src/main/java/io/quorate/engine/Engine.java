@@ -266,6 +266,7 @@ final class Engine implements ControlServer.Listener, SparkDriver.Owner {
 
     @Override
     public void received(Connection connection, EngineCommand command) {
+        locator.learn(command.getKnownFilesList());
         act(() -> {
             if (coordinator.equals(Optional.of(connection))) {
                 handle(command);

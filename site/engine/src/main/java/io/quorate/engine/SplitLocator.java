@@ -8,6 +8,7 @@ import io.quorate.engine.model.HashingStep;
 import io.quorate.engine.model.JobHandle;
 import io.quorate.engine.task.MachineSettings;
 import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.wire.KnownFile;
 import io.quorate.protocol.wire.Manifest;
 import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.store.Store;
@@ -28,6 +29,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -63,6 +65,7 @@ final class SplitLocator {
                     .setDaemon(true)
                     .build());
 
+    private final AtomicReference<List<KnownFile>> toLearn = new AtomicReference<>(List.of());
     private Store store;
 
     SplitLocator(MachineSettings settings) {
@@ -183,6 +186,14 @@ final class SplitLocator {
         if (store == null) {
             store = settings.openStore();
         }
+        store.heldFiles().learn(toLearn.getAndSet(List.of()));
         return store;
+    }
+
+    /** It never waits for the store, whose next user finds them there. */
+    void learn(List<KnownFile> files) {
+        if (!files.isEmpty()) {
+            toLearn.set(files);
+        }
     }
 }

@@ -8,6 +8,8 @@ import com.google.common.math.IntMath;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.BankSeal;
+import io.quorate.protocol.model.Nights;
+import io.quorate.protocol.wire.KnownFile;
 import io.quorate.store.SealedParts.Presence;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -54,13 +56,12 @@ public final class HeldFiles {
         }
     }
 
-    private record Known(long modifiedEpochMillis, ByteString bytes) {}
-
     private final Volume volume;
-    private final Cache<String, Known> known = CacheBuilder.newBuilder()
+    private final Cache<String, KnownFile> known = CacheBuilder.newBuilder()
             .maximumWeight(MAX_BYTES)
             .expireAfterWrite(LIFE)
-            .weigher((String path, Known file) -> ENTRY_BYTES + file.bytes().size())
+            .weigher((String path, KnownFile file) ->
+                    ENTRY_BYTES + file.getContent().size())
             .build();
 
     HeldFiles(Volume volume) {
@@ -84,6 +85,21 @@ public final class HeldFiles {
                 .stream()
                 .flatMap(List::stream)
                 .toList();
+    }
+
+    /** For another process of the site, which would take seconds to read them itself. Empty unless the root is a night's. */
+    public List<KnownFile> knownUnder(String root) {
+        if (!Nights.isRoot(root) || !Nights.isValid(Nights.ofRoot(root))) {
+            return List.of();
+        }
+        String folder = SealPaths.night(Nights.ofRoot(root)) + "/";
+        return known.asMap().values().stream()
+                .filter(file -> file.getPath().startsWith(folder))
+                .toList();
+    }
+
+    public void learn(List<KnownFile> files) {
+        files.forEach(file -> known.put(file.getPath(), file));
     }
 
     /** As {@link SealLedger#held}. */
@@ -125,21 +141,27 @@ public final class HeldFiles {
     }
 
     private Optional<ByteString> read(String path, StoredFile listed, int maxBytes) throws IOException {
-        Known file = known.getIfPresent(path);
+        KnownFile file = known.getIfPresent(path);
         // A file that has lost its block keeps its time, and is listed as empty.
-        if (file != null && file.bytes().size() != listed.lengthBytes()) {
+        if (file != null && file.getContent().size() != listed.lengthBytes()) {
             known.invalidate(path);
         }
         return read(path, listed.modifiedEpochMillis(), maxBytes);
     }
 
     private Optional<ByteString> read(String path, long modifiedEpochMillis, int maxBytes) throws IOException {
-        Known file = known.getIfPresent(path);
-        if (file != null && file.modifiedEpochMillis() == modifiedEpochMillis) {
-            return Optional.of(file.bytes());
+        KnownFile file = known.getIfPresent(path);
+        if (file != null && file.getModifiedEpochMillis() == modifiedEpochMillis) {
+            return Optional.of(file.getContent());
         }
         Optional<ByteString> bytes = SealPaths.readListed(volume, path, maxBytes);
-        bytes.ifPresent(found -> known.put(path, new Known(modifiedEpochMillis, found)));
+        bytes.ifPresent(found -> known.put(
+                path,
+                KnownFile.newBuilder()
+                        .setPath(path)
+                        .setModifiedEpochMillis(modifiedEpochMillis)
+                        .setContent(found)
+                        .build()));
         return bytes;
     }
 }

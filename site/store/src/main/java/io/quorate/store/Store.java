@@ -51,7 +51,10 @@ public final class Store implements Closeable {
      * @param key the same in all processes of the site; with another, every file is hashed again when it is read
      */
     public static Store open(String location, Map<String, String> hadoopSettings, StoreKey key) throws IOException {
-        Volume stored = openVolume(location, hadoopSettings);
+        return on(openVolume(location, hadoopSettings), key);
+    }
+
+    static Store on(Volume stored, StoreKey key) {
         HeldFiles held = new HeldFiles(stored);
         return new Store(DeliveredNights.over(stored, held), key, held, Optional.empty());
     }
@@ -122,7 +125,7 @@ public final class Store implements Closeable {
 
     /** Takes this one's place, and adds no file while the store is another site's. That costs two listings for each file. */
     public Store writtenOnlyIfOwnedBy(ByteString federationId, String site) {
-        return new Store(OwnedVolume.of(volume, federationId, site), key);
+        return new Store(OwnedVolume.of(volume, federationId, site), key, heldFiles, Optional.empty());
     }
 
     /** Throws if the store is {@linkplain #usedBy used by} one site and belongs to another. That can change at any moment. */
