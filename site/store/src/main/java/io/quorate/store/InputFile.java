@@ -41,10 +41,6 @@ public final class InputFile implements Closeable {
     private boolean hasTriedStoredDigests;
     private final Optional<Volume.Source> source;
     private final Optional<ReadAhead> readAhead;
-    private final ChunkRun run = new ChunkRun();
-    private BulkSha256 bulk = BulkSha256.NONE;
-    private long expectedFromBytes;
-    private long expectedToBytes;
 
     InputFile(Volume volume, StoreKey key, String root, ManifestFile file, Optional<ReadAhead> readAhead)
             throws IOException {
@@ -67,13 +63,6 @@ public final class InputFile implements Closeable {
         return Manifests.countChunks(file.getLengthBytes());
     }
 
-    /** A sealed file's chunks have no tags. In this range they are then read and checked many at a time. */
-    public void expectToRead(long offsetBytes, long lengthBytes, BulkSha256 bulk) {
-        expectedFromBytes = offsetBytes;
-        expectedToBytes = Math.min(lengthBytes(), offsetBytes + lengthBytes);
-        this.bulk = bulk;
-    }
-
     /**
      * Fills the buffer unless the file ends first. Whole chunks go straight into it and are checked
      * there, so large reads are the cheapest.
@@ -92,10 +81,6 @@ public final class InputFile implements Closeable {
             int skipped = (int) ((position + done) % CHUNK_BYTES);
             int step = Math.min(lengthOf(chunk) - skipped, wanted - done);
             if (step == lengthOf(chunk)) {
-                // A sample takes single chunks.
-                if (wanted > CHUNK_BYTES) {
-                    loadRunIfWorthIt(chunk);
-                }
                 readChunk(chunk, buffer, offset + done);
             } else {
                 hold(chunk);
@@ -182,14 +167,14 @@ public final class InputFile implements Closeable {
     }
 
     private void readChunk(long chunk, byte[] buffer, int offset) throws IOException {
-        if (run.copy(chunk, buffer, offset)) {
-            return;
-        }
         if (index.isPresent()) {
             loadSum(chunk);
         }
         int length = lengthOf(chunk);
-        if (readAhead(chunk, buffer, offset) && matches(buffer, offset, length)) {
+        if (readAhead.isPresent()
+                && source.isPresent()
+                && readAhead.get().read(path, chunk * CHUNK_BYTES, buffer, offset, length, source.get())
+                && matches(buffer, offset, length)) {
             return;
         }
         boolean whole = readFully(source, chunk * CHUNK_BYTES, buffer, offset, length);
@@ -201,25 +186,6 @@ public final class InputFile implements Closeable {
                     path,
                     chunk,
                     source.isEmpty() ? "is missing" : whole ? "was changed" : "is cut short or unreadable");
-        }
-    }
-
-    private boolean readAhead(long chunk, byte[] buffer, int offset) throws IOException {
-        return readAhead.isPresent()
-                && source.isPresent()
-                && readAhead.get().read(path, chunk * CHUNK_BYTES, buffer, offset, lengthOf(chunk), source.get());
-    }
-
-    private void loadRunIfWorthIt(long chunk) throws IOException {
-        long position = chunk * CHUNK_BYTES;
-        if (position >= expectedFromBytes && position + ChunkRun.BYTES <= expectedToBytes && Nights.isRoot(path)) {
-            run.load(chunk, bulk, (next, target, offset) -> {
-                loadSum(next);
-                return readAhead(next, target, offset)
-                                || readFully(source, next * CHUNK_BYTES, target, offset, CHUNK_BYTES)
-                        ? Optional.of(sum)
-                        : Optional.empty();
-            });
         }
     }
 

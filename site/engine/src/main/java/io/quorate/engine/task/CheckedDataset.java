@@ -41,7 +41,6 @@ final class CheckedDataset implements Closeable {
     private long lonePositionBytes;
 
     private Optional<ReadAhead> readAhead = Optional.empty();
-    private Optional<Manifests.Split> nextSplit = Optional.empty();
 
     CheckedDataset(Store store, JobHandle job, Manifest manifest, Progress progress) {
         this.store = store;
@@ -62,7 +61,6 @@ final class CheckedDataset implements Closeable {
             readAhead = Optional.of(store.readAheads().take(ranges.get(0)));
         }
         readAhead.orElseThrow().expect(ranges, bufferBytes);
-        nextSplit = Optional.of(splits.get(0));
     }
 
     private long lengthBytes(int file) {
@@ -77,10 +75,6 @@ final class CheckedDataset implements Closeable {
         } else if (unhashed == null && length == Manifests.CHUNK_BYTES) {
             System.arraycopy(loneChunk(positionBytes), 0, target, offset, length);
         } else if (unhashed == null) {
-            nextSplit
-                    .filter(split -> split.file() == file)
-                    .ifPresent(
-                            split -> open.expectToRead(split.offsetBytes(), split.lengthBytes(), new VectorHashing()));
             open.read(positionBytes, target, offset, length);
         } else {
             unhashed.read(

@@ -44,8 +44,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What a night of sealed files costs to list and to read, and that the cheap ways see what the plain ones do. */
-class SealedReadingTest {
+/** What a night of sealed files costs to list, and that the cheap ways see what the plain ones do. */
+class SealedListingTest {
     private static final String ROOT = "quorate-deliveries/night";
     private static final int FILES = 12;
 
@@ -56,7 +56,6 @@ class SealedReadingTest {
 
     private Store writer;
     private Volume volume;
-    private int bulkCalls;
 
     /** Lists as a NameNode does, or with the setting {@code old} refuses as one before Hadoop 3.3. */
     public static final class Batching extends RawLocalFileSystem implements BatchListingOperations {
@@ -166,63 +165,6 @@ class SealedReadingTest {
         assertThat(store.hashMemory().recall(ROOT, listing)).hasSize(FILES);
     }
 
-    @Test
-    void chunksThatAreCheckedTogetherAreTheFilesAndStayWithinTheExpectedRange() throws IOException {
-        byte[] content = randomBytes(3 * ChunkRun.BYTES + 5, 1);
-        ManifestFile line = lineOf(deliver("day", content));
-        for (int skipped : List.of(0, 1, 3 * CHUNK_BYTES + 7)) {
-            bulkCalls = 0;
-            try (InputFile file = writer.inputs().open(ROOT, line)) {
-                file.expectToRead(skipped, 3L * ChunkRun.BYTES - 1 - skipped, this::bulk);
-                assertThat(readAll(file)).isEqualTo(content);
-            }
-            assertThat(bulkCalls).isEqualTo(2);
-        }
-    }
-
-    /** Its frame passes zstd's own check, so only the digest can tell. */
-    @Test
-    void noOtherChunkPassesAmongSoundOnes() throws IOException {
-        byte[] content = randomBytes(2 * ChunkRun.BYTES, 1);
-        BankSeal seal = deliver("day", content);
-        Path part = folder.resolve(SealPaths.part(seal, 0));
-        byte[] stored = Files.readAllBytes(part);
-        for (int chunk = 0; chunk < content.length / CHUNK_BYTES; chunk++) {
-            int frame = chunk * CHUNK_BYTES / BankSeal.FRAME_BYTES;
-            byte[] other = content.clone();
-            other[chunk * CHUNK_BYTES + 9] ^= 1;
-            byte[] forged = frameOf(other, frame * BankSeal.FRAME_BYTES);
-            byte[] changed = stored.clone();
-            System.arraycopy(forged, 0, changed, frame * forged.length, forged.length);
-            Files.write(part, changed);
-            long wrong = chunk;
-            try (InputFile file = writer.inputs().open(ROOT, lineOf(seal))) {
-                file.expectToRead(0, content.length, this::bulk);
-                assertThatThrownBy(() -> readAll(file))
-                        .isInstanceOfSatisfying(
-                                DamagedInputException.class,
-                                damage -> assertThat(damage.chunk()).isEqualTo(wrong))
-                        .hasMessageContaining("was changed");
-            }
-        }
-        assertThat(bulkCalls).isPositive();
-    }
-
-    private Optional<UnaryOperator<byte[]>> bulk() {
-        return Optional.of(chunks -> {
-            bulkCalls++;
-            return BankSeal.chunkDigests(chunks, 0, chunks.length).toByteArray();
-        });
-    }
-
-    private static byte[] readAll(InputFile file) throws IOException {
-        byte[] all = new byte[(int) file.lengthBytes()];
-        for (int at = 0; at < all.length; ) {
-            at += file.read(at, all, at, Math.min(3 * CHUNK_BYTES, all.length - at));
-        }
-        return all;
-    }
-
     private Store countedStoreOnHadoop(boolean isOld) throws IOException {
         volume.close();
         volume = new HadoopVolume(
@@ -282,13 +224,5 @@ class SealedReadingTest {
                     .compress(
                             Arrays.copyOfRange(content, start, Math.min(content.length, start + BankSeal.FRAME_BYTES)));
         }
-    }
-
-    private static ManifestFile lineOf(BankSeal seal) {
-        return ManifestFile.newBuilder()
-                .setPath("sealed=" + seal.path())
-                .setLengthBytes(seal.content().getLengthBytes())
-                .setDigest(seal.content().getDigest())
-                .build();
     }
 }
