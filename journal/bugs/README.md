@@ -305,6 +305,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A stage died unseen inside `bash -c`](pipeline-in-an-inner-shell.md)
 - [A plan that required `max.rejected` was judged by the default](plan-that-required-the-limit.md)
 - [A mapper's plug-in saw a shortened path](plug-in-saw-a-shortened-path.md)
+- [The model of power cuts replayed threads out of order](power-cut-model-replayed-threads-out-of-order.md)
 - [A power cut took an adopted file that its writer still had open on HDFS](power-cut-took-an-open-delivery.md)
 - [A prepared layout made the sites refuse the job](prepared-layout-refused.md)
 - [Probes were announced in the other stripes](probes-were-announced-in-other-stripes.md)
