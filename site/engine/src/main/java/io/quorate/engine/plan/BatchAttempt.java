@@ -6,6 +6,7 @@ import io.quorate.engine.model.OutputSnapshot;
 import io.quorate.engine.model.SetAsideOrders;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 
@@ -28,8 +29,8 @@ final class BatchAttempt {
     /** Of the segments that its reduce reads. */
     long inputFingerprint;
 
-    /** The host whose disks it reads across the network, if it is a repeat. */
-    Optional<String> burdenedHost = Optional.empty();
+    /** The hosts whose disks it may read across the network, if it is a repeat. */
+    List<String> burdenedHosts = List.of();
 
     /** What its machine last said of its wait for input. */
     Optional<Heartbeat.Wait> waiting = Optional.empty();

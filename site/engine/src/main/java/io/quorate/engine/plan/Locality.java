@@ -1,12 +1,9 @@
 package io.quorate.engine.plan;
 
-import static java.util.Comparator.comparingInt;
-
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.quorate.engine.model.MachineInfo;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.ToIntFunction;
 
 /** Decides whether one job's maps may read their input from another host. Recovery must not add load to a host that is already slow. */
@@ -49,7 +46,7 @@ final class Locality {
         return batch.hosts.isEmpty()
                 || (!isAwaitedAtHome(batch, queuedAt)
                         && !mustSpareASuspect(batch)
-                        && (!batch.isRepeat() || sourceOf(batch).isPresent()));
+                        && (!batch.isRepeat() || sourcesOf(batch).stream().allMatch(this::hasRoom)));
     }
 
     private boolean isAwaitedAtHome(QueuedBatch batch, ToIntFunction<String> queuedAt) {
@@ -73,17 +70,19 @@ final class Locality {
                         .anyMatch(machine -> placement.accepts(batch.request, machine));
     }
 
-    /** The host with the most room for another repeat. A suspected one serves only what has no other copy. */
-    private Optional<String> sourceOf(QueuedBatch batch) {
+    /**
+     * A reader cannot choose its copy, so it counts at each. One machine's maps all have a copy on that machine, whose disk would
+     * otherwise get half of their readers: see journal/reading-one-machines-input-again.md. A suspected host counts only if it has the only copy.
+     */
+    private List<String> sourcesOf(QueuedBatch batch) {
         List<String> sound =
                 batch.hosts.stream().filter(host -> !isSuspected(host)).toList();
-        return (sound.isEmpty() ? batch.hosts : sound)
-                .stream().max(comparingInt(this::room)).filter(host -> room(host) > 0);
+        return sound.isEmpty() ? batch.hosts : sound;
     }
 
-    private int room(String host) {
+    private boolean hasRoom(String host) {
         int cores = executors.at(host).stream().mapToInt(MachineInfo::cores).sum();
-        return (isSuspected(host) ? 1 : Math.max(LEAST_REPEATS_AT_A_HOST, cores)) - repeats.count(host);
+        return (isSuspected(host) ? 1 : Math.max(LEAST_REPEATS_AT_A_HOST, cores)) > repeats.count(host);
     }
 
     boolean isSuspected(String host) {
@@ -93,14 +92,14 @@ final class Locality {
     /** Call it before the run's first task counts as begun. */
     void started(BatchAttempt run) {
         if (!run.batch.hosts.contains(run.machine.host()) && run.batch.isRepeat()) {
-            run.burdenedHost = sourceOf(run.batch);
-            run.burdenedHost.ifPresent(repeats::add);
+            run.burdenedHosts = sourcesOf(run.batch);
+            repeats.addAll(run.burdenedHosts);
         }
     }
 
     /** The run has ended, or its machine is silent and reads nothing. */
     void stoppedReading(BatchAttempt run) {
-        run.burdenedHost.ifPresent(repeats::remove);
-        run.burdenedHost = Optional.empty();
+        run.burdenedHosts.forEach(repeats::remove);
+        run.burdenedHosts = List.of();
     }
 }

@@ -266,8 +266,7 @@ final class RoundState {
 
     /** Lets an assigned task wait for another batch, which goes ahead of the others. */
     void putBackFirst(int task) {
-        TaskRequest request = assigned.remove(task).request;
-        waiting.put(task, new TaskRequest(request.again(), request.avoided(), true));
+        waiting.put(task, assigned.remove(task).request.first());
     }
 
     Optional<Output> output(int task) {

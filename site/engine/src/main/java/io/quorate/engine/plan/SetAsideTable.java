@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
  * Decides which maps of one job set records aside, and which read such records in place of their input.
  *
  * <p>Records are one attempt. They serve a map once for each stripe, and only as its first attempt. They are all
- * discarded when the map is in doubt for any stripe.
+ * discarded when the map is in doubt for any stripe, and the attempt that follows sets its own aside.
  */
 final class SetAsideTable {
     private final Stripes stripes;
@@ -68,7 +68,7 @@ final class SetAsideTable {
         run.tasks.forEach(map -> find(scan, map, request)
                 .filter(records -> records.holder().equals(run.machine))
                 .ifPresent(records -> sources.put(map, records.of(scan.stripes()))));
-        boolean scans = setsAside(scan) && !request.again() && !run.isolated && sources.size() < run.tasks.size();
+        boolean scans = setsAside(scan) && !run.isolated && sources.size() < run.tasks.size();
         List<Integer> others = IntStream.range(0, scans ? stripes.count() : 0)
                 .filter(stripe -> !scan.stripes().contains(stripe))
                 .filter(stripe -> run.tasks.stream().anyMatch(map -> lacksRecords(map, stripe)))

@@ -48,6 +48,7 @@ final class TaskQueue {
     private final LateHolders lateHolders;
     private final Map<Key, BatchQueue> queues = new LinkedHashMap<>();
     private final Multiset<RoundState> runsByRound = HashMultiset.create();
+    private final Multiset<RoundState> tiedMaps = HashMultiset.create();
     private long admittedAtTick;
 
     TaskQueue(
@@ -131,6 +132,7 @@ final class TaskQueue {
                     if (records.isPresent()) {
                         tied.computeIfAbsent(request, key -> new LinkedHashMap<>())
                                 .put(task, records.get().holder());
+                        tiedMaps.add(round);
                     } else if (round.round() == 0 && batching.locateIfPostponed(task)) {
                         round.keepWaiting(task, request);
                     } else if (round.isSpare(task) || !deferred.maybeDefer(round, task, request)) {
@@ -140,19 +142,27 @@ final class TaskQueue {
         untied.asMap().forEach((request, tasks) -> {
             if (round.round() > 0) {
                 addReduces(round, request, tasks);
+            } else if (2 * tiedMaps.count(round) > reporter.job().layout().maps()) {
+                // These have lost their records with a machine, so they are repeats, and far longer than the others.
+                tasks.forEach(round::begin);
+                addMaps(round, request.first(), tasks);
             } else {
-                // A batch has only the hosts that its maps have in common, which could be just a suspected one.
-                Map<Boolean, List<Integer>> byRisk = tasks.stream()
-                        .collect(Collectors.partitioningBy(
-                                map -> batching.hostsOf(List.of(map)).stream().anyMatch(locality::isSuspected)));
-                Stream.concat(
-                                byRisk.get(true).stream().map(List::of),
-                                batching.cut(byRisk.get(false), executors.mostCores()).stream())
-                        .forEach(maps -> add(round, request, maps, batching.hostsOf(maps), Optional.empty()));
+                addMaps(round, request, tasks);
             }
         });
         tied.forEach((request, holders) -> batching.cutAtHolders(holders, executors.mostCores())
                 .forEach(maps -> add(round, request, maps, List.of(), Optional.of(holders.get(maps.get(0))))));
+    }
+
+    private void addMaps(RoundState round, TaskRequest request, Collection<Integer> tasks) {
+        // A batch has only the hosts that its maps have in common, which could be just a suspected one.
+        Map<Boolean, List<Integer>> byRisk = tasks.stream()
+                .collect(Collectors.partitioningBy(
+                        map -> batching.hostsOf(List.of(map)).stream().anyMatch(locality::isSuspected)));
+        Stream.concat(
+                        byRisk.get(true).stream().map(List::of),
+                        batching.cut(byRisk.get(false), executors.mostCores()).stream())
+                .forEach(maps -> add(round, request, maps, batching.hostsOf(maps), Optional.empty()));
     }
 
     /** From an output that is still good, or that was kept. */

@@ -18,4 +18,8 @@ record TaskRequest(boolean again, Set<String> avoided, boolean goesFirst) {
     TaskRequest(boolean again, Set<String> avoided) {
         this(again, avoided, again);
     }
+
+    TaskRequest first() {
+        return new TaskRequest(again, avoided, true);
+    }
 }

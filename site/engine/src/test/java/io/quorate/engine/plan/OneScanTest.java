@@ -80,7 +80,10 @@ class OneScanTest {
         assertThat(site.reported.get(task(stripe, 7))).isNotEqualTo(scanner);
 
         run(site.mapsOf(4));
-        assertThat(site.splitsRead).containsExactly(7, 7);
+        assertThat(site.reported.get(task(4, 7))).isNotEqualTo(scanner);
+        assertThat(site.splitsRead)
+                .as("a scan's repeat sets records of its own aside, and a tie-break's does not")
+                .isEqualTo(stripe == 0 ? List.of(7) : List.of(7, 7));
     }
 
     @Test
