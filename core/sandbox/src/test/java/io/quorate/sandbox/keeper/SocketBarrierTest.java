@@ -1,7 +1,6 @@
 package io.quorate.sandbox.keeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.quorate.sandbox.ChildSandbox;
 import io.quorate.sandbox.ConfinedProcess;
@@ -35,7 +34,8 @@ class SocketBarrierTest {
     static final class CallsALateSocket {
         private static final String TASK = """
                 echo; read go; perl call; echo; read go
-                perl -e 'rename q(plain/tree), q(plain/bush)'; cat plain/said; echo; read end
+                perl -e 'rename q(plain/tree), q(plain/bush)'; cat plain/said; echo; read go
+                perl call; echo; read end
                 """;
 
         private CallsALateSocket() {}
@@ -51,6 +51,7 @@ class SocketBarrierTest {
                 step(child.process());
                 child.watch(Long.MAX_VALUE);
                 step(child.process());
+                step(child.process());
             }
         }
 
@@ -60,13 +61,20 @@ class SocketBarrierTest {
         }
     }
 
+    /** An older kernel has no barrier, which is a known issue. The keeper's own refusal must hold on either. */
     @Test
     void neitherATaskNorAnMvOfItsOwnReachesASocketThatNoMountHides(@TempDir Path folder) throws Exception {
         Stage.requireRootAndASandbox();
-        assumeTrue(SocketBarrier.isPossible(), "it needs a kernel with Landlock 9, which no script can install");
+        String unwatched = hasLandlock9() ? "Permission denied" : "reached";
 
         assertThat(Files.readAllLines(
                         Stage.run(folder, STAGE, CallsALateSocket.class).resolve("said")))
-                .containsExactly("Permission denied", "Permission denied");
+                .containsExactly(unwatched, unwatched, "Connection refused");
+    }
+
+    /** The barrier is not asked, since one that wrongly gave up would then pass. */
+    private static boolean hasLandlock9() throws IOException {
+        Process asking = new ProcessBuilder("perl", "-e", "print syscall 444, 0, 0, 1").start();
+        return Integer.parseInt(asking.inputReader().readLine()) >= 9;
     }
 }
