@@ -1,9 +1,7 @@
 package io.quorate.store;
 
-import static io.quorate.protocol.model.Manifests.CHUNK_BYTES;
 import static io.quorate.store.Fixtures.randomBytes;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.google.common.collect.ConcurrentHashMultiset;
@@ -15,7 +13,6 @@ import io.quorate.protocol.model.Digests;
 import io.quorate.protocol.model.Manifests;
 import io.quorate.protocol.wire.FileSeal;
 import io.quorate.protocol.wire.KnownFile;
-import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.protocol.wire.Signed;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -27,8 +24,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.function.UnaryOperator;
 import org.apache.hadoop.fs.BatchListingOperations;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.LocatedFileStatus;
