@@ -8,6 +8,7 @@
  * -DSITES=4..5       with four, a newcomer takes the leaver's place
  * -DMINDS            follows the operators' wishes instead of the file. Otherwise they wish whatever does most harm
  * -DLEAVER_LIES      otherwise the leaver is site 0, and the liar stays
+ * -DFORMER_CLIENT    the client asks nothing, and each site asks in its place before it signs
  * -DLOSSES           a site loses its journal
  * -DBUG_...          a planted bug: see testing/model/check
  */
@@ -34,6 +35,9 @@ byte holding;
 bit hasSignatures;      /* the client has its 2f+1 */
 byte sparing;           /* they have told it since that its signers are enough */
 
+byte signing;           /* they have handed their signature to a client that asks nothing */
+byte heard[CORRECT];    /* who has told each, since it has the file, that no plan is bound */
+
 byte bindings;
 
 #ifdef LEAVER_LIES
@@ -44,7 +48,9 @@ byte bindings;
 #define CLAIMS (STAYING + 1)
 #endif
 
-#ifdef BUG_ASKS_TOO_FEW
+#ifdef FORMER_CLIENT
+#define IS_ACKNOWLEDGED (SIZE(signing) + 1 >= 3)
+#elif defined(BUG_ASKS_TOO_FEW)
 #define IS_ACKNOWLEDGED (hasSignatures && SIZE(sparing) + 1 >= SITES - 2)
 #elif defined(BUG_ASKS_NOBODY)
 #define IS_ACKNOWLEDGED hasSignatures
@@ -96,6 +102,20 @@ inline loseJournal() {
     }
 }
 
+#define ASK(site) d_step { ((holding & ~signing & SELF) || MAY_ASK_EARLY) && (denying & (1 << site)) -> heard[self] = heard[self] | (1 << site) }
+
+#ifdef BUG_ASKS_BEFORE_IT_HOLDS
+#define MAY_ASK_EARLY !(signing & SELF)
+#else
+#define MAY_ASK_EARLY false
+#endif
+
+#ifdef BUG_ASKS_ONLY_ITSELF
+#define MAY_SIGN (heard[self] & SELF)
+#else
+#define MAY_SIGN (SIZE(heard[self]) + 1 >= SITES - 1)
+#endif
+
 proctype act(byte self) {
 end:
     do
@@ -109,7 +129,12 @@ end:
     :: d_step { (current & counted & SELF) && bindings < CONFIRMED -> approving = approving | SELF }
     :: d_step { (current & SELF) && bindings > 0 -> callingOff = callingOff | SELF }
     :: d_step { holding = holding | SELF }
+#ifdef FORMER_CLIENT
+    :: ASK(0) :: ASK(1) :: ASK(2) :: ASK(3)
+    :: d_step { (holding & SELF) && MAY_SIGN -> signing = signing | SELF; heard[self] = 0; assert(IS_KEPT) }
+#else
     :: d_step { hasSignatures && ((denying & SELF) || CLAIMS >= 3) -> sparing = sparing | SELF; assert(IS_KEPT) }
+#endif
 #endif
 #ifdef LOSSES
     :: loseJournal()

@@ -78,9 +78,4 @@ public final class LineScanner {
     public boolean matches(int line) {
         return cursors[checkIndex(line, count)] != TextLoops.DROPPED;
     }
-
-    /** The first line from this one on that has not matched every step so far, or else the number of lines. */
-    public int nextDropped(int from) {
-        return TextLoops.nextDropped(cursors, from, count);
-    }
 }

@@ -4,13 +4,15 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** The {@code -D name=value} pairs that the job was submitted with. */
 public final class Parameters {
-    /** The name under which the client hands on the {@link #seed}. */
+    /**
+     * For a {@link Partitioner.Seeded}: the name of 16 hexadecimal digits that nobody knew while the input was written. A job
+     * of few partitions has none.
+     */
     public static final String SEED = "quorate.seed";
 
     /** A client adds these by itself. */
@@ -38,15 +40,6 @@ public final class Parameters {
             throw new IllegalArgumentException(
                     "parameter " + name + " must be a whole number, not '" + values.get(name) + "'", e);
         }
-    }
-
-    /**
-     * For a {@link Partitioner.Seeded}: a number that nobody knew while the input was written. A job of few partitions has none.
-     */
-    public OptionalLong seed() {
-        return find(SEED).stream()
-                .mapToLong(hex -> Long.parseUnsignedLong(hex, 16))
-                .findAny();
     }
 
     /** Refuses the job if it has any other parameter, which may be a misspelt one. */

@@ -1,5 +1,10 @@
 package io.quorate.api;
 
+import java.lang.annotation.ElementType;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.lang.annotation.Target;
+
 /** Chooses a key's partition. All tasks in a process share one, so it must keep no state. */
 @FunctionalInterface
 public interface Partitioner {
@@ -16,9 +21,10 @@ public interface Partitioner {
     interface Spreading extends Partitioner {}
 
     /**
-     * A spreading one that mixes {@link Parameters#seed} in, so that whoever writes the input cannot aim it at one partition.
+     * Marks the class of a spreading one that mixes {@link Parameters#SEED} in, so that whoever writes the input cannot aim it at one partition.
      * It gets a seed only in the first round of a {@link Plan#regroupable} job, whose result the seed cannot change.
      */
-    @FunctionalInterface
-    interface Seeded extends Spreading {}
+    @Retention(RetentionPolicy.RUNTIME)
+    @Target(ElementType.TYPE)
+    @interface Seeded {}
 }

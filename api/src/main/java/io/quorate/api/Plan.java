@@ -176,9 +176,9 @@ public record Plan(
         return rounds.stream().anyMatch(round -> round.rejectLimit().isPresent());
     }
 
-    /** Whether a large job is given a {@link Parameters#seed}. */
+    /** Whether a large job is given a {@link Parameters#SEED}. */
     public boolean takesSeed() {
-        return isRegroupable && !rounds.isEmpty() && rounds.get(0).partitioner() instanceof Partitioner.Seeded;
+        return isRegroupable && !rounds.isEmpty() && rounds.get(0).partitioner() instanceof Partitioner.Spreading first && first.getClass().isAnnotationPresent(Partitioner.Seeded.class);
     }
 
     /** The number of partitions in each round that runs, given the number that the submitter asked for. */

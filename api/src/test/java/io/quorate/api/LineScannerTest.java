@@ -20,7 +20,6 @@ class LineScannerTest {
         scanner.requireInRest((byte) ',', 1);
 
         assertThat(IntStream.range(0, 5).filter(scanner::matches)).containsExactly(0, 4);
-        assertThat(IntStream.range(0, 6).map(scanner::nextDropped)).containsExactly(1, 1, 2, 3, 5, 5);
         assertThat(numbers)
                 .startsWith(25, Long.parseLong("EUR", 36), 0)
                 .endsWith(9999, Long.parseLong("USD", 36), 0, 0, 0, 0, 0, 0);

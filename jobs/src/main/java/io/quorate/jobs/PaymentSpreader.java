@@ -1,8 +1,9 @@
 package io.quorate.jobs;
 
 import io.quorate.api.Bytes;
+import io.quorate.api.Parameters;
 import io.quorate.api.Partitioner;
-import java.util.OptionalLong;
+import java.util.Optional;
 
 /**
  * Chooses a payment's partition in round one of {@link Settlement}. A key's first word depends on all the others, so it
@@ -11,7 +12,8 @@ import java.util.OptionalLong;
  *
  * <p>Only the first four words count, in which the tallies of one file are alike: see {@link FileJudge}.
  */
-final class PaymentSpreader implements Partitioner.Seeded {
+@Partitioner.Seeded
+final class PaymentSpreader implements Partitioner.Spreading {
     private static final long ODD_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     private final long first;
@@ -19,11 +21,12 @@ final class PaymentSpreader implements Partitioner.Seeded {
     private final long third;
     private final long fourth;
 
-    PaymentSpreader(OptionalLong seed) {
-        first = seed.isPresent() ? factor(seed.getAsLong(), 1) : ODD_MULTIPLIER;
-        second = seed.isPresent() ? factor(seed.getAsLong(), 2) : 0;
-        third = seed.isPresent() ? factor(seed.getAsLong(), 3) : 0;
-        fourth = seed.isPresent() ? factor(seed.getAsLong(), 4) : 0;
+    PaymentSpreader(Parameters parameters) {
+        Optional<Long> seed = parameters.find(Parameters.SEED).map(digits -> Long.parseUnsignedLong(digits, 16));
+        first = seed.isPresent() ? factor(seed.get(), 1) : ODD_MULTIPLIER;
+        second = seed.isPresent() ? factor(seed.get(), 2) : 0;
+        third = seed.isPresent() ? factor(seed.get(), 3) : 0;
+        fourth = seed.isPresent() ? factor(seed.get(), 4) : 0;
     }
 
     /** SplitMix64's number at this index, made odd. */

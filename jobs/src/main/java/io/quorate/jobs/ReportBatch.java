@@ -111,10 +111,19 @@ final class ReportBatch {
         for (int line = 0; (line = assembleKeys(heads, tails, knownDates, line, count, words)) < count; ) {
             learnDate((int) tails[NUMBERS * line + 3]);
         }
-        for (int line = scanner.nextDropped(0); line < count; line = scanner.nextDropped(line + 1)) {
+        for (int line = 0; (line = nextDropped(scanner, line, count)) < count; line++) {
             words[WORDS * line + 4] = REJECTED;
         }
         return words;
+    }
+
+    /** The first such line from this one on, or else the count. It stores nothing, so the scanner's fields stay in registers. */
+    private static int nextDropped(LineScanner scanner, int from, int count) {
+        int line = from;
+        while (line < count && scanner.matches(line)) {
+            line++;
+        }
+        return line;
     }
 
     /** Like the next, it has few variables and calls nothing that is not inlined. So they all stay in registers. */

@@ -73,7 +73,7 @@ public final class Settlement implements Job {
                         .judgingFiles()
                         .packedAs(paymentForm())
                         .stripedBy(new StripeKey.Within(SET_OFFSET, SET_OFFSET + stripeWords * Long.BYTES))
-                        .partitionedBy(new PaymentSpreader(parameters.seed()))
+                        .partitionedBy(new PaymentSpreader(parameters))
                         .combinedBy(() -> Settlement::mergeReports))
                 .writtenAs(Format.KEY_LINES);
     }

@@ -86,6 +86,17 @@ public record JobCode(Path jar, String className) {
                 && !isSameAsOnClassPath();
     }
 
+    /** What a site loads the job from, given its shipped files. */
+    List<Path> classPath(SortedMap<String, Path> files) {
+        List<Path> jars = new ArrayList<>(List.of(jar));
+        files.forEach((name, file) -> {
+            if (name.endsWith(".jar")) {
+                jars.add(file);
+            }
+        });
+        return jars;
+    }
+
     /**
      * Loads the job as an engine will, so that a mistake shows before the ID is bound. Code that is not this program's own runs
      * in a sandbox. The result is good only for what a {@link PlanOutline} has.
@@ -100,12 +111,7 @@ public record JobCode(Path jar, String className) {
         } catch (IOException e) {
             throw QuorateException.refused("read " + jar, e);
         }
-        List<Path> jars = new ArrayList<>(List.of(jar));
-        files.forEach((name, file) -> {
-            if (name.endsWith(".jar")) {
-                jars.add(file);
-            }
-        });
+        List<Path> jars = classPath(files);
         try {
             if (!isSameAsOnClassPath()) {
                 Optional<Plan> confined = PlanningSandbox.plan(jars, className, parameters);

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** What a request computes, apart from its input: the code with its files, and the layouts that its options allow. */
@@ -42,8 +43,9 @@ final class JobProgram {
     private final Federation federation;
     private final Optional<Deadline> deadline;
     private final Map<ByteString, Path> blobs = new LinkedHashMap<>();
-    private final Specification code;
     private final Supplier<Plan> plan;
+    private Specification code;
+    private BooleanSupplier sitesTakeSeeds = () -> true;
 
     JobProgram(JobRequest request, Federation federation) {
         this(request, federation, Optional.empty());
@@ -141,13 +143,29 @@ final class JobProgram {
     /** The layout for a dataset. */
     Specification layoutFor(long totalBytes, Manifest manifest) {
         Specification layout = withRoomForFolders(packedLayout(totalBytes, manifest), manifest);
-        return Seeds.areWantedBy(plan.get(), layout) ? Seeds.fromInput(layout, manifest) : layout;
+        return getsSeed(layout) ? Seeds.fromInput(layout, manifest) : layout;
     }
 
     /** The layout for a folder that is still being filled. */
     Specification layoutToPrepare(long expectedBytes) {
         Specification layout = layoutFor(expectedBytes);
-        return Seeds.areWantedBy(plan.get(), layout) ? Seeds.drawn(layout) : layout;
+        return getsSeed(layout) ? Seeds.drawn(layout) : layout;
+    }
+
+    private boolean getsSeed(Specification layout) {
+        return Seeds.areWantedBy(plan.get(), layout) && sitesTakeSeeds.getAsBoolean();
+    }
+
+    /** Leaves out the parameters that a client adds by itself, unless the sites know them. At level 9 a job would refuse them. */
+    void keepTo(LevelInForce level) {
+        sitesTakeSeeds = level::isNewest;
+        if (request.boundParameters().containsKey(Repeats.INCIDENTAL) && !level.isNewest()) {
+            code = code.toBuilder()
+                    .clearParameters()
+                    .addAllParameters(Iterables.filter(
+                            code.getParametersList(), each -> !each.getName().equals(Repeats.INCIDENTAL)))
+                    .build();
+        }
     }
 
     private Specification withRoomForFolders(Specification layout, Manifest manifest) {

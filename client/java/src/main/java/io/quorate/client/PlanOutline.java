@@ -1,5 +1,6 @@
 package io.quorate.client;
 
+import io.quorate.api.Bytes;
 import io.quorate.api.Partitioner;
 import io.quorate.api.Plan;
 import io.quorate.api.Round;
@@ -23,7 +24,7 @@ final class PlanOutline {
             out.writeInt(round.fixedPartitions().orElse(0));
             out.writeInt(round.fanIn());
             out.writeBoolean(round.rejectLimit().isPresent());
-            out.writeBoolean(round.partitioner() instanceof Partitioner.Seeded);
+            out.writeBoolean(round.partitioner().getClass().isAnnotationPresent(Partitioner.Seeded.class));
         }
     }
 
@@ -40,9 +41,17 @@ final class PlanOutline {
             int fanIn = in.readInt();
             round = fanIn > 0 ? round.gathering(fanIn) : partitions > 0 ? round.inPartitions(partitions) : round;
             round = in.readBoolean() ? round.judgingFiles() : round;
-            rounds.add(in.readBoolean() ? round.partitionedBy((Partitioner.Seeded) (key, count) -> noCode()) : round);
+            rounds.add(in.readBoolean() ? round.partitionedBy(new SeededOutline()) : round);
         }
         return plan.withRounds(rounds);
+    }
+
+    @Partitioner.Seeded
+    private static final class SeededOutline implements Partitioner.Spreading {
+        @Override
+        public int partition(Bytes key, int partitions) {
+            return noCode();
+        }
     }
 
     @SuppressWarnings({"TypeParameterUnusedInFormals", "DoNotCallSuggester"})

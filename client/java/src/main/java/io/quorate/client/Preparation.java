@@ -93,7 +93,11 @@ final class Preparation {
                         .sampleFiles(SurveyRequest.newBuilder().setRoot(root).build()));
                 QuorumCall<Deliveries> told = notices.ask()) {
             var unusedEnd = CompletableFuture.runAsync(() -> warnOfLargeCompressedFiles(samples), sites.threads());
-            PreparedInput prepared = run(awaitEnough(views), samples);
+            Replies<SiteView> seen = awaitEnough(views);
+            LevelInForce level = new LevelInForce(sites, views, deadline);
+            level.requireApiOf(request.code.classPath(request.files), "the job");
+            program.keepTo(level);
+            PreparedInput prepared = run(seen, samples);
             notices.reportPrepared(
                     request.code.className(),
                     List.copyOf(verdicts.values()),

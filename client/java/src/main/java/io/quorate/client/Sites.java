@@ -6,6 +6,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
 import io.quorate.protocol.model.Federation;
+import io.quorate.protocol.model.Levels;
 import io.quorate.protocol.model.SignatureVerifier;
 import io.quorate.transport.FederationFile;
 import java.time.Duration;
@@ -128,6 +129,13 @@ final class Sites implements AutoCloseable {
 
     Federation federation() {
         return verifier().federation();
+    }
+
+    /** No lower level of the wire can be in force at sites that serve this client. */
+    int leastLevel() {
+        return Math.max(
+                Levels.CURRENT.oldest(),
+                follower.map(each -> each.file().foundingLevel()).orElse(Levels.FIRST));
     }
 
     /** As far as this client has followed it. */

@@ -172,6 +172,8 @@ final class Submission {
                     lengths.keySet(),
                     path -> !HiddenFiles.isHidden(path) && request.isRead.test(dataset, path));
         }
+        LevelInForce level = new LevelInForce(sites, views, deadline);
+        program.keepTo(level);
         SubmitJob job = auditing(program, input)
                 .or(() -> reusing(program, views, soon, input))
                 .orElseGet(() -> describe(program, program.layoutFor(input.totalBytes(), input.files()), input))
@@ -179,6 +181,7 @@ final class Submission {
         RequestRules.objectionTo(job, sites.federation()).ifPresent(reason -> {
             throw QuorateException.refused(reason);
         });
+        level.requireApiOf(request.code.classPath(request.files), "job " + request.id);
         return job;
     }
 

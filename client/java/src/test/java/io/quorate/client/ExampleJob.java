@@ -1,5 +1,6 @@
 package io.quorate.client;
 
+import io.quorate.api.Bytes;
 import io.quorate.api.Job;
 import io.quorate.api.Parameters;
 import io.quorate.api.Partitioner;
@@ -9,7 +10,13 @@ import io.quorate.api.StripeKey;
 import java.util.List;
 
 /** Never run: the client only loads it. */
-public final class ExampleJob implements Job {
+@Partitioner.Seeded
+public final class ExampleJob implements Job, Partitioner.Spreading {
+    @Override
+    public int partition(Bytes key, int partitions) {
+        return 0;
+    }
+
     @Override
     public Plan plan(Parameters parameters) {
         parameters.getLong("limit", 0);
@@ -28,7 +35,7 @@ public final class ExampleJob implements Job {
             plan = plan.inFolders();
         }
         if (parameters.find("seeded").isPresent()) {
-            Round first = plan.rounds().get(0).partitionedBy((Partitioner.Seeded) (key, partitions) -> 0);
+            Round first = plan.rounds().get(0).partitionedBy(this);
             plan = plan.withRounds(List.of(first, plan.rounds().get(0))).regroupable();
         }
         return parameters.find("striped").isPresent() ? plan.stripedBy(StripeKey.ITSELF) : plan;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.quorate.api.Parameters;
 import io.quorate.protocol.model.Layouts;
+import io.quorate.protocol.model.Levels;
 import io.quorate.protocol.model.SmallFiles;
 import io.quorate.protocol.model.Stripes;
 import io.quorate.protocol.wire.Kept;
@@ -227,6 +228,7 @@ class KeptLayoutsTest extends WithFakeSites {
 
     @Test
     void aLargeSeededJobTakesItsSeedFromItsInputAndASmallOneHasNone() {
+        federation.sites.values().forEach(site -> site.levelInForce = Levels.CURRENT.newest());
         Specification large = submit(seeded("large").partitions(100)).getSpecification();
 
         assertThat(large.getParametersList()).anyMatch(each -> each.getName().equals(Parameters.SEED));

@@ -3,6 +3,7 @@ package io.quorate.coordinator;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.grpc.Server;
 import io.grpc.ServerBuilder;
+import io.grpc.ServerInterceptors;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.quorate.coordinator.console.AccessTrail;
@@ -53,6 +54,7 @@ import io.quorate.transport.BanksLevel;
 import io.quorate.transport.EpochHeader;
 import io.quorate.transport.FederationFile;
 import io.quorate.transport.Members;
+import io.quorate.transport.PlanInquiry;
 import io.quorate.transport.Servers;
 import io.quorate.transport.Versions;
 import io.quorate.transport.wire.BankServiceGrpc.BankServiceImplBase;
@@ -92,6 +94,7 @@ final class Coordinator implements CoreShell {
     private final DeliveryWatch deliveries;
     private final CoreLoop loop;
     private final Peers peers;
+    private final PlanInquiry plans;
     private final EngineSupervisor engine;
     private final StoreWorker store;
     private final StoreWatch storeWatch;
@@ -179,14 +182,16 @@ final class Coordinator implements CoreShell {
         for (CoordinatorHook hook : hooks) {
             desk = hook.wrap(desk, files, signer);
         }
+        int epoch = site.federation().federation().epoch();
+        EpochDesk epochDesk = new EpochDesk(site.federation(), loop);
+        plans = new PlanInquiry(site.federation().federation(), site.identity(), site.peers(), epochDesk::boundPlan);
         ServerBuilder<?> services = Servers.builder(
                         site.identity(), members, site.listen(), heap.callBytes(), accesses::record)
                 .executor(handlers)
                 .intercept(Servers.within(context.level()::permits))
-                .intercept(new BanksLevel(context.level()::isAtLeast))
-                .intercept(EpochHeader.telling(site.federation().federation().epoch()))
+                .intercept(EpochHeader.telling(epoch))
                 .addService(peers.service())
-                .addService(Servers.forClients(new EpochDesk(site.federation(), loop)))
+                .addService(Servers.forClients(epochDesk))
                 .addService(Servers.forClients(watched))
                 .addService(Servers.forClients(new DoctorService(site, new StoreProbe(files, handlers), members)))
                 .addService(Servers.forClients(new ClientService(
@@ -197,7 +202,7 @@ final class Coordinator implements CoreShell {
                         (client, machine) -> chronicle.recordRelease(client, machine, context.outbox()),
                         fileHost::expectJob)))
                 .addService(Servers.forClients(new SiteFiles(store, signer, fileHost, site.reserveBytes())))
-                .addService(Servers.forClients(desk));
+                .addService(ServerInterceptors.intercept(Servers.forClients(desk), new BanksLevel(epoch, plans::isNoneBound)));
         if (site.deliveries().isOneMachine()) {
             services.addService(Servers.forClients(new Receiver(files, site.reserveBytes(), members::file)));
         }
@@ -254,6 +259,7 @@ final class Coordinator implements CoreShell {
         loop.stop();
         server.shutdownNow();
         peers.close();
+        plans.close();
         engine.stop();
     }
 

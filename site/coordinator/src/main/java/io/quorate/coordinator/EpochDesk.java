@@ -13,6 +13,7 @@ import io.quorate.transport.wire.EpochEndPage;
 import io.quorate.transport.wire.EpochEndRequest;
 import io.quorate.transport.wire.EpochServiceGrpc;
 import io.quorate.transport.wire.Nothing;
+import java.util.concurrent.CompletableFuture;
 
 /** Shows a client with an older file how the epochs have ended, also while the site catches up, and a bank how this one may. */
 final class EpochDesk extends EpochServiceGrpc.EpochServiceImplBase {
@@ -31,10 +32,13 @@ final class EpochDesk extends EpochServiceGrpc.EpochServiceImplBase {
 
     @Override
     public void showPlan(Nothing request, StreamObserver<BoundPlan> reply) {
-        ClientService.answer(
-                reply,
-                loop.readIfCaughtUp(Caller.current().name(), SiteCore::planStanding)
-                        .thenApply(EpochDesk::shown));
+        ClientService.answer(reply, boundPlan());
+    }
+
+    /** On the account of the call that is being handled. */
+    CompletableFuture<BoundPlan> boundPlan() {
+        return loop.readIfCaughtUp(Caller.current().name(), SiteCore::planStanding)
+                .thenApply(EpochDesk::shown);
     }
 
     private static BoundPlan shown(PlanStanding standing) {

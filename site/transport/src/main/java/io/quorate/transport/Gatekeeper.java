@@ -11,16 +11,18 @@ import io.grpc.Status;
 import io.quorate.protocol.model.ClientRole;
 import io.quorate.protocol.model.Levels;
 import io.quorate.transport.wire.BankServiceGrpc;
+import io.quorate.transport.wire.EpochServiceGrpc;
 import io.quorate.transport.wire.PeerServiceGrpc;
 import java.util.Optional;
 import java.util.Set;
 
 /** Names each call's {@link Caller}. Sites may use the peers' service and list seals, and clients what their roles allow. */
 final class Gatekeeper implements ServerInterceptor {
-    /** Sites count each other's sealed files as a client does. */
+    /** Sites count each other's sealed files, and ask about a plan, as a client does. */
     private static final Set<String> FOR_BOTH = Set.of(
             BankServiceGrpc.getListNightsMethod().getFullMethodName(),
-            BankServiceGrpc.getListSealsMethod().getFullMethodName());
+            BankServiceGrpc.getListSealsMethod().getFullMethodName(),
+            EpochServiceGrpc.getShowPlanMethod().getFullMethodName());
 
     private final Members members;
 
