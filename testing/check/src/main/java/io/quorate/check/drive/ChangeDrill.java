@@ -65,11 +65,11 @@ final class ChangeDrill {
     }
 
     void play(Optional<Path> formerRelease) {
+        bank = new SteadyBank(session, lab, adopted.lines());
         formerRelease.ifPresent(this::upgrade);
         lab.deliver(adopted.folder(), "inbox/" + adopted.name());
         house.insist(() -> house.adopt(adopted, "inbox/" + adopted.name()));
         Session sleeper = session.at(Homes.withFile(session, federation()));
-        bank = new SteadyBank(session, lab, adopted.lines());
         CountDownLatch over = new CountDownLatch(1);
         Runnable deliveries = () -> {
             do {
@@ -98,11 +98,17 @@ final class ChangeDrill {
         List<Integer> before = levels();
         for (String move : List.of("a", "b", "a --release " + former, "a", "c", "d")) {
             auditor.probe(List.of(move.substring(0, 1)), session.patience());
-            lab.tend("upgrade " + move);
+            together(() -> lab.tend("upgrade " + move), () -> deliverFromBoth(former));
             lab.awaitReady(Set.of());
         }
         var unused = eventually(() -> levels().stream().noneMatch(before::contains));
         session.recorder().add(new Upgraded(before, levels()));
+        deliverFromBoth(former);
+    }
+
+    private void deliverFromBoth(Path former) {
+        bank.deliverOneFrom(former.resolve("quorate"));
+        bank.deliverOneFrom(session.commandLine().launcher());
     }
 
     private void fallShort() {

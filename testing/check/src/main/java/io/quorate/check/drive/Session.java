@@ -22,6 +22,12 @@ record Session(
         return new Session(elsewhere, recorder, ledger, refills, specifications, sites, faults, patience);
     }
 
+    /** The same run and home, for a client of another release. */
+    Session from(Path launcher) {
+        CommandLine other = new CommandLine(launcher, commandLine.home(), commandLine.scratch());
+        return new Session(other, recorder, ledger, refills, specifications, sites, faults, patience);
+    }
+
     Client client(String name) {
         return new Client(this, name, null);
     }

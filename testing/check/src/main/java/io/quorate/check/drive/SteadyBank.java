@@ -4,6 +4,7 @@ import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import io.quorate.check.record.Event.Ending;
+import io.quorate.check.record.Event.Order;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -37,15 +38,29 @@ final class SteadyBank {
     }
 
     void deliverOne() {
+        var unused = deliverOne(bank);
+    }
+
+    /** With the client that this script starts. It must not fail. */
+    void deliverOneFrom(Path launcher) {
+        CommandLine.Result result = deliverOne(bank.from(launcher));
+        house.recorder()
+                .add(new Order(
+                        Order.DELIVERY + launcher, false, result.startMillis(), result.endMillis(), result.exit(), result.errors()));
+    }
+
+    private CommandLine.Result deliverOne(Session as) {
         Path file = house.commandLine().scratch().resolve(night + "-" + written + ".csv");
         try {
             Files.write(file, List.of(lines.get(written++ % lines.size())));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        if (run(bank, "deliver", night, file.toString()).exit() == 0) {
+        CommandLine.Result result = run(as, "deliver", night, file.toString());
+        if (result.exit() == 0) {
             acknowledged.add(file.getFileName().toString());
         }
+        return result;
     }
 
     /** For each file that is acknowledged by now, the sites that list it. */

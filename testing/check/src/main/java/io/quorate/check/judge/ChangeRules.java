@@ -63,6 +63,7 @@ final class ChangeRules {
 
     static void upgraded(History history, Verdict verdict) {
         requireOrders(history, "lab upgrade", verdict);
+        requireOrders(history, Order.DELIVERY, verdict);
         for (Upgraded levels : history.all(Upgraded.class)) {
             int next = Collections.max(levels.before()) + 1;
             List<Integer> expected = Collections.nCopies(levels.before().size(), next);

@@ -339,6 +339,9 @@ public sealed interface Event {
         /** Begins the one command that fills a new or wiped site. */
         public static final String REFILL = "dataset refill ";
 
+        /** Begins a bank's delivery during an upgrade, by the client of either release. */
+        public static final String DELIVERY = "deliver with ";
+
         /** Begins the command with which an operator reads a site's decisions back from its store. */
         public static final String REBUILD = "site rebuild";
     }
