@@ -178,7 +178,10 @@ public record Plan(
 
     /** Whether a large job is given a {@link Parameters#SEED}. */
     public boolean takesSeed() {
-        return isRegroupable && !rounds.isEmpty() && rounds.get(0).partitioner() instanceof Partitioner.Spreading first && first.getClass().isAnnotationPresent(Partitioner.Seeded.class);
+        return isRegroupable
+                && !rounds.isEmpty()
+                && rounds.get(0).partitioner() instanceof Partitioner.Spreading first
+                && first.getClass().isAnnotationPresent(Partitioner.Seeded.class);
     }
 
     /** The number of partitions in each round that runs, given the number that the submitter asked for. */

@@ -22,8 +22,8 @@ record LevelInForce(Sites sites, QuorumCall<SiteView> views, Deadline deadline) 
                     so -> isShownBy(so) || so.allHeard() || so.answers().size() >= sites.allButFaulty(),
                     Patience.after(sites.patience().answer()).minimum(deadline));
         }
-        return isShownBy(views.await(
-                so -> isShownBy(so) || so.allHeard(), views.grace().minimum(deadline)));
+        return isShownBy(
+                views.await(so -> isShownBy(so) || so.allHeard(), views.grace().minimum(deadline)));
     }
 
     /** Sites of the former release would agree that such a job fails, which would spend its ID. */

@@ -202,7 +202,8 @@ final class Coordinator implements CoreShell {
                         (client, machine) -> chronicle.recordRelease(client, machine, context.outbox()),
                         fileHost::expectJob)))
                 .addService(Servers.forClients(new SiteFiles(store, signer, fileHost, site.reserveBytes())))
-                .addService(ServerInterceptors.intercept(Servers.forClients(desk), new BanksLevel(epoch, plans::isNoneBound)));
+                .addService(ServerInterceptors.intercept(
+                        Servers.forClients(desk), new BanksLevel(epoch, plans::isNoneBound)));
         if (site.deliveries().isOneMachine()) {
             services.addService(Servers.forClients(new Receiver(files, site.reserveBytes(), members::file)));
         }

@@ -46,7 +46,12 @@ final class SteadyBank {
         CommandLine.Result result = deliverOne(bank.from(launcher));
         house.recorder()
                 .add(new Order(
-                        Order.DELIVERY + launcher, false, result.startMillis(), result.endMillis(), result.exit(), result.errors()));
+                        Order.DELIVERY + launcher,
+                        false,
+                        result.startMillis(),
+                        result.endMillis(),
+                        result.exit(),
+                        result.errors()));
     }
 
     private CommandLine.Result deliverOne(Session as) {
