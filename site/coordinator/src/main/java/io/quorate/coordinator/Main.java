@@ -58,7 +58,7 @@ public final class Main {
               stop     Sends it SIGTERM, and waits until both are gone.
               approve SITE.toml [--add NEW.pub] [--retire SITE] [--faults F]
                        Approves a change of the sites or of f. It comes about when a quorum of operators have approved the same.
-              withdraw Takes that back. A change that has begun pauses once at most f sites approve it.
+              withdraw Takes that back. A bound change is called off once a quorum of the sites do not approve it.
               receive RECEIVER.toml
                        On a machine of the site's cluster: takes in banks' deliveries, until SIGTERM or Ctrl-C.
               recover-namenode FOLDER
