@@ -106,6 +106,9 @@ public final class Run {
             up.addAll(List.of("--workers", "" + options.workers(), "--store", options.store()));
             // Half of the sites spill, so that there are files of set-aside records to spoil, whichever site is faulty.
             up.addAll(List.of("--set", "a:engine.exchange_memory=128K", "--set", "c:engine.exchange_memory=128K"));
+            if (options.formerRelease().isEmpty()) {
+                up.addAll(SealedDrill.QUOTA);
+            }
             options.formerRelease().ifPresent(release -> up.addAll(List.of("--release", release.toString())));
             CommandLine.Result started = commandLine.run(up, LAB_START_LIMIT, Ending.HUNG);
             if (started.exit() != 0) {

@@ -13,6 +13,9 @@ import io.quorate.check.record.Event.Ending;
 import io.quorate.check.record.Event.Sealing;
 import io.quorate.check.record.Event.SealingStep;
 import io.quorate.check.record.Event.Verb;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +25,9 @@ import java.util.stream.Stream;
 
 /** Banks deliver while one site is cut off. Another, which has signed for their files, is then wiped, before the night has a dataset. */
 final class SealedDrill {
+    /** The last bank's file counts as 1 to 2 MiB, and any smaller one as 1. So two more fit, and four do not. */
+    static final List<String> QUOTA = List.of("--set", "deliveries.quotas." + BANKS.get(2) + "=4M");
+
     private static final long NIGHT_BYTES = 2_000_000;
 
     private final Nemesis nemesis;
@@ -59,6 +65,7 @@ final class SealedDrill {
         Client house = session.client("house");
         house.insist(() -> house.adopt(Verb.ADOPT, night.sealed(), source, List.of("--without-bank", BANKS.get(2))));
         house.finish(name, session.specifications().builtIn(night.sealed(), BuiltIn.SETTLEMENT, 3, 1 << 20), List.of());
+        removeTheOtherNight();
         session.recorder().add(new Drill(Aim.SEALED, name, 0));
     }
 
@@ -103,8 +110,39 @@ final class SealedDrill {
                         BanksNight.FILE),
                 () -> run(last, SealingStep.REFUSED, "--replace", "deliver", name, rival),
                 () -> run(session, SealingStep.REFUSED, "not authorised", "deliver", name, rival),
-                () -> run(last, SealingStep.OWN_ONLY, BANKS.get(2), "deliveries", name));
+                () -> run(last, SealingStep.OWN_ONLY, BANKS.get(2), "deliveries", name),
+                () -> {
+                    run(last, SealingStep.GRANTED, "", "deliver", name + "-gone", rival, emptyFile(0), "--close");
+                    run(last, SealingStep.REFUSED, "quota", "deliver", name + "-next", emptyFile(1), emptyFile(2));
+                });
         Parallel.forEach(attempts, attempts.size(), Runnable::run);
+    }
+
+    /** One site has missed that night's close, and another has lost its store since. */
+    private void removeTheOtherNight() {
+        Session last = banks.get(BANKS.get(2));
+        String rival = night.rivalOf(BANKS.get(2)).toString();
+        run(session, SealingStep.GRANTED, "", "deliveries", name + "-gone", "--remove");
+        // The sites free the quota as they delete the files.
+        long deadline = System.currentTimeMillis() + session.patience().toMillis();
+        Sealing freed;
+        do {
+            freed = call(last, SealingStep.GRANTED, "", "deliver", name + "-next", emptyFile(1), emptyFile(2));
+        } while (freed.exit() != 0 && System.currentTimeMillis() < deadline);
+        session.recorder().add(freed);
+        List<Runnable> attempts = List.of(
+                () -> run(last, SealingStep.REFUSED, "was removed", "deliver", name + "-gone", emptyFile(0)),
+                () -> run(last, SealingStep.REFUSED, "duplicate", "deliver", name + "-next", rival));
+        Parallel.forEach(attempts, attempts.size(), Runnable::run);
+    }
+
+    private String emptyFile(int number) {
+        try {
+            return Files.write(session.commandLine().scratch().resolve(name + "-" + number + ".csv"), new byte[0])
+                    .toString();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Once it has done all that it can do by itself. */
