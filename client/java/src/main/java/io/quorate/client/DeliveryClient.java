@@ -38,6 +38,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Sealed deliveries. A bank delivers and closes; a client with the role {@code submit} makes datasets of what the banks have closed.
@@ -117,19 +118,24 @@ public final class DeliveryClient implements AutoCloseable {
             Deadline deadline = Patience.after(request.timeout);
             List<String> names =
                     checks.stream().map(check -> check.file().name()).toList();
-            Future<Optional<Close>> bound = sites.meanwhile(() -> closing.bound(deadline));
-            SealCensus census = SealCensus.take(sites, epochs.file(), request.night, names, deadline);
-            Optional<Close> close = Sites.join(bound);
-            List<Courier.Parcel> parcels = checks.stream()
-                    .map(check -> new Courier.Parcel(
-                            check.file(),
-                            sealing.seal(check, census, close),
-                            census.named(bank, check.file().name()).isEmpty()))
-                    .toList();
-            BankQuestions.askAllButFaulty(
-                    sites, "the delivery", (site, onPage) -> tryOut(site, parcels, onPage), deadline);
-            Path folder = AcknowledgementFile.folderFor(request.acknowledgements, request.night, bank);
-            return send(request, parcels, folder, deadline);
+            Supplier<Sealing.Standing> look = () -> {
+                Future<Optional<Close>> bound = sites.meanwhile(() -> closing.bound(deadline));
+                SealCensus census = SealCensus.take(sites, epochs.file(), request.night, names, deadline);
+                return new Sealing.Standing(census, Sites.join(bound));
+            };
+            Sealing.Standing standing = look.get();
+            for (int round = 1; ; round++) {
+                List<Courier.Parcel> parcels = sealing.seal(checks, standing, round > 1);
+                try {
+                    BankQuestions.askAllButFaulty(
+                            sites, "the delivery", (site, onPage) -> tryOut(site, parcels, onPage), deadline);
+                    Path folder = AcknowledgementFile.folderFor(request.acknowledgements, request.night, bank);
+                    return send(request, parcels, folder, deadline);
+                } catch (QuorateException failure) {
+                    standing = Races.lostSince(standing, parcels, failure, round, look, deadline)
+                            .orElseThrow(() -> failure);
+                }
+            }
         } catch (IOException failure) {
             throw QuorateException.refused("make a temporary folder", failure);
         }

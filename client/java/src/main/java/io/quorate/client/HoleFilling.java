@@ -124,7 +124,15 @@ final class HoleFilling implements AutoCloseable {
             List<Future<?>> trips = new ArrayList<>();
             for (SealCount.Holders hole : holes) {
                 trips.add(fileThreads.submit(Context.current().wrap(() -> {
-                    carry(hole, site, partThreads, allowedBytes, onProgress);
+                    try {
+                        carry(hole, site, partThreads, allowedBytes, onProgress);
+                    } catch (StatusRuntimeException failure) {
+                        // A site that has signed for a rival has lost nothing. It takes the file once a close lists it.
+                        if (failure.getStatus().getCode() != Status.Code.INVALID_ARGUMENT
+                                || !census.hasRivalAt(site, hole.seal())) {
+                            throw failure;
+                        }
+                    }
                     filledAt(site).add(hole.seal());
                 })));
             }

@@ -107,6 +107,20 @@ final class SealCensus {
         return count.find(seal.digest()).map(file -> file.listing().size()).orElse(0);
     }
 
+    /** Those that have given its path to another seal. */
+    Set<String> sitesWithARivalOf(BankSeal seal) {
+        return named(seal.content().getBank(), seal.content().getName()).stream()
+                .filter(other -> areRivals(other.seal(), seal))
+                .flatMap(other -> other.listing().stream())
+                .collect(Collectors.toSet());
+    }
+
+    /** Whether its rivals leave it enough sites. */
+    boolean canBeAcknowledged(BankSeal seal) {
+        return sites.federation().size() - sitesWithARivalOf(seal).size()
+                >= sites.federation().correctMajority();
+    }
+
     int silentSites() {
         return replies.missing().size();
     }
@@ -149,12 +163,24 @@ final class SealCensus {
         return List.copyOf(files.values());
     }
 
-    /** The digests of the seals whose files the site has whole. A site that had not answered is asked again. */
-    Set<ByteString> wholeAt(SiteConnection site) {
-        List<Listed> listing = replies.answers().containsKey(site.name())
+    boolean hasRivalAt(SiteConnection site, BankSeal seal) {
+        return listingOf(site).stream().anyMatch(listed -> areRivals(listed.seal(), seal));
+    }
+
+    private static boolean areRivals(BankSeal one, BankSeal other) {
+        return one.path().equals(other.path()) && !one.digest().equals(other.digest());
+    }
+
+    /** A site that had not answered is asked again. */
+    private List<Listed> listingOf(SiteConnection site) {
+        return replies.answers().containsKey(site.name())
                 ? replies.answers().get(site.name())
                 : list(site, SealsWanted.newBuilder().setNight(night).build(), () -> {});
-        return listing.stream()
+    }
+
+    /** The digests of the seals whose files the site has whole. */
+    Set<ByteString> wholeAt(SiteConnection site) {
+        return listingOf(site).stream()
                 .filter(Listed::isWhole)
                 .map(listed -> listed.seal().digest())
                 .collect(Collectors.toSet());

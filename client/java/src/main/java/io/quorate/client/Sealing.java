@@ -1,5 +1,6 @@
 package io.quorate.client;
 
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.protobuf.ByteString;
 import io.quorate.client.sealing.BankFile;
@@ -24,6 +25,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -67,12 +69,27 @@ final class Sealing {
         }
     }
 
-    /**
-     * A seal follows from the file and from the seals that its name has had, so a repeat on any machine comes to the same one.
-     *
-     * @param close the bank's, if it is bound
-     */
-    BankSeal seal(FileCheck file, SealCensus census, Optional<Close> close) {
+    /** What the sites have of the bank's night. The close is there if it is bound. */
+    record Standing(SealCensus census, Optional<Close> close) {}
+
+    /** @param hasLostARace whether this delivery has been tried with other seals */
+    List<Courier.Parcel> seal(List<FileCheck> checks, Standing standing, boolean hasLostARace) {
+        try {
+            return checks.stream()
+                    .map(check -> new Courier.Parcel(
+                            check.file(),
+                            seal(check, standing.census(), standing.close(), hasLostARace),
+                            standing.census().named(bank, check.file().name()).isEmpty()))
+                    .toList();
+        } catch (QuorateException failure) {
+            throw failure.kind() == QuorateException.Kind.CONFLICT && !hasLostARace
+                    ? conflict(failure.getMessage() + ". Nothing was sent")
+                    : failure;
+        }
+    }
+
+    /** A seal follows from the file and from the seals that its name has had, so a repeat on any machine comes to the same one. */
+    private BankSeal seal(FileCheck file, SealCensus census, Optional<Close> close, boolean hasLostARace) {
         FileSeal.Builder content = file.sealFor(request.night).setIsCorrection(request.isCorrection);
         String name = content.getName();
         if (request.isCorrection && close.isEmpty()) {
@@ -86,23 +103,28 @@ final class Sealing {
         if (latest.isEmpty()) {
             return sign(content);
         }
-        Optional<BankSeal> same = latest.stream()
-                .map(SealCount.Holders::seal)
-                .filter(seal -> seal.content().getDigest().equals(content.getDigest())
-                        && seal.content().getIsCorrection() == request.isCorrection)
+        Predicate<BankSeal> hasTheseBytes = seal -> seal.content().getDigest().equals(content.getDigest())
+                && seal.content().getIsCorrection() == request.isCorrection;
+        List<BankSeal> rivals = Lists.transform(latest, SealCount.Holders::seal);
+        Optional<BankSeal> same = rivals.stream()
+                .filter(hasTheseBytes.and(census::canBeAcknowledged))
                 .findFirst();
         // A replacement of the same bytes ends a tie of rivals, or takes the file over from another of the bank's
         // clients.
         if (same.isPresent()
                 && (!request.replaces
+                        || hasLostARace
                         || (latest.size() == 1
                                 && same.get().signed().getSigner().equals(client)))) {
             return same.get();
         }
-        BankSeal former = latest.get(0).seal();
-        if (!request.replaces) {
+        // Seals of the same bytes that have split the sites are replaced unasked, since no payment changes.
+        Optional<BankSeal> other =
+                rivals.stream().filter(hasTheseBytes.negate()).findFirst();
+        BankSeal former = rivals.get(0);
+        if (!request.replaces && other.isPresent()) {
             throw conflict("night " + request.night + " has another file " + name + ", of "
-                    + Units.count(former.content().getLines(), "line")
+                    + Units.count(other.get().content().getLines(), "line")
                     + "; give this one another name, or deliver it with --replace");
         }
         if (former.content().getSerial() == BankSeal.MAX_SERIAL) {
@@ -125,7 +147,7 @@ final class Sealing {
     }
 
     private static QuorateException conflict(String reason) {
-        return new QuorateException(QuorateException.Kind.CONFLICT, reason + ". Nothing was sent");
+        return new QuorateException(QuorateException.Kind.CONFLICT, reason);
     }
 
     private BankSeal sign(FileSeal.Builder content) {

@@ -211,7 +211,8 @@ public final class SealLedger {
         return seal.content().getNight() + "/" + seal.path();
     }
 
-    private void forgetSent(BankSeal seal) throws IOException {
+    /** Its payments may then come again. */
+    public void forgetSent(BankSeal seal) throws IOException {
         if (placeOfSameBytes(seal).equals(Optional.of(placeOf(seal)))) {
             volume.delete(SealPaths.sent(seal));
         }

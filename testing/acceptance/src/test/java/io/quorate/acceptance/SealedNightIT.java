@@ -8,6 +8,8 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
+import com.google.protobuf.ByteString;
+import io.grpc.ManagedChannel;
 import io.quorate.acceptance.harness.Browser;
 import io.quorate.acceptance.harness.Command;
 import io.quorate.acceptance.harness.CronScript;
@@ -19,13 +21,20 @@ import io.quorate.client.DeliveryClient;
 import io.quorate.client.DeliveryRequest;
 import io.quorate.client.Refilled;
 import io.quorate.client.SmallParts;
+import io.quorate.protocol.model.Digests;
+import io.quorate.protocol.wire.FileSeal;
+import io.quorate.protocol.wire.Signed;
+import io.quorate.transport.Channels;
 import io.quorate.transport.FederationFile;
 import io.quorate.transport.Identity;
+import io.quorate.transport.wire.BankServiceGrpc;
+import io.quorate.transport.wire.ReceiverServiceGrpc;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -317,6 +326,76 @@ class SealedNightIT {
                 "the bank is told that the night is removed",
                 () -> lab.runAs(home(A), "deliveries turns").err().contains("was removed"));
         assertRefused(lab.run("dataset adopt turns --delivered turns"), 2, "was removed");
+    }
+
+    @Test
+    void twoMachinesOfABankDeliverTheSameFileAtOnce() throws Exception {
+        Path second = lab.file("second-home");
+        lab.run("lab add-bank %s %s", B, second).expect(0);
+        Files.copy(
+                second.resolve(FederationFile.NAME),
+                home(B).resolve(FederationFile.NAME),
+                StandardCopyOption.REPLACE_EXISTING);
+        Path day = file("twins/day.csv", lines(B, 400_000, 10));
+        ExecutorService machines = Executors.newFixedThreadPool(2);
+        try (DeliveryClient one = DeliveryClient.open(home(B));
+                DeliveryClient other = DeliveryClient.open(second)) {
+            List<Future<List<Delivered>>> both = Stream.of(one, other)
+                    .map(machine -> machines.submit(() -> machine.deliver(DeliveryRequest.of(
+                            "twins", List.of(day), lab.file("twins/" + (machine == one ? "one" : "other"))))))
+                    .toList();
+            for (Future<List<Delivered>> each : both) {
+                assertThat(each.get()).hasSize(1);
+            }
+            assertThat(one.closeNight("twins", Set.of(), Client.FOREVER)).isEqualTo(1);
+        } finally {
+            machines.shutdownNow();
+        }
+    }
+
+    @Test
+    void sealsOfTheSameBytesThatHaveSplitTheSitesHoldUpNeitherADeliveryNorARefill() throws IOException {
+        Map.of("a", 18, "b", 19, "c", 20).forEach((site, bits) -> sealAnEmptyFileAt(site, "split.csv", 1 << bits));
+        Map.of("a", 18, "b", 19, "c", 18).forEach((site, bits) -> sealAnEmptyFileAt(site, "won.csv", 1 << bits));
+        deliver(A, "raced", List.of(file("raced/split.csv", ""), file("raced/won.csv", "")));
+        Path atB = stored("b", "raced/held/" + A + "/won.csv");
+        byte[] winner = Files.readAllBytes(stored("a", "raced/held/" + A + "/won.csv"));
+        try (DeliveryClient house = DeliveryClient.open(lab.home());
+                DeliveryClient bank = DeliveryClient.open(home(A))) {
+            Refilled whole = new Refilled(false, Optional.empty());
+            assertThat(house.refill("raced", "b", Client.FOREVER)).isEqualTo(whole);
+            assertThat(stored("b", "raced/held/" + A + "/split.csv~2")).exists();
+            assertThat(Files.readAllBytes(atB)).isNotEqualTo(winner);
+            bank.closeNight("raced", Set.of(), Client.FOREVER);
+            Lab.awaitUntil("site b knows of the close, and takes its file", () -> {
+                assertThat(house.refill("raced", "b", Client.FOREVER)).isEqualTo(whole);
+                return !lab.run("deliveries raced").out().contains("site b lacks");
+            });
+            assertThat(atB).hasBinaryContent(winner);
+        }
+    }
+
+    /** As a delivery would that reached no other site first. Seals with parts of different sizes differ, as two clients' do. */
+    private static void sealAnEmptyFileAt(String site, String name, int partBytes) {
+        FederationFile federation = FederationFile.read(lab.home().resolve(FederationFile.NAME));
+        Identity bank = Identity.load(home(A).resolve(Identity.CLIENT_FOLDER));
+        Signed seal = bank.signer(federation.verifier())
+                .sign(FileSeal.newBuilder()
+                        .setBank(A)
+                        .setNight("raced")
+                        .setName(name)
+                        .setSerial(1)
+                        .setDigest(Digests.sha256(ByteString.EMPTY))
+                        .setPartBytes(partBytes)
+                        .build());
+        ManagedChannel channel = Channels.toSite(bank, federation.site(site));
+        try {
+            var unusedReceivers = BankServiceGrpc.newBlockingStub(channel).admitSeal(seal);
+            var unusedJoin = ReceiverServiceGrpc.newBlockingStub(channel).joinParts(seal);
+            var unusedStatement = BankServiceGrpc.newBlockingStub(channel).acknowledgeSeal(seal);
+        } finally {
+            channel.shutdownNow();
+        }
     }
 
     @Test

@@ -97,7 +97,7 @@ public final class BankSeal {
 
     /**
      * The file's path in its night: {@code BANK/NAME}, or {@code BANK/NAME~SERIAL} for a replacement. A site gives a path to one
-     * seal for good, so a replacement changes no dataset that is bound.
+     * seal, and then only to its rival in the bank's close. So a replacement changes no dataset that is bound.
      */
     public String path() {
         return pathOfSerial(content.getSerial());

@@ -92,6 +92,13 @@ final class BankAccount {
                 throw BankCalls.notYet("the site lacks some of " + seal.path());
             }
         }
+        for (BankSeal seal : close.isPresent() ? seals : List.<BankSeal>of()) {
+            Optional<BankSeal> loser = ledger.held(seal.content().getNight(), seal.path())
+                    .filter(held -> !held.digest().equals(seal.digest()));
+            if (loser.isPresent()) {
+                ledger.forgetSent(loser.get());
+            }
+        }
         ledger.holdAll(seals);
     }
 
@@ -155,7 +162,7 @@ final class BankAccount {
         if (held.isPresent() && held.get().digest().equals(seal.digest())) {
             return;
         }
-        if (held.isPresent()) {
+        if (held.isPresent() && !(isListed && hasLost(held.get(), close.get()))) {
             throw Statuses.invalid("night " + night + " has another file " + seal.path()
                     + "; give this one another name, or deliver it with --replace");
         }
@@ -166,6 +173,11 @@ final class BankAccount {
         if (!isListed) {
             requireNewPayments(seal);
         }
+    }
+
+    /** Such a seal is in no dataset, and never will be. So its path can go to the rival that the close lists. */
+    private static boolean hasLost(BankSeal held, Close close) {
+        return !held.content().getIsCorrection() && !close.seals().contains(held.digest());
     }
 
     private void requireRoom(String night, SealsTried added) throws IOException {

@@ -127,7 +127,7 @@ public record NightCounts(
                         && (isWantedHere.test(file) || !isInAClose(file.seal(), night)));
     }
 
-    /** A site gives a path to one seal for good, so one that has a file's rival never signed for that file. */
+    /** A site that has a file's rival never signed for that file. */
     private Predicate<SealCount.Holders> lackedBeside(List<SealCount.Listed> own) {
         Map<String, SealCount.Listed> byPath =
                 Maps.uniqueIndex(own, listed -> listed.seal().path());

@@ -243,6 +243,29 @@ class BankDeskTest {
     }
 
     @Test
+    void aSealThatHasLostARaceGivesWayOnlyToTheRivalInTheClose() throws IOException {
+        BankSeal loser = deliver("of-a", seal("of-a", file(A, "night", "day.csv", "lost")));
+        BankSeal kept = deliver("of-a", seal("of-a", file(A, "night", "kept.csv", "kept")));
+        BankSeal winner = seal("also-of-a", file(A, "night", "day.csv", "won"));
+        BankSeal namesake = seal("also-of-a", file(A, "night", "kept.csv", "also listed"));
+        BankSeal ofCorrection = seal("of-a", file(A, "night", "late.csv", "listed"));
+        assertFails(() -> desk("of-a").admitSeal(winner.signed()), INVALID_ARGUMENT, "has another file");
+        bindClose(winner, kept, namesake, ofCorrection);
+        deliver("of-a", seal("of-a", file(A, "night", "late.csv", "corrected").setIsCorrection(true)));
+        for (BankSeal refused : List.of(namesake, ofCorrection)) {
+            assertFails(() -> desk("of-a").admitSeal(refused.signed()), INVALID_ARGUMENT, "has another file");
+        }
+
+        deliver("operator", winner);
+        assertThat(store.seals().held("night", loser.path()).map(BankSeal::digest))
+                .contains(winner.digest());
+        assertFails(() -> desk("of-a").admitSeal(loser.signed()), INVALID_ARGUMENT, "has closed night");
+        deliver("of-a", seal("of-a", file(A, "next", "day.csv", "lost")));
+        BankSeal again = seal("of-a", file(A, "next", "again.csv", "won"));
+        assertFails(() -> desk("of-a").admitSeal(again.signed()), INVALID_ARGUMENT, "duplicate");
+    }
+
+    @Test
     void bytesMayComeAgainOnceTheyAreReplacedOrIfTheyHoldNoPayment() {
         BankSeal mistake = deliver("of-a", seal("of-a", file(A, "wrong-night", "day.csv", "payments")));
         deliver(
