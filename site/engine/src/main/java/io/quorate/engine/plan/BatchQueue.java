@@ -22,6 +22,8 @@ import java.util.stream.Stream;
 /**
  * The batches of one round that were asked for alike, and wait for a core. A core gets the first that is tied to its machine or has its home there, or else the
  * first whose input lies on its host, or else the first that {@link Locality} lets it read from afar.
+ *
+ * <p>A machine reads its next batch ahead, so that batch is <em>promised</em> to it for a while. Others take it only if they have nothing else.
  */
 final class BatchQueue {
     /** Bounds what an idle machine's question costs the driver while batches are held back for other hosts. */
@@ -42,6 +44,9 @@ final class BatchQueue {
 
     private final SetMultimap<String, QueuedBatch> byHost = LinkedHashMultimap.create();
     private final SetMultimap<MachineInfo, QueuedBatch> tied = LinkedHashMultimap.create();
+
+    /** Those of the free ones that a machine has been told to read ahead. */
+    private final SetMultimap<MachineInfo, QueuedBatch> promised = LinkedHashMultimap.create();
 
     /** Those of the tied ones that are open. */
     private final ListMultimap<Opening, QueuedBatch> open =
@@ -111,11 +116,21 @@ final class BatchQueue {
         return take(() -> tied.get(machine).stream()
                 .findFirst()
                 .or(() -> atHome.get(machine).stream().findFirst())
+                .or(() -> promised.get(machine).stream().findFirst())
+                .or(() -> unpromised(byHost.get(machine.host()), locality).findFirst())
                 .or(() -> byHost.get(machine.host()).stream().findFirst())
-                .or(() -> free.stream()
-                        .limit(MOST_LOOKED_AT)
-                        .filter(batch -> locality.mayRunAfar(batch, this::countAt))
-                        .findFirst()));
+                .or(() -> firstFromAfar(unpromised(free, locality), locality))
+                .or(() -> promised.isEmpty() ? Optional.empty() : firstFromAfar(free.stream(), locality)));
+    }
+
+    private static Stream<QueuedBatch> unpromised(Set<QueuedBatch> batches, Locality clock) {
+        return batches.stream().filter(batch -> batch.promisedUntilTick <= clock.ticks());
+    }
+
+    private Optional<QueuedBatch> firstFromAfar(Stream<QueuedBatch> batches, Locality locality) {
+        return batches.limit(MOST_LOOKED_AT)
+                .filter(batch -> locality.mayRunAfar(batch, this::countAt))
+                .findFirst();
     }
 
     /** Open batches are short, for those who read the input. Their holder, which has just taken the first, runs up to so many maps as one. */
@@ -169,6 +184,7 @@ final class BatchQueue {
 
     void remove(QueuedBatch batch) {
         free.remove(batch);
+        batch.promisedTo.ifPresent(machine -> promised.remove(machine, batch));
         batch.home.ifPresent(home -> atHome.remove(home.machine(), batch));
         batch.hosts.forEach(host -> byHost.remove(host, batch));
         batch.holder.ifPresent(holder -> tied.remove(holder, batch));
@@ -192,15 +208,25 @@ final class BatchQueue {
     }
 
     /**
-     * The maps that are likely to run next on a core that has just got a batch, so that their input can be read ahead. On a machine of four
-     * cores, three others will be free sooner, so it is the host's fourth batch. A wrong guess wastes one buffer's reads.
+     * The maps that will run next on a core that has just got a batch, so that their input can be read ahead. On a machine of four
+     * cores, three others will be free sooner, so it is the machine's fourth batch.
+     *
+     * @param patienceTicks after so long the machine is too slow to keep a batch from others
      */
-    List<Integer> following(MachineInfo machine, boolean isOnlyMachine) {
-        return (byHost.isEmpty() && isOnlyMachine ? free : byHost.get(machine.host()))
-                .stream()
-                        .skip(machine.cores() - 1L)
-                        .findFirst()
-                        .map(batch -> batch.tasks)
-                        .orElse(List.of());
+    List<Integer> promiseNext(MachineInfo machine, boolean isOnlyMachine, Locality clock, long patienceTicks) {
+        unpromised(byHost.isEmpty() && isOnlyMachine ? free : byHost.get(machine.host()), clock)
+                .filter(batch -> !promised.containsEntry(machine, batch))
+                .limit(machine.cores() - promised.get(machine).size())
+                .forEach(batch -> {
+                    batch.promisedTo.ifPresent(former -> promised.remove(former, batch));
+                    batch.promisedTo = Optional.of(machine);
+                    batch.promisedUntilTick = clock.ticks() + patienceTicks;
+                    promised.put(machine, batch);
+                });
+        return promised.get(machine).stream()
+                .skip(machine.cores() - 1L)
+                .findFirst()
+                .map(batch -> batch.tasks)
+                .orElse(List.of());
     }
 }

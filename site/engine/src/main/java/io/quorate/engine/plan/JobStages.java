@@ -44,6 +44,8 @@ import java.util.stream.Stream;
  * counts from that report on, whatever becomes of the run.
  */
 public final class JobStages {
+    /** While each core has so many batches before it, a preparation's run may take so many times as long. */
+    private static final int WAVES_OF_OTHER_WORK = 4;
 
     private final JobHandle job;
     private final Priority priority;
@@ -190,7 +192,7 @@ public final class JobStages {
         ticks++;
         // Runs that wait for a sample are not slow: other runs and second attempts would wait for it too.
         for (BatchAttempt run : samples.tick() ? List.<BatchAttempt>of() : runs.values()) {
-            if (++run.ticks >= batching.slowTicks(speculationOf(run.round).meanTicks())) {
+            if (++run.ticks >= slowTicks(run)) {
                 run.putBackUnstarted();
             }
             speculationOf(run.round).tick(run);
@@ -201,6 +203,15 @@ public final class JobStages {
         deferred.tick(batching.slowTicks(OptionalLong.empty()));
         workAroundSuspects();
         remakes.tick();
+    }
+
+    /**
+     * A slow run loses its other tasks, and its machine has then read them ahead in vain. No peer waits for a preparation's
+     * maps, so that gains nothing there while every core has other work.
+     */
+    private long slowTicks(BatchAttempt run) {
+        boolean nobodyWaits = job.preparing() && queue.size() >= WAVES_OF_OTHER_WORK * executors.cores();
+        return batching.slowTicks(speculationOf(run.round).meanTicks()) * (nobodyWaits ? WAVES_OF_OTHER_WORK : 1);
     }
 
     /** A suspected machine gets no further task. What an unreliable one is running gets a second attempt beside it. */
@@ -448,7 +459,7 @@ public final class JobStages {
                 run.round.round(),
                 run.round.stripes(),
                 List.copyOf(run.tasks),
-                queue.following(run),
+                queue.promiseNext(run, slowTicks(run)),
                 afresh,
                 run.isolated,
                 run.orders);

@@ -27,6 +27,11 @@ final class QueuedBatch {
     /** Where a reduce finds early copies of its input: see {@link Stealing}. */
     Optional<Feeds.Home> home = Optional.empty();
 
+    /** The machine that reads it ahead: see {@link BatchQueue}. */
+    Optional<MachineInfo> promisedTo = Optional.empty();
+
+    long promisedUntilTick;
+
     final long queuedAtTick;
 
     QueuedBatch(

@@ -315,11 +315,11 @@ final class TaskQueue {
         return rounds.before(run.round).isLatest(run.input);
     }
 
-    List<Integer> following(BatchAttempt run) {
+    List<Integer> promiseNext(BatchAttempt run, long patienceTicks) {
         BatchQueue queue = queues.get(new Key(run.round, run.batch.request));
         return queue == null || run.round.round() > 0
                 ? List.of()
-                : queue.following(run.machine, executors.names().size() == 1);
+                : queue.promiseNext(run.machine, executors.names().size() == 1, locality, patienceTicks);
     }
 
     /** Maps whose records are out of reach read their input. That takes longer, so they go first. */
