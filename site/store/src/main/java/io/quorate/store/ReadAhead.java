@@ -44,7 +44,7 @@ public final class ReadAhead implements Closeable {
     /** The buffer is freed when nobody has used it for so long. */
     private static final long IDLE_MILLIS = 30_000;
 
-    private record Place(int job, String path, boolean isUnhashed, long position, int length) {}
+    private record Place(NextSource.Name file, long position, int length) {}
 
     /** @param checksums one for each chunk of an unhashed file, and otherwise none */
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
@@ -93,14 +93,15 @@ public final class ReadAhead implements Closeable {
         first = 0;
         for (Range range : ranges) {
             boolean isUnhashed = range.file().getDigest().equals(UnhashedFile.NO_DIGEST);
-            String path = StorePaths.input(range.root(), range.file());
+            NextSource.Name file =
+                    new NextSource.Name(range.job(), StorePaths.input(range.root(), range.file()), isUnhashed);
             long fileBytes = range.file().getLengthBytes();
             long end = Math.min(fileBytes, range.offsetBytes() + range.lengthBytes());
             // A reader of lines starts at the byte before its range.
             for (long at = Math.max(0, range.offsetBytes() - 1) / BLOCK_BYTES * BLOCK_BYTES;
                     at < end && plan.size() < MOST_PLANNED_BLOCKS;
                     at += BLOCK_BYTES) {
-                Place place = new Place(range.job(), path, isUnhashed, at, (int) Math.min(BLOCK_BYTES, fileBytes - at));
+                Place place = new Place(file, at, (int) Math.min(BLOCK_BYTES, fileBytes - at));
                 if (plan.isEmpty() || !plan.get(plan.size() - 1).place.equals(place)) {
                     Block kept = plan.size() < mostBlocks ? known.remove(place) : null;
                     plan.add(kept == null ? new Block(place) : kept);
@@ -133,7 +134,7 @@ public final class ReadAhead implements Closeable {
     /** Reads one chunk of an unhashed file, and returns the stamp of the open file that gave it. Empty if the task must read it itself. */
     Optional<Stamp> readUnhashed(String path, long position, byte[] target, int offset, int length) throws IOException {
         Optional<Content> content =
-                await(path, position).filter(block -> block.place.isUnhashed()).flatMap(block -> block.content);
+                await(path, position).filter(block -> block.place.file().isUnhashed()).flatMap(block -> block.content);
         int at = (int) (position % BLOCK_BYTES);
         content.ifPresent(found -> System.arraycopy(found.bytes(), at, target, offset, length));
         return content.filter(found -> found.checksums()[at / CHUNK_BYTES] == checksumOf(target, offset, length))
@@ -176,7 +177,7 @@ public final class ReadAhead implements Closeable {
 
     private static boolean contains(Block block, String path, long position) {
         return block.place.position() == position - position % BLOCK_BYTES
-                && block.place.path().equals(path);
+                && block.place.file().path().equals(path);
     }
 
     /** The blocks that may be in memory. */
@@ -190,26 +191,28 @@ public final class ReadAhead implements Closeable {
         if (hasThread) {
             notifyAll();
         } else if (isSlow) {
-            Thread thread = new Thread(null, this::readBlocks, "read-ahead", 0, false);
-            thread.setContextClassLoader(ReadAhead.class.getClassLoader());
-            thread.setDaemon(true);
-            thread.start();
+            startThread(this::readBlocks);
             hasThread = true;
         }
     }
 
+    private static void startThread(Runnable work) {
+        Thread thread = new Thread(null, work, "read-ahead", 0, false);
+        thread.setContextClassLoader(ReadAhead.class.getClassLoader());
+        thread.setDaemon(true);
+        thread.start();
+    }
+
     private void readBlocks() {
-        try {
+        try (NextSource next = new NextSource(volume, ReadAhead::startThread)) {
             for (Block block = claim(); block != null; ) {
-                Place file = block.place;
-                try (Volume.Source source =
-                        file.isUnhashed() ? volume.openToHash(file.path()) : volume.open(file.path())) {
+                NextSource.Name file = block.place.file();
+                try (Volume.Source source = next.open(file)) {
                     Stamp stamp = file.isUnhashed() ? source.stamp() : Stamp.NONE;
-                    for (;
-                            block != null
-                                    && block.place.job() == file.job()
-                                    && block.place.path().equals(file.path());
-                            block = claim()) {
+                    for (; block != null && block.place.file().equals(file); block = claim()) {
+                        if (!next.isExpecting()) {
+                            fileAfter(file).ifPresent(next::expect);
+                        }
                         deliver(block, read(source, stamp, block.place));
                     }
                 }
@@ -221,12 +224,21 @@ public final class ReadAhead implements Closeable {
         }
     }
 
+    private synchronized Optional<NextSource.Name> fileAfter(NextSource.Name open) {
+        for (Block block : window()) {
+            if (!block.claimed && !block.place.file().equals(open)) {
+                return Optional.of(block.place.file());
+            }
+        }
+        return Optional.empty();
+    }
+
     private Optional<Content> read(Volume.Source source, Stamp stamp, Place place) throws IOException {
         byte[] bytes = takeArray();
         if (!pool.timedRead(source, place.position(), bytes, 0, place.length())) {
             return Optional.empty();
         }
-        int[] checksums = new int[place.isUnhashed() ? (int) Manifests.countChunks(place.length()) : 0];
+        int[] checksums = new int[place.file().isUnhashed() ? (int) Manifests.countChunks(place.length()) : 0];
         Arrays.setAll(
                 checksums,
                 chunk -> checksumOf(
