@@ -72,6 +72,11 @@ public final class Batching {
     /** Those that were not expected to read their input, and so have not been looked up. */
     private final BitSet postponed = new BitSet();
 
+    /** By host, the maps that have their home there, of those that were looked up together. */
+    private final Multiset<String> shares = HashMultiset.create();
+
+    private boolean sharesAreComplete;
+
     private final List<Integer> due = new ArrayList<>();
     private int mostMaps;
     private boolean hadFirstWave;
@@ -164,10 +169,14 @@ public final class Batching {
         return hostsByMap.getOrDefault(map, List.of());
     }
 
-    /** The maps are in ascending order, as are those of each batch, and the batches by their first map. */
+    /**
+     * The maps are in ascending order, as are those of each batch, and the batches by their first map. Those that are still being located
+     * will follow them, so a slow store makes no batch short.
+     */
     List<List<Integer>> cut(List<Integer> maps, int cores) {
         return cut(
                 maps,
+                awaited.cardinality(),
                 cores,
                 hostsByMap.isEmpty() ? mostMaps : Math.min(mostMaps, MOST_LOCATED_MAPS),
                 homesOf(maps)::get,
@@ -180,7 +189,10 @@ public final class Batching {
      */
     private Map<Integer, String> homesOf(List<Integer> maps) {
         Map<Integer, String> homes = new HashMap<>();
-        Multiset<String> shares = HashMultiset.create();
+        if (sharesAreComplete) {
+            shares.clear();
+        }
+        sharesAreComplete = !isLocating();
         List<String> hosts = List.of();
         String home = "";
         for (int map : maps) {
@@ -202,6 +214,7 @@ public final class Batching {
         boolean shrinks = holders.values().stream().anyMatch(holder -> holder.cores() > 1);
         return cut(
                 List.copyOf(holders.keySet()),
+                0,
                 cores,
                 mostTiedMaps(),
                 map -> holders.get(map).executor(),
@@ -234,12 +247,12 @@ public final class Batching {
 
     /** The maps of a batch have the same home. */
     private List<List<Integer>> cut(
-            List<Integer> maps, int cores, int limit, IntFunction<String> homeOf, int firstToLast) {
-        int most = Math.min(limit, divide(maps.size(), LEAST_BATCHES_FOR_EACH_CORE * cores, CEILING));
+            List<Integer> maps, int toFollow, int cores, int limit, IntFunction<String> homeOf, int firstToLast) {
+        int left = maps.size() + toFollow;
+        int most = Math.min(limit, divide(left, LEAST_BATCHES_FOR_EACH_CORE * cores, CEILING));
         int least = divide(most, firstToLast, CEILING);
         List<List<Integer>> batches = new ArrayList<>();
         Map<String, List<Integer>> openByHost = new HashMap<>();
-        int left = maps.size();
         for (int map : maps) {
             String host = homeOf.apply(map);
             List<Integer> batch = openByHost.get(host);

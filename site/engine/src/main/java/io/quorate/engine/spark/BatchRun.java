@@ -4,6 +4,7 @@ import com.google.common.math.LongMath;
 import io.quorate.engine.model.Assignment;
 import io.quorate.engine.model.AttemptOutcome;
 import io.quorate.engine.model.DiskError;
+import io.quorate.engine.model.DriverStatus;
 import io.quorate.engine.model.TaskBatch;
 import io.quorate.engine.plan.Heartbeat;
 import io.quorate.engine.plan.JobStages;
@@ -36,6 +37,9 @@ final class BatchRun implements TaskStreams {
     /** A message to the driver costs as much as a tiny map, so maps that end within this time share one. */
     private static final long REPORT_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+    /** No vote waits for a preparation's maps. So they never wait for the driver, and it hears of them only so often. */
+    private static final long PREPARED_REPORT_NANOS = TimeUnit.MILLISECONDS.toNanos(DriverStatus.HEARTBEAT_MILLIS * 2);
+
     /** They do for so many times as long as the driver's latest answer took, too. A slow driver then slows no machine by more than that part. */
     private static final int WORK_FOR_A_WAIT = 16;
 
@@ -58,6 +62,7 @@ final class BatchRun implements TaskStreams {
 
     private final List<TaskReport> unsent = new ArrayList<>();
     private long reportDueNanos = System.nanoTime();
+    private long reportedNanos = System.nanoTime();
     private int endedTasks;
 
     /** Once this is set, the job's thread reports and writes nothing more. */
@@ -118,13 +123,19 @@ final class BatchRun implements TaskStreams {
         input.sampleWait();
         boolean goesOn = false;
         try {
-            goesOn = sendReports() && !services.stoppedRuns().get().contains(assignment.id());
+            goesOn = (collectsReports() || sendReports()) && !services.stoppedRuns().get().contains(assignment.id());
         } catch (IOException e) {
             LOG.warn("Run {} cannot report to the driver", assignment.id(), e);
         }
         synchronized (lock) {
             stopped |= !goesOn;
             return stopped;
+        }
+    }
+
+    private boolean collectsReports() {
+        synchronized (lock) {
+            return batch.job().preparing() && System.nanoTime() - reportedNanos < PREPARED_REPORT_NANOS;
         }
     }
 
@@ -255,7 +266,8 @@ final class BatchRun implements TaskStreams {
 
     /** A takeover's maps are so quick that a wait for the driver would double their time. The watching thread reports them. */
     private boolean mayPutReportOff() {
-        return batch.setAside().sources().containsKey(batch.tasks().get(endedTasks))
+        return batch.job().preparing()
+                || batch.setAside().sources().containsKey(batch.tasks().get(endedTasks))
                 || System.nanoTime() - reportDueNanos < 0;
     }
 
@@ -285,6 +297,7 @@ final class BatchRun implements TaskStreams {
                 synchronized (lock) {
                     stopped |= !goesOn;
                     long nowNanos = System.nanoTime();
+                    reportedNanos = nowNanos;
                     reportDueNanos = nowNanos + Math.max(REPORT_EVERY_NANOS, WORK_FOR_A_WAIT * (nowNanos - startNanos));
                 }
             }
