@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.quorate.protocol.wire.ManifestFile;
 import io.quorate.store.ReadAhead.Range;
 import java.io.IOException;
@@ -17,7 +18,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
@@ -41,6 +44,8 @@ class ReadAheadTest {
     private final Semaphore blocksReadAhead = new Semaphore(0);
     private final AtomicLong bytesReadByTask = new AtomicLong();
     private final AtomicReference<byte[]> firstBuffer = new AtomicReference<>();
+    private final Semaphore opened = new Semaphore(0);
+    private volatile CountDownLatch storeAnswers = new CountDownLatch(0);
     private volatile Trouble trouble = Trouble.NONE;
 
     @TempDir
@@ -90,6 +95,20 @@ class ReadAheadTest {
 
         assertThat(bytesReadByTask).hasValue(0);
         assertThat(blocksReadAhead.availablePermits()).isEqualTo(BLOCKS - 2);
+    }
+
+    @Test
+    void theNextFileIsOpenedWhileTheOneBeforeIsRead() throws InterruptedException {
+        makeSlow();
+        storeAnswers = new CountDownLatch(1);
+        opened.drainPermits();
+
+        store.readAheads().take(whole(first)).expect(List.of(whole(first), whole(second)), 3L * BYTES.length);
+
+        assertThat(opened.tryAcquire(2, 1, TimeUnit.MINUTES)).isTrue();
+        storeAnswers.countDown();
+        blocksReadAhead.acquire(2 * BLOCKS);
+        assertThat(opened.availablePermits()).isZero();
     }
 
     @Test
@@ -301,6 +320,7 @@ class ReadAheadTest {
 
         WatchedSource(Volume.Source source) {
             this.source = source;
+            opened.release();
         }
 
         @Override
@@ -310,6 +330,7 @@ class ReadAheadTest {
                 bytesReadByTask.addAndGet(count);
                 return count;
             }
+            Uninterruptibles.awaitUninterruptibly(storeAnswers);
             firstBuffer.compareAndSet(null, buffer);
             if (trouble == Trouble.THROWS) {
                 throw new IOException("the connection was reset");

@@ -3,6 +3,7 @@ package io.quorate.engine.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import io.quorate.engine.model.MachineInfo;
@@ -36,6 +37,21 @@ class BatchingTest {
         batching.cut(maps, 4_000).forEach(batch -> tied.add(batching.hostsOf(batch), batch.size()));
         assertThat(tied.entrySet())
                 .allMatch(hosts -> !hosts.getElement().isEmpty() && hosts.getCount() <= 90_000 / 250 + 5);
+    }
+
+    @Test
+    void aStoreThatLocatesFewSplitsAtATimeMakesNoBatchShorter() {
+        Batching batching = new Batching(Specification.newBuilder()
+                .setSplitBytes(9 << 20)
+                .addPartitions(4_000)
+                .build());
+        List<Integer> maps = batching.startLocating(IntStream.range(0, 90_000).boxed().toList());
+        int batches = 0;
+        for (List<Integer> some : Lists.partition(maps, 1_500)) {
+            batching.located(Maps.toMap(some, map -> List.of("host" + map / 15 % 100)));
+            batches += batching.cut(some, 100).size();
+        }
+        assertThat(batches).isLessThan(90_000 / 6);
     }
 
     @Test

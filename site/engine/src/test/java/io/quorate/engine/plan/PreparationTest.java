@@ -102,6 +102,25 @@ class PreparationTest {
 
     @Test
     void theMapsOfSmallFilesShareBatchesHoweverLargeASplitMayBe() {
+        prepareSmallFiles(64 << 20);
+
+        assertThat(fillTheCore().get(0).taskBatch().tasks()).hasSizeGreaterThan(100);
+    }
+
+    @Test
+    void aSlowRunKeepsWhatItHasReadAheadForLongerWhileOtherWorkIsQueued() {
+        prepareSmallFiles(1 << 20);
+        assertThat(fillTheCore()).hasSize(1);
+        BatchAttempt run =
+                planner.find("prepare:small").orElseThrow().runs().iterator().next();
+
+        stoppedRunsAfter(20);
+        assertThat(run.tasks).hasSizeGreaterThan(100);
+        stoppedRunsAfter(20);
+        assertThat(run.tasks).hasSize(1);
+    }
+
+    private void prepareSmallFiles(long splitBytes) {
         planner.close(preparation.job());
         List<ManifestFile> files = IntStream.range(0, 1_000)
                 .mapToObj(index -> ManifestFile.newBuilder()
@@ -112,14 +131,12 @@ class PreparationTest {
                 .toList();
         PrepareFiles request = PrepareFiles.newBuilder()
                 .setRoot("small")
-                .setSpecification(ONE_MAP.toBuilder().setSplitBytes(64 << 20).setMaps(files.size()))
+                .setSpecification(ONE_MAP.toBuilder().setSplitBytes(splitBytes).setMaps(files.size()))
                 .addStripes(0)
                 .build();
 
         planner.run(
                 planner.prepare("prepare:small", request, Manifests.of(files)).start());
-
-        assertThat(fillTheCore().get(0).taskBatch().tasks()).hasSizeGreaterThan(100);
     }
 
     @Test
