@@ -66,6 +66,11 @@ final class Preparer {
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(7);
 
+    /** Each look holds the planner, so the middle of a long preparation has fewer. */
+    private static final Duration LONG_POLL_INTERVAL = Duration.ofMillis(100);
+
+    private static final Duration LONG_PREPARATION = Duration.ofSeconds(10);
+
     /** A restart of the engine costs the hashing of so long. Noting what is hashed lists the folder. */
     private static final Duration SAVE_INTERVAL = Duration.ofSeconds(30);
 
@@ -378,6 +383,7 @@ final class Preparer {
                     file.ifPresent(whole -> digested.ifPresent(
                             all -> all.add(whole, read.reads().stream().flatMap(each -> each.stamps().stream()))));
                 });
+        Stopwatch sinceBegun = Stopwatch.createStarted();
         Stopwatch sinceSaved = Stopwatch.createStarted();
         Stopwatch sinceKept = Stopwatch.createStarted();
         try {
@@ -405,7 +411,8 @@ final class Preparer {
                     }
                 }
                 if (running && poll.completed().isEmpty()) {
-                    Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+                    boolean endsSoon = tenths >= 9 || sinceBegun.elapsed().compareTo(LONG_PREPARATION) < 0;
+                    Uninterruptibles.sleepUninterruptibly(endsSoon ? POLL_INTERVAL : LONG_POLL_INTERVAL);
                 }
             }
             indexes.finish();

@@ -187,7 +187,7 @@ public final class ReadAhead implements Closeable {
 
     private void wakeThread() {
         uses++;
-        isSlow = pool.isSlow();
+        isSlow = pool.isWorthAThread((long) plan.size() * BLOCK_BYTES);
         if (hasThread) {
             notifyAll();
         } else if (isSlow) {

@@ -184,6 +184,13 @@ final class DatasetHashing {
         return work.thenCompose(answer -> dataNodes.confirm().thenApply(confirmed -> answer));
     }
 
+    /** A cold DataNode needs a second of its machine's processor to answer, which is better spent before the scan. */
+    void expectWorkUnder(String root) {
+        if (mayBeUnsynced(root)) {
+            var unused = dataNodes.confirm();
+        }
+    }
+
     /** Refuses to vouch for these files of the root while a writer has one open. */
     void requireClosed(String root, List<ManifestFile> files) throws IOException {
         if (files.isEmpty() || !mayBeUnsynced(root)) {

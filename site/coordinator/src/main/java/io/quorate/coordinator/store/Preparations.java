@@ -64,6 +64,7 @@ final class Preparations {
 
     FileSample sample(String path) throws IOException {
         String root = DatasetHashing.checkRoot(path);
+        surveys.expectWorkUnder(root);
         return surveys.withRoomFor(root, maxBytes -> {
             List<StoredFile> files = surveys.lengthsUnder(root, maxBytes);
             justListed.put(root, true);

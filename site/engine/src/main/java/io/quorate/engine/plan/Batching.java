@@ -63,6 +63,7 @@ public final class Batching {
     /** A few blocks of small splits. */
     private static final int FIRST_MAPS_FOR_EACH_CORE = 64;
 
+    private final boolean followsBlocks;
     private final long mapBytes;
     private final long wantedBytes;
     private final Map<Integer, List<String>> hostsByMap = new HashMap<>();
@@ -82,6 +83,12 @@ public final class Batching {
     private boolean hadFirstWave;
 
     Batching(Specification job) {
+        this(job, false);
+    }
+
+    /** @param preparing no peer compares the order of its maps, so a batch may be a whole block, which each of its hosts can then run */
+    Batching(Specification job, boolean preparing) {
+        followsBlocks = preparing;
         mapBytes =
                 job.getMapBytes() != 0 ? job.getMapBytes() : job.getSplitBytes() * Math.max(1, job.getSplitsPerMap());
         wantedBytes = INPUT_BYTES_FOR_EACH_BLOCK * job.getPartitions(0) * Math.max(1, job.getStripes());
@@ -178,7 +185,7 @@ public final class Batching {
                 maps,
                 awaited.cardinality(),
                 cores,
-                hostsByMap.isEmpty() ? mostMaps : Math.min(mostMaps, MOST_LOCATED_MAPS),
+                hostsByMap.isEmpty() ? mostMaps : Math.min(mostMaps, (followsBlocks ? 2 : 1) * MOST_LOCATED_MAPS),
                 homesOf(maps)::get,
                 FIRST_TO_LAST);
     }
@@ -256,7 +263,10 @@ public final class Batching {
         for (int map : maps) {
             String host = homeOf.apply(map);
             List<Integer> batch = openByHost.get(host);
-            if (batch == null || batch.size() >= Ints.constrainToRange(left / (2 * cores), least, most)) {
+            int size = Ints.constrainToRange(left / (2 * cores), least, most);
+            if (batch == null
+                    || batch.size() >= size
+                    || (followsBlocks && 2 * batch.size() >= size && !hostsOf(map).equals(hostsOf(batch.get(0))))) {
                 batch = new ArrayList<>();
                 openByHost.put(host, batch);
                 batches.add(batch);

@@ -107,7 +107,7 @@ public final class JobStages {
         this.layout = job.layout();
         this.executors = executors;
         this.reporter = new AttemptReporter(job, effects);
-        this.batching = new Batching(job.specification());
+        this.batching = new Batching(job.specification(), job.preparing());
         this.placement = new Placement(executors);
         Set<String> overtaken = new HashSet<>();
         this.readFailures = new ReadFailures(job, effects);

@@ -24,9 +24,6 @@ record TaskLoop(
     // So many splits of 8 MiB fill the buffer of a read-ahead.
     private static final int MOST_FOLLOWING = 20;
 
-    // The next batch may go to another core, which then reads these again.
-    private static final int MOST_OF_NEXT_BATCH = 8;
-
     static long shareBytes(MachineInfo machine) {
         // A figure that does not change, since maps cut their slices for as much memory as they have themselves.
         return shareBytes(ChildPool.LARGEST_HEAP_BYTES, machine.cores());
@@ -44,7 +41,7 @@ record TaskLoop(
         long memoryBytes = shareBytes(machine) / 2;
         List<Integer> following = Stream.concat(
                         tasks.subList(tasks.indexOf(task) + 1, tasks.size()).stream(),
-                        taskBatch.following().stream().limit(MOST_OF_NEXT_BATCH))
+                        taskBatch.following().stream())
                 .limit(MOST_FOLLOWING)
                 .toList();
         return new TaskSpec(
