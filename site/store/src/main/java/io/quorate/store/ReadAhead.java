@@ -133,8 +133,9 @@ public final class ReadAhead implements Closeable {
 
     /** Reads one chunk of an unhashed file, and returns the stamp of the open file that gave it. Empty if the task must read it itself. */
     Optional<Stamp> readUnhashed(String path, long position, byte[] target, int offset, int length) throws IOException {
-        Optional<Content> content =
-                await(path, position).filter(block -> block.place.file().isUnhashed()).flatMap(block -> block.content);
+        Optional<Content> content = await(path, position)
+                .filter(block -> block.place.file().isUnhashed())
+                .flatMap(block -> block.content);
         int at = (int) (position % BLOCK_BYTES);
         content.ifPresent(found -> System.arraycopy(found.bytes(), at, target, offset, length));
         return content.filter(found -> found.checksums()[at / CHUNK_BYTES] == checksumOf(target, offset, length))

@@ -266,7 +266,9 @@ public final class Batching {
             int size = Ints.constrainToRange(left / (2 * cores), least, most);
             if (batch == null
                     || batch.size() >= size
-                    || (followsBlocks && 2 * batch.size() >= size && !hostsOf(map).equals(hostsOf(batch.get(0))))) {
+                    || (followsBlocks
+                            && 2 * batch.size() >= size
+                            && !hostsOf(map).equals(hostsOf(batch.get(0))))) {
                 batch = new ArrayList<>();
                 openByHost.put(host, batch);
                 batches.add(batch);

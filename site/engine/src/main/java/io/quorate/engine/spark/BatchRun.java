@@ -123,7 +123,8 @@ final class BatchRun implements TaskStreams {
         input.sampleWait();
         boolean goesOn = false;
         try {
-            goesOn = (collectsReports() || sendReports()) && !services.stoppedRuns().get().contains(assignment.id());
+            goesOn = (collectsReports() || sendReports())
+                    && !services.stoppedRuns().get().contains(assignment.id());
         } catch (IOException e) {
             LOG.warn("Run {} cannot report to the driver", assignment.id(), e);
         }

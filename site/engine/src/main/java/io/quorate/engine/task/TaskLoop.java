@@ -40,8 +40,7 @@ record TaskLoop(
         boolean first = task == tasks.get(0);
         long memoryBytes = shareBytes(machine) / 2;
         List<Integer> following = Stream.concat(
-                        tasks.subList(tasks.indexOf(task) + 1, tasks.size()).stream(),
-                        taskBatch.following().stream())
+                        tasks.subList(tasks.indexOf(task) + 1, tasks.size()).stream(), taskBatch.following().stream())
                 .limit(MOST_FOLLOWING)
                 .toList();
         return new TaskSpec(

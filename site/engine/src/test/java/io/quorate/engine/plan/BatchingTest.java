@@ -45,13 +45,30 @@ class BatchingTest {
                 .setSplitBytes(9 << 20)
                 .addPartitions(4_000)
                 .build());
-        List<Integer> maps = batching.startLocating(IntStream.range(0, 90_000).boxed().toList());
+        List<Integer> maps =
+                batching.startLocating(IntStream.range(0, 90_000).boxed().toList());
         int batches = 0;
         for (List<Integer> some : Lists.partition(maps, 1_500)) {
             batching.located(Maps.toMap(some, map -> List.of("host" + map / 15 % 100)));
             batches += batching.cut(some, 100).size();
         }
         assertThat(batches).isLessThan(90_000 / 6);
+    }
+
+    @Test
+    void eitherHostOfABlockCanRunAPreparationsBatch() {
+        Batching batching = new Batching(
+                Specification.newBuilder()
+                        .setSplitBytes(8_900 << 10)
+                        .addPartitions(4_000)
+                        .build(),
+                /* preparing= */ true);
+        List<Integer> maps =
+                batching.startLocating(IntStream.range(0, 14_000).boxed().toList());
+        batching.located(Maps.toMap(maps, map -> List.of("host" + map / 14 % 10, "host" + (10 + map / 14 % 7))));
+
+        assertThat(batching.cut(maps, 17).subList(0, 900))
+                .allMatch(batch -> batch.size() == 14 && batching.hostsOf(batch).size() == 2);
     }
 
     @Test
