@@ -19,7 +19,9 @@ import io.quorate.protocol.wire.SubmitJob;
 import io.quorate.transport.wire.FileSample;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a submission makes of the map outputs that sites say they keep. */
 class KeptLayoutsTest extends WithFakeSites {
@@ -258,6 +260,18 @@ class KeptLayoutsTest extends WithFakeSites {
         assertThat(night.getAssignment()).isEqualTo(ASSIGNMENT);
         assertThat(submit(seeded("settled"))).isEqualTo(night);
         assertThat(submit(seeded("audit").noReuse()).getSpecification()).isEqualTo(night.getSpecification());
+    }
+
+    /** A receipt shows its job's specification. */
+    @Test
+    @ExpectedToFail(value = "kept maps are reused only with their seed", withExceptions = AssertionError.class)
+    void aLaterJobOnThatFolderDoesNotUseASeedThatAReceiptHasShown() {
+        Specification layout = program(seeded("prepared").stripes(2).partitions(100)).layoutToPrepare(1);
+        keep(layout.toBuilder().addStripeStarts(ByteString.copyFromUtf8("m")), 5, "a", "b", "c", "d");
+        Optional<String> shown = Layouts.seedOf(submit(seeded("settled")).getSpecification());
+        Optional<String> later = Layouts.seedOf(submit(seeded("later")).getSpecification());
+
+        assertThat(later.filter(seed -> shown.equals(later))).isEmpty();
     }
 
     @Test

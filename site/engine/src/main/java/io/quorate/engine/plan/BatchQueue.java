@@ -103,6 +103,11 @@ final class BatchQueue {
         return byHost.get(host).size();
     }
 
+    /** How many have neither a holder nor a home. */
+    int countFree() {
+        return free.size();
+    }
+
     boolean hasUntied() {
         return !free.isEmpty() || !atHome.isEmpty();
     }

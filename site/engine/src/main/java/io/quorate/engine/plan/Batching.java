@@ -60,6 +60,9 @@ public final class Batching {
     /** A third of a second of a slow disk. */
     private static final long INPUT_BYTES_OF_A_SHORT_BATCH = 20 << 20;
 
+    /** HDFS's default. */
+    private static final long USUAL_BLOCK_BYTES = 128 << 20;
+
     /** A few blocks of small splits. */
     private static final int FIRST_MAPS_FOR_EACH_CORE = 64;
 
@@ -225,6 +228,11 @@ public final class Batching {
 
     private int mapsIn(long inputBytes) {
         return (int) Math.max(1, Math.min(MOST_MAPS, inputBytes / Math.max(1, mapBytes)));
+    }
+
+    /** Then the store names the host that has most of a map, and not those that have a block of it. */
+    boolean mapsSpanBlocks() {
+        return mapBytes > USUAL_BLOCK_BYTES;
     }
 
     /** Of one map, at most. */

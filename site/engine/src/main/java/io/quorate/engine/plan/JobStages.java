@@ -197,6 +197,7 @@ public final class JobStages {
         }
         lateHolders.tick(runs.values(), queue.queues());
         placement.tick();
+        queue.reviewLaggards();
         queue.locality().tick();
         deferred.tick(batching.slowTicks(OptionalLong.empty()));
         workAroundSuspects();
@@ -613,6 +614,7 @@ public final class JobStages {
     /** The executor is gone, and its outputs with it. Reduces that still lack some of those will say so. */
     void executorLost(MachineInfo lost) {
         roundsWithOutputs().forEach(round -> round.holderIsGone(lost));
+        queue.locality().executorLost(lost);
         for (BatchAttempt run : List.copyOf(runsByExecutor.get(lost.executor()))) {
             if (!run.hasFallenSilent) {
                 isolatedRetries.lostItsJvm(run, executors.size());

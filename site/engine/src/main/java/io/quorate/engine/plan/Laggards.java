@@ -1,6 +1,7 @@
 package io.quorate.engine.plan;
 
 import io.quorate.engine.model.MachineInfo;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -26,9 +27,23 @@ record Laggards(Set<MachineInfo> machines, long untilTick) {
     /** Three seconds, in which every idle machine of the largest site has asked thrice. */
     private static final int PATIENCE_TICKS = 6;
 
+    /** A laggard needs longer for one map than the others do for so many each. */
+    private static final int LAST_WAVES = 2;
+
     /** Those that have made some of the maps, but fewer than half as many for each core as the usual machine. */
+    private static Set<MachineInfo> inMaps(RoundState scan, ExecutorRegistry executors) {
+        return slowest(executors, scan::countAt, 0.5, MACHINES_FOR_ONE);
+    }
+
+    /** Those that should start no long map now, since it would end after all of the others. That holds for a scan's end, and for one machine's repeats. */
+    static Set<MachineInfo> ofLastMaps(List<RoundState> scans, int queuedBatches, ExecutorRegistry executors) {
+        return queuedBatches == 0 || queuedBatches > LAST_WAVES * executors.cores()
+                ? Set.of()
+                : inMaps(Collections.max(scans, Comparator.comparingInt(scan -> scan.outputs().size())), executors);
+    }
+
     static Laggards of(RoundState scan, int reduces, ExecutorRegistry executors, long tick) {
-        Set<MachineInfo> slow = slowest(executors, scan::countAt, 0.5, MACHINES_FOR_ONE);
+        Set<MachineInfo> slow = inMaps(scan, executors);
         boolean fit = reduces
                 <= executors.cores()
                         - slow.stream().mapToInt(MachineInfo::cores).sum();

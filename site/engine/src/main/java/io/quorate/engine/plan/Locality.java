@@ -3,7 +3,9 @@ package io.quorate.engine.plan;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.quorate.engine.model.MachineInfo;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.ToIntFunction;
 
 /** Decides whether one job's maps may read their input from another host. Recovery must not add load to a host that is already slow. */
@@ -26,9 +28,12 @@ final class Locality {
     /** By host, the repeats that read from it across the network now. */
     private final Multiset<String> repeats = HashMultiset.create();
 
+    private final boolean mapsSpanBlocks;
+    private final Set<String> lostHosts = new HashSet<>();
     private long ticks;
 
-    Locality(ExecutorRegistry executors, Placement placement) {
+    Locality(ExecutorRegistry executors, Placement placement, boolean mapsSpanBlocks) {
+        this.mapsSpanBlocks = mapsSpanBlocks;
         this.executors = executors;
         this.placement = placement;
     }
@@ -37,16 +42,25 @@ final class Locality {
         ticks++;
     }
 
+    void executorLost(MachineInfo lost) {
+        lostHosts.add(lost.host());
+    }
+
     long ticks() {
         return ticks;
     }
 
     /** @param queuedAt how many such batches have their input on a host */
     boolean mayRunAfar(QueuedBatch batch, ToIntFunction<String> queuedAt) {
-        return batch.hosts.isEmpty()
+        return batch.hosts.stream().allMatch(this::isReplacedByMany)
                 || (!isAwaitedAtHome(batch, queuedAt)
                         && !mustSpareASuspect(batch)
                         && (!batch.isRepeat() || sourcesOf(batch).stream().allMatch(this::hasRoom)));
+    }
+
+    /** A dead writer's blocks have their other copies all over the site, so no one host is burdened. */
+    private boolean isReplacedByMany(String host) {
+        return mapsSpanBlocks && lostHosts.contains(host) && executors.at(host).isEmpty();
     }
 
     private boolean isAwaitedAtHome(QueuedBatch batch, ToIntFunction<String> queuedAt) {

@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import io.quorate.engine.model.MachineInfo;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,7 +34,8 @@ final class Placement {
     private final Map<String, Long> failing = new HashMap<>();
 
     private final Map<String, Long> slow = new HashMap<>();
-    private final Set<String> unfit = Sets.union(failing.keySet(), slow.keySet());
+    private final Set<String> laggards = new HashSet<>();
+    private final Set<String> unfit = Sets.union(Sets.union(failing.keySet(), slow.keySet()), laggards);
 
     private long ticks;
 
@@ -59,6 +61,12 @@ final class Placement {
         if (slow.size() > Math.max(1, executors.size() / MACHINES_PER_SLOW_MACHINE)) {
             slow.values().remove(Collections.min(slow.values()));
         }
+    }
+
+    /** In place of the earlier ones. See {@link Laggards#ofLastMaps}. */
+    void avoidLaggards(Set<MachineInfo> machines) {
+        laggards.clear();
+        machines.forEach(machine -> laggards.add(machine.name()));
     }
 
     /** Returns whether the machine was not avoided before. */

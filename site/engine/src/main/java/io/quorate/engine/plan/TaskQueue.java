@@ -65,7 +65,7 @@ final class TaskQueue {
         this.executors = executors;
         this.batching = batching;
         this.placement = placement;
-        this.locality = new Locality(executors, placement);
+        this.locality = new Locality(executors, placement, batching.mapsSpanBlocks());
         this.feeds = feeds;
         this.stealing = new Stealing(executors, placement, locality);
         this.reporter = reporter;
@@ -163,6 +163,18 @@ final class TaskQueue {
                         byRisk.get(true).stream().map(List::of),
                         batching.cut(byRisk.get(false), executors.mostCores()).stream())
                 .forEach(maps -> add(round, request, maps, batching.hostsOf(maps), Optional.empty()));
+        reviewLaggards();
+    }
+
+    /** Short maps are left to any machine, whose disk then shortens the tail. */
+    void reviewLaggards() {
+        if (batching.ticksToReadInput() > 1) {
+            int batches = queues.values().stream()
+                    .filter(queue -> queue.round.round() == 0)
+                    .mapToInt(BatchQueue::countFree)
+                    .sum();
+            placement.avoidLaggards(Laggards.ofLastMaps(rounds.scans(), batches, executors));
+        }
     }
 
     /** From an output that is still good, or that was kept. */
