@@ -266,7 +266,8 @@ class KeptLayoutsTest extends WithFakeSites {
     @Test
     @ExpectedToFail(value = "kept maps are reused only with their seed", withExceptions = AssertionError.class)
     void aLaterJobOnThatFolderDoesNotUseASeedThatAReceiptHasShown() {
-        Specification layout = program(seeded("prepared").stripes(2).partitions(100)).layoutToPrepare(1);
+        Specification layout =
+                program(seeded("prepared").stripes(2).partitions(100)).layoutToPrepare(1);
         keep(layout.toBuilder().addStripeStarts(ByteString.copyFromUtf8("m")), 5, "a", "b", "c", "d");
         Optional<String> shown = Layouts.seedOf(submit(seeded("settled")).getSpecification());
         Optional<String> later = Layouts.seedOf(submit(seeded("later")).getSpecification());

@@ -435,7 +435,8 @@ final class FakeEngine {
         for (int index = 0; index < machines.size() && bestRank > 0; index++) {
             Machine machine = machines.get((offset + index) % machines.size());
             int rank = (quarantined.contains(machine.name) ? 4 : 0)
-                    + ((!avoided.isEmpty() && avoided.contains(machine.name)) || (machine.slowness > 1 && shunsSlow.getAsBoolean())
+                    + ((!avoided.isEmpty() && avoided.contains(machine.name))
+                                    || (machine.slowness > 1 && shunsSlow.getAsBoolean())
                             ? 2
                             : 0)
                     + (machine.hasFreeSlot() ? 0 : 1);

@@ -39,7 +39,11 @@ record Laggards(Set<MachineInfo> machines, long untilTick) {
     static Set<MachineInfo> ofLastMaps(List<RoundState> scans, int queuedBatches, ExecutorRegistry executors) {
         return queuedBatches == 0 || queuedBatches > LAST_WAVES * executors.cores()
                 ? Set.of()
-                : inMaps(Collections.max(scans, Comparator.comparingInt(scan -> scan.outputs().size())), executors);
+                : inMaps(
+                        Collections.max(
+                                scans,
+                                Comparator.comparingInt(scan -> scan.outputs().size())),
+                        executors);
     }
 
     static Laggards of(RoundState scan, int reduces, ExecutorRegistry executors, long tick) {

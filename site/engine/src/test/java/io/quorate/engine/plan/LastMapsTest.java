@@ -83,6 +83,8 @@ class LastMapsTest {
 
         site.ask(List.of(1_200));
 
-        assertThat(site.running).hasSizeGreaterThan(50).allMatch(run -> run.batch().round() == 0);
+        assertThat(site.running)
+                .hasSizeGreaterThan(50)
+                .allMatch(run -> run.batch().round() == 0);
     }
 }
