@@ -56,6 +56,9 @@ The dark site was cut off by a script that waited for it to stall in a last roun
 
 - **Quarter-end.** The quarter counts from the heaviest share. If the late site has the heavy stripe too, its takeover is the longest, while a dark site's would have begun earlier at a light standby. That gives 1.31.
   A smaller share would replace the heaviest correct site on every such night.
+  Measured again, with every site dark at both moments and late in all six ways: the worst late night takes 9.09 s. That is 1.28 times the test's dark night, in which a light site is lost last, and 1.26 times its own site's.
+  It is 1.20 times the worst dark night, in which a heavy site is lost last (7.57 s). The target-shaped night gives 358.8 s against 284.7 and 296.2, or 1.26 and 1.21.
+  A light standby could begin sooner only on its own or one partner's word, which the rules forbid.
 - On such a night a liar with the heavy stripe can claim to have run, and so make its partner look late. That adds work on idle cores, and no time. Standbys would have to weigh the shares by their agreed bytes.
 - The backstop still believes one site's word, so a liar can start the first standby early in a job that only f+1 sites share.
 - At high priority, sites whose machines differ by over a quarter replace each other's slowest. On four sites of eight virtual machines, shares of equal size took 26, 30 and 38 s.

@@ -40,4 +40,12 @@ and the slices, which was not profiled. Seeding the scramble as well would mend 
 
 - A receipt shows the seed, and a correction keeps it in order to reuse the maps. So a bank can aim a correction. Another `--partitions` gives that a new seed, and a whole scan.
 - So can it aim a later night that is prepared under the same folder while the sites still keep the layout.
+- Three mends for these two were weighed, and none was built. `KeptLayoutsTest` has the open case.
+
+  | Mend | What stands in the way |
+  |---|---|
+  | A new seed whenever the new files could fill a reduce | At the target's size a reduce takes 25 s of the night's 349. So any correction of over 0.2% of the input would lose all kept maps, and honest ones would take a whole night's time |
+  | The sites forget a layout once its job has ended | A correction then has no maps to reuse, and nothing tells `prepare` for a correction from `prepare` for the next night |
+  | The receipt shows only the seed's digest, and the seed travels as a shipped file | This would mend the kind. But the runtime must then hand the job a parameter that is not in its specification, which needs a compute version, and an audit must fetch the file |
+
 - A bank can still put all its lines into one netting set, and so into one stripe. That is a quarter-end.

@@ -34,7 +34,6 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.ToLongBiFunction;
 
@@ -352,13 +351,12 @@ final class FakeEngine {
     }
 
     private boolean startOne(OpenedJob open) {
-        if (freeMachine(List.of(), () -> false) == null) {
+        if (freeMachine(List.of(), false) == null) {
             return false;
         }
         for (BitSet tasks : open.startableInTurn()) {
             for (int task = tasks.nextSetBit(0); task >= 0; task = tasks.nextSetBit(task + 1)) {
-                int at = task;
-                Machine machine = freeMachine(open.avoided(task), () -> shunsSlow(open, at));
+                Machine machine = freeMachine(open.avoided(task), open.job.roundOf(task) == 1);
                 if (machine != null) {
                     startOrMend(open, task, machine);
                     return true;
@@ -375,8 +373,7 @@ final class FakeEngine {
                 advancing + startable.stream().mapToInt(BitSet::cardinality).sum();
         for (BitSet tasks : startable) {
             for (int task = tasks.nextSetBit(0); task >= 0; task = tasks.nextSetBit(task + 1)) {
-                int at = task;
-                Machine machine = freeMachine(open.avoided(task), () -> shunsSlow(open, at));
+                Machine machine = freeMachine(open.avoided(task), open.job.roundOf(task) == 1);
                 if (machine == null && open.avoided(task).isEmpty()) {
                     return false;
                 }
@@ -419,15 +416,8 @@ final class FakeEngine {
                 .build());
     }
 
-    /** As the real engine does, for reduces that fit into one wave, and for the last two waves of the maps that read their input. */
-    private boolean shunsSlow(OpenedJob open, int task) {
-        return open.job.roundOf(task) == 1
-                || (open.job.roundOf(task) == 0
-                        && !open.hasSetAside(task)
-                        && open.countWaitingBeside(task) <= 2 * machines.size() * machines.get(0).slots);
-    }
-
-    private Machine freeMachine(List<String> avoided, BooleanSupplier shunsSlow) {
+    /** @param shunsSlow as the real engine does for reduces that fit into one wave */
+    private Machine freeMachine(List<String> avoided, boolean shunsSlow) {
         Machine best = null;
         int bestRank = Integer.MAX_VALUE;
         // The search starts anywhere: nothing may depend on which machine Spark happens to choose.
@@ -435,8 +425,7 @@ final class FakeEngine {
         for (int index = 0; index < machines.size() && bestRank > 0; index++) {
             Machine machine = machines.get((offset + index) % machines.size());
             int rank = (quarantined.contains(machine.name) ? 4 : 0)
-                    + ((!avoided.isEmpty() && avoided.contains(machine.name))
-                                    || (machine.slowness > 1 && shunsSlow.getAsBoolean())
+                    + ((!avoided.isEmpty() && avoided.contains(machine.name)) || (shunsSlow && machine.slowness > 1)
                             ? 2
                             : 0)
                     + (machine.hasFreeSlot() ? 0 : 1);
@@ -454,7 +443,7 @@ final class FakeEngine {
         // Records that were set aside are an attempt by the machine that scanned them, wherever they are sorted.
         Machine author = scanner.orElse(machine);
         List<Runnable> ends = new ArrayList<>();
-        if (open.job.roundOf(task) == 0 && scanner.isEmpty()) {
+        if (open.job.roundOf(task) == 0) {
             ends.add(() -> open.scanned(task, machine));
         }
         boolean hangs = false;

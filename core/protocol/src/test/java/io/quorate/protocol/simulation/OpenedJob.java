@@ -46,7 +46,7 @@ final class OpenedJob {
     /** The maps whose records a scan has set aside, each with the machine that scanned. */
     private final Map<Integer, Machine> setAside = new HashMap<>();
 
-    private final BitSet attempted = new BitSet();
+    private final BitSet scannedSplits = new BitSet();
 
     OpenedJob(String id, FakeJob job) {
         this.id = id;
@@ -88,13 +88,14 @@ final class OpenedJob {
                 .toList();
     }
 
-    /** A scan of a split sets aside the records of the stripes that it does not compute, unless they have some, or have had an attempt. */
+    /** The first scan of a split sets aside the records of the stripes that it does not compute. */
     void scanned(int map, Machine machine) {
         List<Integer> scan = scans.get(stripes.stripeOf(map));
-        if (scan != null) {
+        if (scan != null && !scannedSplits.get(stripes.taskInStripe(map))) {
+            scannedSplits.set(stripes.taskInStripe(map));
             inEveryStripe(map)
-                    .filter(each -> !scan.contains(stripes.stripeOf(each)) && !attempted.get(each))
-                    .forEach(each -> setAside.putIfAbsent(each, machine));
+                    .filter(each -> !scan.contains(stripes.stripeOf(each)))
+                    .forEach(each -> setAside.put(each, machine));
         }
     }
 
@@ -103,17 +104,7 @@ final class OpenedJob {
         Optional<Machine> scanner = Optional.ofNullable(setAside.get(maps.get(0)))
                 .filter(any -> setAside.keySet().containsAll(maps));
         maps.forEach(setAside::remove);
-        maps.forEach(attempted::set);
         return scanner;
-    }
-
-    boolean hasSetAside(int map) {
-        return setAside.containsKey(map);
-    }
-
-    /** Those of this task's round and stripe. */
-    int countWaitingBeside(int task) {
-        return roundOf(task).countIn(waiting);
     }
 
     void loseSetAside(Machine machine) {
