@@ -2,7 +2,6 @@ package io.quorate.store;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.quorate.protocol.model.BankSeal;
@@ -15,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -147,12 +147,16 @@ public final class SealedParts {
     }
 
     Presence presenceOf(BankSeal seal) throws IOException {
-        return presenceOf(seal, (path, listed, maxBytes) -> SealPaths.read(volume, path, maxBytes));
+        return presenceOf(
+                seal,
+                volume.list(SealPaths.folderOf(seal)),
+                (path, listed, maxBytes) -> SealPaths.read(volume, path, maxBytes));
     }
 
-    Presence presenceOf(BankSeal seal, SmallFiles files) throws IOException {
+    static Presence presenceOf(BankSeal seal, List<StoredFile> ofItsFolder, SmallFiles files) throws IOException {
         String folder = SealPaths.folderOf(seal);
-        Map<String, StoredFile> listed = Maps.uniqueIndex(volume.list(folder), StoredFile::path);
+        Map<String, StoredFile> listed = new HashMap<>();
+        ofItsFolder.forEach(file -> listed.put(file.path(), file));
         StoredFile mark = listed.get(SealPaths.JOINED);
         Optional<ByteString> joined;
         try {
