@@ -100,7 +100,6 @@ final class KernelCosts {
         KernelCosts costs =
                 new KernelCosts(code, files, Integer.parseInt(arguments[5]), Integer.parseInt(arguments[7]));
         String summary = "";
-        //KNOBS
         for (int run = 0; run < Integer.parseInt(arguments[6]); run++) {
             summary = costs.run();
         }
