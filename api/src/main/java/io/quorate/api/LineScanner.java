@@ -51,12 +51,32 @@ public final class LineScanner {
             ends = new int[lineCount];
             windows = new byte[Math.multiplyExact(TextLoops.WINDOW_BYTES, lineCount + 1)];
         }
-        for (int line = 0; line < lineCount; line++) {
-            int end = starts[line + 1] - 1;
-            cursors[line] = text.offset + checkFromToIndex(starts[line], end, text.length);
-            ends[line] = text.offset + end;
+        System.arraycopy(starts, 0, cursors, 0, lineCount);
+        System.arraycopy(starts, 1, ends, 0, lineCount);
+        if (!areWithin(cursors, ends, lineCount, text.length)) {
+            for (int line = 0; line < lineCount; line++) {
+                checkFromToIndex(cursors[line], ends[line] - 1, text.length);
+            }
         }
+        add(text.offset, cursors, lineCount);
+        add(text.offset - 1, ends, lineCount);
         count = lineCount;
+    }
+
+    /** Unlike a check of each line, this becomes vector instructions. */
+    private static boolean areWithin(int[] starts, int[] nextStarts, int count, int length) {
+        int signs = 0;
+        for (int line = 0; line < count; line++) {
+            int end = nextStarts[line] - 1;
+            signs |= starts[line] | end | (end - starts[line]) | (length - end);
+        }
+        return signs >= 0;
+    }
+
+    private static void add(int step, int[] indexes, int count) {
+        for (int line = 0; line < count; line++) {
+            indexes[line] += step;
+        }
     }
 
     /**

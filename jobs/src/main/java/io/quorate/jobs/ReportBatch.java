@@ -25,6 +25,11 @@ final class ReportBatch {
     private static final int NEW = (('N' - '@') * 32 + 'E' - '@') * 32 + 'W' - '@';
     private static final int CXL = (('C' - '@') * 32 + 'X' - '@') * 32 + 'L' - '@';
 
+    private static final int COMMAS_OF_TERMS = 4;
+
+    /** Of the first number of the terms: all but the currency. */
+    private static final long STATUS_AND_HIGHEST_DIGITS = ~(0x7FFFL << 10);
+
     /** A night has only a few value dates. */
     private static final int KNOWN_DATES = 64;
 
@@ -46,7 +51,7 @@ final class ReportBatch {
             .number(10, 14, 15, 16, 17, 18, 19, 20, 21)
             .number(10, 23, 24, 25, 26, 28, 29, 31, 32);
 
-    /** {@code | YYYYMMDD as a number | its date |} for the dates that were seen last, by that number's lowest bits. */
+    /** For the valid dates that were seen last, by their lowest bits: a set's first word, with YYYYMMDD as a number in its lower half. */
     private final long[] knownDates = new long[KNOWN_DATES];
 
     private final LineScanner scanner = new LineScanner();
@@ -55,6 +60,7 @@ final class ReportBatch {
     private long[] heads = {};
     private long[] tails = {};
     private long[] words = {};
+    private int rejected;
 
     ReportBatch() {
         Arrays.fill(knownDates, -1);
@@ -62,19 +68,23 @@ final class ReportBatch {
 
     /** The lines are given as to {@link LineScanner#start}. The result lasts until the next call. */
     long[] parse(Bytes text, int[] starts, int count) {
-        boolean isScanned = LineScanner.isVectorised();
-        if (isScanned) {
+        if (LineScanner.isVectorised()) {
             scan(text, starts, count);
         } else {
             words = atLeast(words, WORDS * count);
+            Arrays.fill(words, 0, WORDS * count, REJECTED);
+            rejected = count;
         }
-        for (int line = 0; line < count; line++) {
-            line = isScanned ? nextRejected(words, line, count) : line;
-            if (line < count) {
-                parseAlone(view.viewPart(text, starts[line], starts[line + 1] - 1), WORDS * line);
-            }
+        for (int line = 0, left = rejected; left > 0; line++, left--) {
+            line = nextRejected(words, line, count);
+            parseAlone(view.viewPart(text, starts[line], starts[line + 1] - 1), WORDS * line);
         }
         return words;
+    }
+
+    /** Among the lines that were parsed last. */
+    boolean hasRejected() {
+        return rejected > 0;
     }
 
     /** The first such line from this one on, or else the count. */
@@ -93,8 +103,7 @@ final class ReportBatch {
             words[at + 2] = parser.setHigh();
             words[at + 3] = parser.setLow();
             words[at + 4] = parser.report();
-        } else {
-            words[at + 4] = REJECTED;
+            rejected--;
         }
     }
 
@@ -105,62 +114,75 @@ final class ReportBatch {
         tails = atLeast(tails, NUMBERS * count);
         scanner.start(text, starts, count);
         scanner.read(uetrAndBanks, heads);
+        // Before the terms, so that a line that drops out at any step has none.
+        scanner.requireInRest((byte) ',', COMMAS_OF_TERMS + ReportParser.LAST_COMMAS);
         scanner.read(terms, tails);
-        scanner.requireInRest((byte) ',', ReportParser.LAST_COMMAS);
-        assembleReports(heads, tails, count, words);
-        for (int line = 0; (line = assembleKeys(heads, tails, knownDates, line, count, words)) < count; ) {
-            learnDate((int) tails[NUMBERS * line + 3]);
-        }
-        for (int line = scanner.nextDropped(0); line < count; line = scanner.nextDropped(line + 1)) {
-            words[WORDS * line + 4] = REJECTED;
+        assembleParties(heads, count, words);
+        rejected = 0;
+        for (int line = 0; (line = addUsualTerms(tails, knownDates, line, count, words)) < count; line++) {
+            addTerms(NUMBERS * line, WORDS * line);
         }
         return words;
     }
 
-    /** Like the next, it has few variables and calls nothing that is not inlined. So they all stay in registers. */
-    private static void assembleReports(long[] heads, long[] tails, int count, long[] words) {
+    /**
+     * All but the date, the currency and the amount. Like the next, it has few variables and calls nothing that is not inlined.
+     * So they all stay in registers.
+     */
+    private static void assembleParties(long[] heads, int count, long[] words) {
         for (int line = 0; line < count; line++) {
             int from = NUMBERS * line;
-            long reporter = heads[from + 4];
+            int at = WORDS * line;
+            words[at] = heads[from] << 32 | heads[from + 1];
+            words[at + 1] = heads[from + 2] << 32 | heads[from + 3];
             long debtor = heads[from + 5];
             long creditor = heads[from + 6];
-            long fives = tails[from] - LETTERS_EXCESS;
-            long report = fives >>> 25 == CXL ? Reports.CANCELLED : REJECTED;
-            if (fives >>> 25 == NEW) {
-                long highestDigits = (fives >>> 5 & 31) * 10 + (fives & 31);
-                long amount = (highestDigits * EIGHT_DIGITS + tails[from + 1]) * EIGHT_DIGITS + tails[from + 2];
-                report = Reports.of(reporter, debtor, creditor, amount);
-            }
-            words[WORDS * line + 4] = ReportParser.isOneOfTwo(reporter, debtor, creditor) ? report : REJECTED;
+            long aPays = (debtor - creditor) >> 63;
+            long bankA = creditor + ((debtor - creditor) & aPays);
+            long bankB = debtor - ((debtor - creditor) & aPays);
+            words[at + 2] = NettingSet.high(0, 0, bankA);
+            words[at + 3] = NettingSet.low(bankA, bankB);
+            // No code is negative, so these are just if that bank reports.
+            long fromA = (heads[from + 4] ^ bankA) - 1;
+            long fromB = (heads[from + 4] ^ bankB) - 1;
+            words[at + 4] = Reports.flags(fromA >>> 63, aPays) & ((fromA ^ fromB) >> 63);
         }
     }
 
-    /** Stops at the first line whose date is not known, and returns which that is. */
-    private static int assembleKeys(long[] heads, long[] tails, long[] knownDates, int first, int count, long[] words) {
+    /** Stops at the first line that is not a valid new report of up to 16 digits on a known date, and returns which that is. */
+    private static int addUsualTerms(long[] tails, long[] knownDates, int first, int count, long[] words) {
         for (int line = first; line < count; line++) {
             int from = NUMBERS * line;
             int at = WORDS * line;
-            long known = knownDates[(int) tails[from + 3] & (knownDates.length - 1)];
-            if (known >>> Integer.SIZE != tails[from + 3]) {
+            long fives = tails[from] - LETTERS_EXCESS;
+            long known = knownDates[(int) tails[from + 3] & (knownDates.length - 1)] ^ tails[from + 3];
+            if ((fives & STATUS_AND_HIGHEST_DIGITS) != (long) NEW << 25 || (int) known != 0 || words[at + 4] == REJECTED) {
                 return line;
             }
-            if ((int) known == ReportParser.INVALID) {
-                words[at + 4] = REJECTED;
-            }
-            words[at] = heads[from] << 32 | heads[from + 1];
-            words[at + 1] = heads[from + 2] << 32 | heads[from + 3];
-            long bankA = Words.lesser(heads[from + 5], heads[from + 6]);
-            long bankB = heads[from + 5] ^ heads[from + 6] ^ bankA;
-            int currency = (int) ((tails[from] - LETTERS_EXCESS) >>> 10) & 0x7FFF;
-            words[at + 2] = NettingSet.high((int) known, currency, bankA);
-            words[at + 3] = NettingSet.low(bankA, bankB);
+            words[at + 4] |= tails[from + 1] * EIGHT_DIGITS + tails[from + 2];
+            words[at + 2] |= known | NettingSet.high(0, currencyOf(fives), 0);
         }
         return count;
     }
 
-    private void learnDate(int digits) {
+    private void addTerms(int from, int at) {
+        long fives = tails[from] - LETTERS_EXCESS;
+        int digits = (int) tails[from + 3];
         int date = ReportParser.date(digits / 10_000, digits / 100 % 100, digits % 100);
-        knownDates[digits & (KNOWN_DATES - 1)] = (long) digits << Integer.SIZE | Integer.toUnsignedLong(date);
+        if (date == ReportParser.INVALID || words[at + 4] == REJECTED || (fives >>> 25 != NEW && fives >>> 25 != CXL)) {
+            words[at + 4] = REJECTED;
+            rejected++;
+            return;
+        }
+        knownDates[digits & (KNOWN_DATES - 1)] = NettingSet.high(date, 0, 0) | digits;
+        long highestDigits = (fives >>> 5 & 31) * 10 + (fives & 31);
+        long amount = (highestDigits * EIGHT_DIGITS + tails[from + 1]) * EIGHT_DIGITS + tails[from + 2];
+        words[at + 4] = fives >>> 25 == CXL ? Reports.CANCELLED : words[at + 4] | amount;
+        words[at + 2] |= NettingSet.high(date, currencyOf(fives), 0);
+    }
+
+    private static int currencyOf(long fives) {
+        return (int) (fives >>> 10) & 0x7FFF;
     }
 
     private static long[] atLeast(long[] array, int length) {

@@ -24,8 +24,13 @@ final class Reports {
 
     /** Without a branch, since who reports and who pays are coin tosses. The reporter is one of the two, and none is negative. */
     static long of(long reporter, long debtor, long creditor, long amount) {
-        long aPays = (debtor - creditor) >>> 63;
-        return FROM_B >>> (Words.oneIfNotZero(reporter ^ debtor) ^ aPays) | aPays << AMOUNT_BITS | amount;
+        long aPays = (debtor - creditor) >> 63;
+        return flags(Words.oneIfNotZero(reporter ^ debtor) ^ -aPays, aPays) | amount;
+    }
+
+    /** A report without its amount, from a one if bank a reports, and all ones if it pays. Otherwise they are zero. */
+    static long flags(long aReports, long aPays) {
+        return FROM_B >>> aReports | (aPays & A_PAYS);
     }
 
     /** There is one value at least. */

@@ -117,12 +117,27 @@ public final class Settlement implements Job {
         public void mapBatch(Bytes text, int[] starts, int count, boolean[] left, Context context) {
             long[] words = batch.parse(text, starts, count);
             long bank = sealer(context);
-            for (int line = 0; bank != SealedFiles.UNSEALED && line < count; line++) {
+            boolean hasForeign = bank != SealedFiles.UNSEALED && rejectForeign(bank, text, starts, count, words);
+            int end = hasForeign || batch.hasRejected() ? leaveRejected(words, count, left) : WORDS * count;
+            scrambleAll(words, end);
+            context.emitAll(paymentWidth(), words, end / WORDS);
+        }
+
+        /** Returns whether there was any. */
+        private static boolean rejectForeign(long bank, Bytes text, int[] starts, int count, long[] words) {
+            boolean hasAny = false;
+            for (int line = 0; line < count; line++) {
                 if (words[WORDS * line + 4] != ReportBatch.REJECTED
                         && SealedFiles.isForeign(bank, text, starts[line])) {
                     words[WORDS * line + 4] = ReportBatch.REJECTED;
+                    hasAny = true;
                 }
             }
+            return hasAny;
+        }
+
+        /** Closes the gaps, and returns where the others' words end. */
+        private static int leaveRejected(long[] words, int count, boolean[] left) {
             int end = 0;
             for (int line = 0, rejected; line < count; line = rejected + 1) {
                 rejected = ReportBatch.nextRejected(words, line, count);
@@ -134,8 +149,7 @@ public final class Settlement implements Job {
                     left[rejected] = true;
                 }
             }
-            scrambleAll(words, end);
-            context.emitAll(paymentWidth(), words, end / WORDS);
+            return end;
         }
 
         /** Apart, since the compiler stops inlining once a method has grown as large as the caller does. */
