@@ -80,14 +80,15 @@ public final class PictureTables {
         final byte[] firstLetters = new byte[WINDOW_BYTES];
         final byte[] letterCounts = new byte[WINDOW_BYTES];
 
-        /** For each number, the places of its eight digits. */
+        /** For each number, the places of its eight digits, the lowest first. */
         final byte[] sources = new byte[WINDOW_BYTES];
         /** The bits of a digit, but none for the leading ones that a shorter number lacks. */
         final byte[] used = new byte[WINDOW_BYTES];
 
-        final short[] radixes = new short[4 * NUMBERS];
-        final int[] squares = new int[2 * NUMBERS];
-        final long[] fourthPowers = new long[NUMBERS];
+        // Two digits, pairs or fours in one lane count the higher as 2^8, 2^16 or 2^32. These say by how much that is too many.
+        final short[] excessOfDigit = new short[4 * NUMBERS];
+        final int[] excessOfPair = new int[2 * NUMBERS];
+        final long[] excessOfFour = new long[NUMBERS];
 
         private final long[] placeBits = new long[NUMBERS];
 
@@ -104,14 +105,14 @@ public final class PictureTables {
             }
             for (int number = 0; number < numbers.size(); number++) {
                 int radix = numbers.get(number).radix();
-                Arrays.fill(radixes, 4 * number, 4 * number + 4, (short) radix);
-                Arrays.fill(squares, 2 * number, 2 * number + 2, radix * radix);
-                fourthPowers[number] = (long) radix * radix * radix * radix;
+                Arrays.fill(excessOfDigit, 4 * number, 4 * number + 4, (short) ((1 << 8) - radix));
+                Arrays.fill(excessOfPair, 2 * number, 2 * number + 2, (1 << 16) - radix * radix);
+                excessOfFour[number] = (1L << 32) - (long) radix * radix * radix * radix;
                 List<Integer> places = numbers.get(number).places();
-                int at = (number + 1) * Long.BYTES - places.size();
+                int at = number * Long.BYTES + places.size();
                 for (int place : places) {
-                    used[at] = Byte.MAX_VALUE;
-                    sources[at++] = (byte) place;
+                    used[--at] = Byte.MAX_VALUE;
+                    sources[at] = (byte) place;
                     placeBits[number] |= 1L << place;
                 }
             }

@@ -182,8 +182,7 @@ final class VectorLoops implements TextLoops {
     }
 
     /**
-     * Gathers the digits of one vector of numbers, from this number on, and joins them into pairs, fours and eights. Lanes
-     * are little-endian, so the low half of each holds the higher digits.
+     * Gathers the digits of one vector of numbers, from this number on, and joins them into pairs, fours and eights.
      */
     private static void joinDigits(PictureTables picture, int number, int count, byte[] windows, long[] numbers) {
         PictureTables.Lookup lookup = picture.lookup();
@@ -196,31 +195,24 @@ final class VectorLoops implements TextLoops {
                 ByteVector.fromArray(BYTES, lookup.sources, Long.BYTES * number).sub((byte) start);
         ByteVector sources = places.and((byte) (VECTOR_BYTES - 1));
         ByteVector used = ByteVector.fromArray(BYTES, lookup.used, Long.BYTES * number);
-        ByteVector inSecondHalf = used.blend((byte) 0, places.lt((byte) VECTOR_BYTES));
-        ByteVector inFirstHalf = used.sub(inSecondHalf);
-        ShortVector radixes = ShortVector.fromArray(SHORTS, lookup.radixes, 4 * number);
-        IntVector squares = IntVector.fromArray(INTS, lookup.squares, 2 * number);
+        VectorMask<Byte> inFirstHalf = places.lt((byte) VECTOR_BYTES);
+        ShortVector excessOfDigit = ShortVector.fromArray(SHORTS, lookup.excessOfDigit, 4 * number);
+        IntVector excessOfPair = IntVector.fromArray(INTS, lookup.excessOfPair, 2 * number);
         // The mask lets the compiler use the quick multiplication of 32 bits.
-        LongVector fourthPowers =
-                LongVector.fromArray(LONGS, lookup.fourthPowers, number).and(0xFFFFFFFFL);
+        LongVector excessOfFour =
+                LongVector.fromArray(LONGS, lookup.excessOfFour, number).and(0xFFFFFFFFL);
         for (int line = 0; line < count; line++) {
-            ByteVector gathered = sources.selectFrom(ByteVector.fromArray(BYTES, windows, WINDOW_BYTES * line + start))
-                    .and(inFirstHalf);
+            ByteVector gathered = sources.selectFrom(ByteVector.fromArray(BYTES, windows, WINDOW_BYTES * line + start));
             if (needsBothHalves) {
                 ByteVector second = ByteVector.fromArray(BYTES, windows, WINDOW_BYTES * line + VECTOR_BYTES);
-                gathered = gathered.or(sources.selectFrom(second).and(inSecondHalf));
+                gathered = sources.selectFrom(second).blend(gathered, inFirstHalf);
             }
-            ShortVector digits = gathered.reinterpretAsShorts();
-            IntVector pairs = digits.and((short) 0xFF)
-                    .mul(radixes)
-                    .add(digits.lanewise(LSHR, 8))
-                    .reinterpretAsInts();
+            ShortVector digits = gathered.and(used).reinterpretAsShorts();
+            IntVector pairs =
+                    digits.sub(digits.lanewise(LSHR, 8).mul(excessOfDigit)).reinterpretAsInts();
             LongVector fours =
-                    pairs.and(0xFFFF).mul(squares).add(pairs.lanewise(LSHR, 16)).reinterpretAsLongs();
-            fours.and(0xFFFFFFFFL)
-                    .mul(fourthPowers)
-                    .add(fours.lanewise(LSHR, 32))
-                    .intoArray(numbers, NUMBERS * line + number);
+                    pairs.sub(pairs.lanewise(LSHR, 16).mul(excessOfPair)).reinterpretAsLongs();
+            fours.sub(fours.lanewise(LSHR, 32).mul(excessOfFour)).intoArray(numbers, NUMBERS * line + number);
         }
     }
 
