@@ -19,6 +19,8 @@ final class LoopDrill {
             "\b",
             "c," + "5".repeat(39) + "7",
             "9,78,0,,",
+            "d,012,A,,",
+            "e,1,",
             "b,9,C,,");
 
     private static final int LONG_RUN_LINE = 4;
@@ -26,6 +28,7 @@ final class LoopDrill {
     private final TextLoops loops;
     private final PictureTables fixed = new PictureTables("x").with(16, new int[] {0});
     private final PictureTables wide = new PictureTables("9".repeat(40)).with(10, new int[] {0, 39});
+    private final PictureTables wideRun = new PictureTables("#".repeat(40));
     private final PictureTables withRun = new PictureTables(",###,Z,").with(36, new int[] {1, 2, 3, 5});
     private final byte[] text = (String.join("\n", LINES) + " ".repeat(SLACK_BYTES)).getBytes(US_ASCII);
     private final int[] starts = new int[LINES.size()];
@@ -52,6 +55,9 @@ final class LoopDrill {
 
     boolean mastersParsing() {
         return masters(each -> {
+            cursors[LONG_RUN_LINE] += "c,".length();
+            each.read(wideRun, text, cursors, ends, cursors.length, windows, wideNumbers);
+            System.arraycopy(starts, 0, cursors, 0, starts.length);
             cursors[LONG_RUN_LINE] += "c,".length();
             each.read(wide, text, cursors, ends, cursors.length, windows, wideNumbers);
             System.arraycopy(starts, 0, cursors, 0, starts.length);

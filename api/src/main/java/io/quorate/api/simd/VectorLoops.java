@@ -1,6 +1,5 @@
 package io.quorate.api.simd;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 
 import java.util.Arrays;
@@ -27,8 +26,6 @@ final class VectorLoops implements TextLoops {
     private static final VectorSpecies<Long> LONGS = BYTES.withLanes(long.class);
     private static final int VECTOR_BYTES = BYTES.length();
     private static final boolean HAS_HALVES = VECTOR_BYTES < WINDOW_BYTES;
-
-    private static final byte[] ZEROS = "0".repeat(WINDOW_BYTES).getBytes(US_ASCII);
 
     @Override
     public int widthBytes() {
@@ -75,7 +72,8 @@ final class VectorLoops implements TextLoops {
             PictureTables picture, byte[] text, int[] cursors, int[] ends, int count, byte[] windows, long[] numbers) {
         // A line's window gets the value of each character. So the later loops are the same for every line.
         if (picture.runLength > 0) {
-            copyPadded(picture, text, cursors, ends, count, windows);
+            measureRuns(picture, text, cursors, ends, count, numbers);
+            copyPadded(picture, text, numbers, count, windows);
         }
         match(picture, text, cursors, count, windows);
         if (picture.runLength == 0) {
@@ -100,33 +98,59 @@ final class VectorLoops implements TextLoops {
         }
     }
 
-    /** Fills the run up with zeros on the left, which moves all that follows to its place in the form. */
-    private static void copyPadded(
-            PictureTables picture, byte[] text, int[] cursors, int[] ends, int count, byte[] windows) {
+    /** Moves each cursor past the form, and writes {@code | where it was | the width of the run |}, or zero if it drops out. */
+    private static void measureRuns(
+            PictureTables picture, byte[] text, int[] cursors, int[] ends, int count, long[] runs) {
         int runStart = picture.runStart;
         int runLength = picture.runLength;
-        int afterRun = picture.form.length() - runStart - runLength;
+        int outsideRun = picture.form.length() - runLength;
+        boolean endsWithRun = outsideRun == runStart;
         for (int line = 0; line < count; line++) {
-            copyAtLeast(runStart, text, Math.max(0, cursors[line]), windows, WINDOW_BYTES * line);
-            copyAtLeast(runLength, ZEROS, 0, windows, WINDOW_BYTES * line + runStart);
-            int run = Math.max(0, cursors[line]) + runStart;
-            int width = countDigits(text, run);
-            if (HAS_HALVES && width == VECTOR_BYTES) {
-                width += countDigits(text, run + VECTOR_BYTES);
+            int cursor = cursors[line];
+            int width = 0;
+            if (cursor != DROPPED && text[cursor + runStart] != '0') {
+                width = countDigits(text, cursor + runStart);
+                if (HAS_HALVES && width == VECTOR_BYTES) {
+                    width += countDigits(text, cursor + runStart + VECTOR_BYTES);
+                }
+                width = Math.min(width, runLength);
             }
-            width = Math.max(0, Math.min(width, Math.min(runLength, ends[line] - run)));
-            copyAtLeast(WINDOW_BYTES, text, run, windows, WINDOW_BYTES * line + runStart + runLength - width);
-            int next = run + width + afterRun;
-            cursors[line] =
-                    droppedIfNegative(next, cursors[line] | (ends[line] - next) | (width - 1) | (text[run] - '1'));
+            if (endsWithRun) {
+                width = Math.min(width, ends[line] - cursor - runStart);
+            }
+            int next = cursor + outsideRun + width;
+            boolean fits = width > 0 && next <= ends[line];
+            cursors[line] = fits ? next : DROPPED;
+            runs[line] = fits ? (long) cursor << Integer.SIZE | width : 0;
         }
     }
 
-    /** Up to a window. What it writes beyond the length lies beyond the form, or is overwritten next. */
-    private static void copyAtLeast(int length, byte[] source, int from, byte[] target, int to) {
-        ByteVector.fromArray(BYTES, source, from).intoArray(target, to);
-        if (HAS_HALVES && length > VECTOR_BYTES) {
-            ByteVector.fromArray(BYTES, source, from + VECTOR_BYTES).intoArray(target, to + VECTOR_BYTES);
+    /**
+     * Fills the run up with zeros on the left, which moves all that follows to its place in the form. What it writes beyond
+     * the form is not looked at, or is overwritten next.
+     */
+    private static void copyPadded(PictureTables picture, byte[] text, long[] runs, int count, byte[] windows) {
+        int runStart = picture.runStart;
+        int runEnd = runStart + picture.runLength;
+        int widestInOneVector = VECTOR_BYTES - (picture.form.length() - runEnd);
+        ByteVector places = ByteVector.zero(BYTES).addIndex(1);
+        VectorMask<Byte> isBeforeRun = places.lt((byte) runStart);
+        VectorMask<Byte> isLaterBeforeRun = places.lt((byte) (runStart - VECTOR_BYTES));
+        ByteVector zeros = ByteVector.broadcast(BYTES, (byte) '0');
+        for (int line = 0; line < count; line++) {
+            int cursor = (int) (runs[line] >>> Integer.SIZE);
+            int width = (int) runs[line];
+            int window = WINDOW_BYTES * line;
+            zeros.blend(ByteVector.fromArray(BYTES, text, cursor), isBeforeRun).intoArray(windows, window);
+            if (HAS_HALVES && runEnd > VECTOR_BYTES) {
+                zeros.blend(ByteVector.fromArray(BYTES, text, cursor + VECTOR_BYTES), isLaterBeforeRun)
+                        .intoArray(windows, window + VECTOR_BYTES);
+            }
+            ByteVector.fromArray(BYTES, text, cursor + runStart).intoArray(windows, window + runEnd - width);
+            if (HAS_HALVES && width > widestInOneVector) {
+                ByteVector.fromArray(BYTES, text, cursor + runStart + VECTOR_BYTES)
+                        .intoArray(windows, window + runEnd - width + VECTOR_BYTES);
+            }
         }
     }
 
