@@ -119,9 +119,13 @@ final class VectorLoops implements TextLoops {
                 width = Math.min(width, ends[line] - cursor - runStart);
             }
             int next = cursor + outsideRun + width;
-            boolean fits = width > 0 && next <= ends[line];
-            cursors[line] = fits ? next : DROPPED;
-            runs[line] = fits ? (long) cursor << Integer.SIZE | width : 0;
+            if (width > 0 && next <= ends[line]) {
+                cursors[line] = next;
+                runs[line] = (long) cursor << Integer.SIZE | width;
+            } else {
+                cursors[line] = DROPPED;
+                runs[line] = 0;
+            }
         }
     }
 
