@@ -156,7 +156,9 @@ final class ReportBatch {
             int at = WORDS * line;
             long fives = tails[from] - LETTERS_EXCESS;
             long known = knownDates[(int) tails[from + 3] & (knownDates.length - 1)] ^ tails[from + 3];
-            if ((fives & STATUS_AND_HIGHEST_DIGITS) != (long) NEW << 25 || (int) known != 0 || words[at + 4] == REJECTED) {
+            if ((fives & STATUS_AND_HIGHEST_DIGITS) != (long) NEW << 25
+                    || (int) known != 0
+                    || words[at + 4] == REJECTED) {
                 return line;
             }
             words[at + 4] |= tails[from + 1] * EIGHT_DIGITS + tails[from + 2];

@@ -128,7 +128,8 @@ final class KernelCosts {
         List<List<Frame>> aside = listForEachFile();
         share(night.files(), (core, file) -> {
             SetAside others = new SetAside(
-                    isStriped ? List.of(0, 2, 4) : List.of(), piece -> aside.get(file).add(core.keep(piece)));
+                    isStriped ? List.of(0, 2, 4) : List.of(),
+                    piece -> aside.get(file).add(core.keep(piece)));
             List<Split> whole = List.of(new Split(file, 0, night.lengthBytes(file)));
             TaskOutput output = job.map(file, night, whole, own, others, RESOURCES);
             core.charge("scan");

@@ -85,7 +85,8 @@ public final class PictureTables {
         /** The bits of a digit, but none for the leading ones that a shorter number lacks. */
         final byte[] used = new byte[WINDOW_BYTES];
 
-        // Two digits, pairs or fours in one lane count the higher as 2^8, 2^16 or 2^32. These say by how much that is too many.
+        // Two digits, pairs or fours in one lane count the higher as 2^8, 2^16 or 2^32. These say by how much that is
+        // too many.
         final short[] excessOfDigit = new short[4 * NUMBERS];
         final int[] excessOfPair = new int[2 * NUMBERS];
         final long[] excessOfFour = new long[NUMBERS];
