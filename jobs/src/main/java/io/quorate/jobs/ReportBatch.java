@@ -68,7 +68,8 @@ final class ReportBatch {
 
     /** The lines are given as to {@link LineScanner#start}. The result lasts until the next call. */
     long[] parse(Bytes text, int[] starts, int count) {
-        if (LineScanner.isVectorised()) {
+        boolean isScanned = LineScanner.isVectorised();
+        if (isScanned) {
             scan(text, starts, count);
         } else {
             words = atLeast(words, WORDS * count);
@@ -76,7 +77,7 @@ final class ReportBatch {
             rejected = count;
         }
         for (int line = 0, left = rejected; left > 0; line++, left--) {
-            line = nextRejected(words, line, count);
+            line = isScanned ? nextRejected(words, line, count) : line;
             parseAlone(view.viewPart(text, starts[line], starts[line + 1] - 1), WORDS * line);
         }
         return words;
@@ -142,7 +143,7 @@ final class ReportBatch {
             long bankB = debtor - ((debtor - creditor) & aPays);
             words[at + 2] = NettingSet.high(0, 0, bankA);
             words[at + 3] = NettingSet.low(bankA, bankB);
-            // No code is negative, so these are just if that bank reports.
+            // Negative just if that bank reports, since no code is.
             long fromA = (heads[from + 4] ^ bankA) - 1;
             long fromB = (heads[from + 4] ^ bankB) - 1;
             words[at + 4] = Reports.flags(fromA >>> 63, aPays) & ((fromA ^ fromB) >> 63);
