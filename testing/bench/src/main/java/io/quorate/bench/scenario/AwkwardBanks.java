@@ -11,42 +11,63 @@ import io.quorate.bench.rig.Workbench;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
-/** A night from its files with each {@link AwkwardBank}, unprepared and prepared, as a multiple of the plain one. */
+/**
+ * A night from its files with each {@link AwkwardBank}, unprepared and prepared, as a multiple of the plain one. No night
+ * starts while the sites keep another's maps, since it would wait for those to be moved to the disk.
+ */
 final class AwkwardBanks {
+    /** Longer than any of these nights takes from its first prepared map to its job. */
+    private static final String KEPT_FOR = " --set engine.keep_for=45s";
+
     private AwkwardBanks() {}
 
     static void run(Workbench bench) throws Exception {
-        bench.discardLabs();
         Workload night = bench.ordinaryNight();
-        Sites sites = bench.sites(BadNights.KEEPING + " --set engine.keep_for=60s");
-        bench.warm(sites);
-        int inputs = 0;
-        for (int run = 0; run < bench.setting().runs(); run++) {
-            for (String way : List.of("unprepared", "prepared")) {
-                double plainSeconds = Double.NaN;
-                for (AwkwardBank bank : AwkwardBank.values()) {
-                    String series = "banks/" + way + "/"
-                            + Ascii.toLowerCase(bank.name()).replace('_', '-');
-                    if (bench.setting().skips(series)) {
-                        continue;
-                    }
-                    Workload input = bank.joining(night, night.folder().resolveSibling("awkward-" + ++inputs));
-                    double seconds = 0;
-                    for (Map.Entry<String, Double> step :
-                            time(sites, input, way.equals("prepared")).entrySet()) {
-                        bench.note(series, step.getKey(), step.getValue());
-                        seconds += step.getValue();
-                    }
-                    plainSeconds = bank == AwkwardBank.PLAIN ? seconds : plainSeconds;
-                    bench.note(series, Results.SECONDS, seconds);
-                    if (bank != AwkwardBank.PLAIN && !Double.isNaN(plainSeconds)) {
-                        bench.note(series, BadNights.RATIO, seconds / plainSeconds);
-                    }
-                }
+        for (boolean prepares : List.of(false, true)) {
+            if (Stream.of(AwkwardBank.values()).allMatch(bank -> bench.setting().skips(seriesOf(prepares, bank)))) {
+                continue;
+            }
+            bench.discardLabs();
+            Sites sites = bench.sites(prepares ? BadNights.KEEPING + KEPT_FOR : "");
+            bench.warm(sites);
+            for (int run = 0; run < bench.setting().runs(); run++) {
+                compareBanks(bench, sites, night, prepares, run);
             }
         }
         bench.discardLabs();
+    }
+
+    private static String seriesOf(boolean prepares, AwkwardBank bank) {
+        return (prepares ? "banks/prepared/" : "banks/unprepared/")
+                + Ascii.toLowerCase(bank.name()).replace('_', '-');
+    }
+
+    private static void compareBanks(Workbench bench, Sites sites, Workload night, boolean prepares, int run)
+            throws Exception {
+        double plainSeconds = Double.NaN;
+        for (AwkwardBank bank : AwkwardBank.values()) {
+            String series = seriesOf(prepares, bank);
+            if (bench.setting().skips(series)) {
+                continue;
+            }
+            Workload input = bank.joining(night, night.folder().resolveSibling(series.replace('/', '-') + "-" + run));
+            while (sites.client().sites().views().values().stream()
+                    .anyMatch(view -> view.getKept().getLayoutsCount() > 0)) {
+                Thread.sleep(500);
+            }
+            double seconds = 0;
+            for (Map.Entry<String, Double> step : time(sites, input, prepares).entrySet()) {
+                bench.note(series, step.getKey(), step.getValue());
+                seconds += step.getValue();
+            }
+            plainSeconds = bank == AwkwardBank.PLAIN ? seconds : plainSeconds;
+            bench.note(series, Results.SECONDS, seconds);
+            if (bank != AwkwardBank.PLAIN && !Double.isNaN(plainSeconds)) {
+                bench.note(series, BadNights.RATIO, seconds / plainSeconds);
+            }
+        }
     }
 
     /** The seconds of each command. */
